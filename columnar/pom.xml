@@ -1,0 +1,12 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>gangway</groupId>
+    <artifactId>gangway</artifactId>
+    <version>0.1.0</version>
+  </parent>
+
+  <artifactId>gangway-columnar</artifactId>
+  <description>Data types, column vectors and batches.</description>
+</project>

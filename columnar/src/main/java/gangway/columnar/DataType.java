@@ -1,0 +1,84 @@
+package gangway.columnar;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A SQL type.
+ *
+ * @param precision the maximum digits of a numeric, or characters of a string; {@link #UNSPECIFIED} if unlimited
+ * @param scale the fractional digits of every value of a numeric; {@link #UNSPECIFIED} if each value has its own
+ * @param elementType the element type of an array, otherwise null
+ */
+public record DataType(
+        TypeKind kind, int precision, int scale, @Nullable DataType elementType) {
+    public static final int UNSPECIFIED = -1;
+
+    public static final DataType BOOLEAN = of(TypeKind.BOOLEAN);
+    public static final DataType SMALLINT = of(TypeKind.SMALLINT);
+    public static final DataType INTEGER = of(TypeKind.INTEGER);
+    public static final DataType BIGINT = of(TypeKind.BIGINT);
+    public static final DataType REAL = of(TypeKind.REAL);
+    public static final DataType DOUBLE = of(TypeKind.DOUBLE);
+    public static final DataType NUMERIC = of(TypeKind.NUMERIC);
+    public static final DataType TEXT = of(TypeKind.TEXT);
+    public static final DataType DATE = of(TypeKind.DATE);
+    public static final DataType TIME = of(TypeKind.TIME);
+    public static final DataType TIMESTAMP = of(TypeKind.TIMESTAMP);
+    public static final DataType TIMESTAMPTZ = of(TypeKind.TIMESTAMPTZ);
+    public static final DataType INTERVAL = of(TypeKind.INTERVAL);
+    public static final DataType UUID = of(TypeKind.UUID);
+    public static final DataType UNKNOWN = of(TypeKind.UNKNOWN);
+
+    public DataType {
+        checkArgument(
+                (kind == TypeKind.ARRAY) == (elementType != null), "elementType is %s for kind %s", elementType, kind);
+    }
+
+    public static DataType of(TypeKind kind) {
+        return new DataType(kind, UNSPECIFIED, UNSPECIFIED, null);
+    }
+
+    public static DataType ofNumeric(int precision, int scale) {
+        return new DataType(TypeKind.NUMERIC, precision, scale, null);
+    }
+
+    public static DataType ofVarchar(int maxLength) {
+        return new DataType(TypeKind.VARCHAR, maxLength, UNSPECIFIED, null);
+    }
+
+    public static DataType ofArray(DataType elementType) {
+        return new DataType(TypeKind.ARRAY, UNSPECIFIED, UNSPECIFIED, elementType);
+    }
+
+    public TypeKind.Representation getRepresentation() {
+        return kind.getRepresentation();
+    }
+
+    /** Returns whether this is a numeric whose values all have {@link #scale} fractional digits. */
+    public boolean hasFixedScale() {
+        return kind == TypeKind.NUMERIC && scale != UNSPECIFIED;
+    }
+
+    public DataType requireElementType() {
+        return requireNonNull(elementType, "elementType");
+    }
+
+    public int getOid() {
+        return elementType == null ? kind.getOid() : elementType.kind.getArrayOid();
+    }
+
+    /** Returns the name as PostgreSQL's {@code format_type} prints it. */
+    @Override
+    public String toString() {
+        if (elementType != null) {
+            return elementType + "[]";
+        }
+        if (precision == UNSPECIFIED) {
+            return kind.getSqlName();
+        }
+        return kind.getSqlName() + "(" + precision + (hasFixedScale() ? "," + scale : "") + ")";
+    }
+}

@@ -1,0 +1,65 @@
+package gangway.columnar;
+
+import org.jspecify.annotations.Nullable;
+
+/** Copies selected rows of one column into reused buffers, and keeps dictionary encoding. Not thread-safe. */
+public final class Gatherer {
+    private final VectorBuilder builder;
+    private int[] codes = {};
+    private boolean[] nulls = {};
+
+    public Gatherer(DataType type) {
+        builder = new VectorBuilder(type);
+    }
+
+    /** Returns the rows at the first {@code count} indexes of {@code selection}, valid until the next call. */
+    public Vector gather(Vector source, int[] selection, int count) {
+        if (source instanceof DictionaryVector(int[] sourceCodes, Dictionary dictionary, boolean[] sourceNulls)) {
+            if (codes.length < count) {
+                codes = new int[Math.max(count, codes.length * 2)];
+                nulls = new boolean[codes.length];
+            }
+            gatherInts(sourceCodes, selection, 0, count, codes, 0);
+            return new DictionaryVector(codes, dictionary, gatherNulls(sourceNulls, selection, count));
+        }
+        builder.clear();
+        builder.appendSelected(source, selection, 0, count);
+        return builder.build();
+    }
+
+    private boolean @Nullable [] gatherNulls(boolean @Nullable [] source, int[] selection, int count) {
+        if (source == null) {
+            return null;
+        }
+        gatherFlags(source, selection, 0, count, nulls, 0);
+        return nulls;
+    }
+
+    public static void gatherInts(
+            int[] source, int[] selection, int offset, int count, int[] target, int targetOffset) {
+        for (int index = 0; index < count; index++) {
+            target[targetOffset + index] = source[selection[offset + index]];
+        }
+    }
+
+    public static void gatherLongs(
+            long[] source, int[] selection, int offset, int count, long[] target, int targetOffset) {
+        for (int index = 0; index < count; index++) {
+            target[targetOffset + index] = source[selection[offset + index]];
+        }
+    }
+
+    public static void gatherDoubles(
+            double[] source, int[] selection, int offset, int count, double[] target, int targetOffset) {
+        for (int index = 0; index < count; index++) {
+            target[targetOffset + index] = source[selection[offset + index]];
+        }
+    }
+
+    public static void gatherFlags(
+            boolean[] source, int[] selection, int offset, int count, boolean[] target, int targetOffset) {
+        for (int index = 0; index < count; index++) {
+            target[targetOffset + index] = source[selection[offset + index]];
+        }
+    }
+}

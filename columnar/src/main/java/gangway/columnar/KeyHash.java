@@ -1,0 +1,152 @@
+package gangway.columnar;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.math.BigDecimal;
+import java.nio.ByteOrder;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The hash that assigns rows to shards and exchange partitions. It is part of the stored format and must not change.
+ *
+ * <p>Equal values have equal hashes across the integer types and numerics of any scale, across the two float types, and
+ * across the text types. Keys of any other pair of types must be cast to a common type first.
+ */
+public final class KeyHash {
+    public static final long NULL_HASH = 0;
+
+    private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
+    private static final VarHandle LONG_VIEW =
+            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+    private KeyHash() {}
+
+    /** Maps {@code hash} to a shard or partition index below {@code partitionCount}, using its upper 32 bits. */
+    public static int getPartition(long hash, int partitionCount) {
+        return (int) (((hash >>> 32) * partitionCount) >>> 32);
+    }
+
+    /** Returns the hash of a key whose earlier columns hash to {@code prefixHash}. */
+    public static long combineHashes(long prefixHash, long columnHash) {
+        return Long.rotateLeft(prefixHash, 27) * GOLDEN_RATIO + columnHash;
+    }
+
+    /** Writes the hash of each of the first {@code rowCount} rows of {@code vector} to {@code hashes}. */
+    public static void hashVector(DataType type, Vector vector, int rowCount, long[] hashes) {
+        switch (vector) {
+            case LongVector longs
+            when type.scale() <= 0 -> {
+                long[] values = longs.values();
+                for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                    hashes[rowIndex] = hashLong(values[rowIndex]);
+                }
+            }
+            case LongVector decimals -> {
+                for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                    hashes[rowIndex] = hashUnscaled(decimals.values()[rowIndex], type.scale());
+                }
+            }
+            case DoubleVector doubles -> {
+                for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                    hashes[rowIndex] = hashDouble(doubles.values()[rowIndex]);
+                }
+            }
+            case TextVector text -> {
+                for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                    hashes[rowIndex] = hashText(text, rowIndex);
+                }
+            }
+            case DictionaryVector encoded -> {
+                TextVector entries = encoded.dictionary().getEntries();
+                for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                    hashes[rowIndex] = hashText(entries, encoded.codes()[rowIndex]);
+                }
+            }
+            case ObjectVector objects -> {
+                for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                    hashes[rowIndex] = hashValue(objects.values()[rowIndex]);
+                }
+            }
+        }
+        boolean[] nulls = vector.nulls();
+        if (nulls != null) {
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                hashes[rowIndex] = nulls[rowIndex] ? NULL_HASH : hashes[rowIndex];
+            }
+        }
+    }
+
+    /** Returns the hash of a boxed value, which equals its hash inside a vector. */
+    public static long hashValue(@Nullable Object value) {
+        return switch (value) {
+            case null -> NULL_HASH;
+            case Long number -> hashLong(number);
+            case Boolean flag -> hashLong(flag ? 1 : 0);
+            case Double number -> hashDouble(number);
+            case BigDecimal number -> hashDecimal(number);
+            case String string -> {
+                byte[] bytes = string.getBytes(UTF_8);
+                yield hashBytes(bytes, 0, bytes.length);
+            }
+            case Interval interval ->
+                combineHashes(hashLong(interval.getNormalizedDays()), hashLong(interval.getNormalizedMicros()));
+            case List<?> elements -> {
+                long hash = hashLong(elements.size());
+                for (Object element : elements) {
+                    hash = combineHashes(hash, hashValue(element));
+                }
+                yield hash;
+            }
+            default -> throw new IllegalArgumentException("not a SQL value: " + value.getClass());
+        };
+    }
+
+    public static long hashLong(long value) {
+        long hash = (value ^ (value >>> 32)) * GOLDEN_RATIO + 1;
+        hash = (hash ^ (hash >>> 29)) * GOLDEN_RATIO;
+        return hash ^ (hash >>> 32);
+    }
+
+    public static long hashText(TextVector vector, int rowIndex) {
+        return hashBytes(vector.bytes(), vector.offsets()[rowIndex], vector.getLength(rowIndex));
+    }
+
+    public static long hashBytes(byte[] bytes, int offset, int length) {
+        long hash = length;
+        int end = offset + length;
+        int index = offset;
+        for (; index + Long.BYTES <= end; index += Long.BYTES) {
+            hash = Long.rotateLeft((hash ^ (long) LONG_VIEW.get(bytes, index)) * GOLDEN_RATIO, 31);
+        }
+        long tail = 0;
+        if (index + Long.BYTES <= bytes.length) {
+            tail = (long) LONG_VIEW.get(bytes, index) & ((1L << (Byte.SIZE * (end - index))) - 1);
+        } else {
+            for (int shift = 0; index < end; index++, shift += Byte.SIZE) {
+                tail |= (bytes[index] & 0xFFL) << shift;
+            }
+        }
+        return hashLong(hash * GOLDEN_RATIO + tail);
+    }
+
+    private static long hashDouble(double value) {
+        return hashLong(Values.toSortableBits(value));
+    }
+
+    private static long hashDecimal(BigDecimal value) {
+        BigDecimal stripped = value.stripTrailingZeros();
+        BigDecimal canonical = stripped.scale() < 0 ? stripped.setScale(0) : stripped;
+        return hashLong(canonical.unscaledValue().longValue() + canonical.scale() * GOLDEN_RATIO);
+    }
+
+    private static long hashUnscaled(long unscaled, int scale) {
+        while (scale > 0 && unscaled % 10 == 0) {
+            unscaled /= 10;
+            scale--;
+        }
+        return hashLong(unscaled + scale * GOLDEN_RATIO);
+    }
+}

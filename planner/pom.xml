@@ -1,0 +1,28 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>gangway</groupId>
+    <artifactId>gangway</artifactId>
+    <version>0.1.0</version>
+  </parent>
+
+  <artifactId>gangway-planner</artifactId>
+  <description>Translates SQL into stages and a resource vector.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>gangway</groupId>
+      <artifactId>gangway-plan</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.calcite</groupId>
+      <artifactId>calcite-core</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.github.ben-manes.caffeine</groupId>
+      <artifactId>caffeine</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,33 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>gangway</groupId>
+    <artifactId>gangway</artifactId>
+    <version>0.1.0</version>
+  </parent>
+
+  <artifactId>gangway-rpc</artifactId>
+  <description>Typed messages between nodes, and the client of the manager group.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>gangway</groupId>
+      <artifactId>gangway-control</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>gangway</groupId>
+      <artifactId>gangway-transport</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-simple</artifactId>
+    </dependency>
+  </dependencies>
+</project>
