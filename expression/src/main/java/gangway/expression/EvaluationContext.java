@@ -1,0 +1,26 @@
+package gangway.expression;
+
+import gangway.columnar.SqlException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The services that the host of an evaluator provides. They are called on the evaluating thread. */
+public interface EvaluationContext {
+    SessionValues getSession();
+
+    /** Throws if the query is canceled, and may yield the core. Long-running functions call it periodically. */
+    default void checkpoint() {}
+
+    /** Blocks for {@code durationNanos} without holding a core, and throws if the query is canceled meanwhile. */
+    default void sleep(long durationNanos) {
+        throw SqlException.createUnsupported("pg_sleep in this context");
+    }
+
+    /**
+     * Evaluates a function that needs the coordinator's state, such as {@code current_setting} or
+     * {@code pg_cancel_backend}. {@code SessionFunctions} declares their signatures. Values are boxed.
+     */
+    default @Nullable Object callServerFunction(String name, List<@Nullable Object> arguments) {
+        throw SqlException.createUnsupported("function " + name + " in this context");
+    }
+}

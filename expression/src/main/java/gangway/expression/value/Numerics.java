@@ -1,0 +1,134 @@
+package gangway.expression.value;
+
+import gangway.columnar.DataType;
+import gangway.columnar.SqlError;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
+import org.jspecify.annotations.Nullable;
+
+/** Arithmetic on {@code numeric} values with PostgreSQL's result scales. No result has a negative scale. */
+public final class Numerics {
+    /** The greatest exponent for which a power of ten fits in a long. */
+    public static final int MAX_LONG_EXPONENT = 18;
+
+    static final int MIN_SIGNIFICANT_DIGITS = 16;
+    static final int MAX_RESULT_SCALE = 1000;
+    static final int MAX_INTEGER_DIGITS = 131_072;
+    private static final int MAX_SCALE = 16_383;
+    /** PostgreSQL stores base-10000 digits, and its scale rules depend on that. */
+    private static final int DIGITS_PER_GROUP = 4;
+
+    private static final long[] POWERS_OF_TEN = new long[MAX_LONG_EXPONENT + 1];
+
+    static {
+        POWERS_OF_TEN[0] = 1;
+        for (int exponent = 1; exponent <= MAX_LONG_EXPONENT; exponent++) {
+            POWERS_OF_TEN[exponent] = POWERS_OF_TEN[exponent - 1] * 10;
+        }
+    }
+
+    private Numerics() {}
+
+    public static long getPowerOfTen(int exponent) {
+        return POWERS_OF_TEN[exponent];
+    }
+
+    /** Returns the quotient with at least 16 significant digits, and no fewer fractional digits than an operand. */
+    public static BigDecimal divide(BigDecimal dividend, BigDecimal divisor) {
+        checkDivisor(divisor);
+        return dividend.divide(divisor, getQuotientScale(dividend, divisor), RoundingMode.HALF_UP);
+    }
+
+    public static BigDecimal divideToInteger(BigDecimal dividend, BigDecimal divisor) {
+        checkDivisor(divisor);
+        return dividend.divide(divisor, 0, RoundingMode.DOWN);
+    }
+
+    public static BigDecimal computeRemainder(BigDecimal dividend, BigDecimal divisor) {
+        return dividend.subtract(divideToInteger(dividend, divisor).multiply(divisor));
+    }
+
+    /** Returns the variance of {@code count} values, or null if there are too few. */
+    public static @Nullable BigDecimal computeVariance(
+            long count, BigDecimal sum, BigDecimal sumOfSquares, boolean isSample) {
+        if (count <= (isSample ? 1 : 0)) {
+            return null;
+        }
+        BigDecimal size = BigDecimal.valueOf(count);
+        BigDecimal numerator = size.multiply(sumOfSquares).subtract(sum.multiply(sum));
+        return numerator.signum() <= 0
+                ? BigDecimal.ZERO
+                : divide(numerator, size.multiply(BigDecimal.valueOf(isSample ? count - 1 : count)));
+    }
+
+    /** Returns the standard deviation of {@code count} values, or null if there are too few. */
+    public static @Nullable BigDecimal computeStandardDeviation(
+            long count, BigDecimal sum, BigDecimal sumOfSquares, boolean isSample) {
+        BigDecimal variance = computeVariance(count, sum, sumOfSquares, isSample);
+        return variance == null ? null : computeSquareRoot(variance, variance.scale());
+    }
+
+    /** Rounds to {@code scale} fractional digits, or to a power of ten if {@code scale} is negative. */
+    public static BigDecimal roundToScale(BigDecimal value, long scale, RoundingMode mode) {
+        return normalize(value.setScale(Math.clamp(scale, -MAX_INTEGER_DIGITS - 1, MAX_SCALE), mode));
+    }
+
+    /** Rounds {@code value} to the scale of {@code type}, and throws 22003 if it exceeds the precision. */
+    public static BigDecimal applyModifiers(BigDecimal value, DataType type) {
+        if (!type.hasFixedScale()) {
+            return value;
+        }
+        BigDecimal rounded = value.setScale(type.scale(), RoundingMode.HALF_UP);
+        if (type.precision() != DataType.UNSPECIFIED && rounded.precision() > type.precision()) {
+            int integerDigits = type.precision() - type.scale();
+            throw new SqlException(new SqlError(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "numeric field overflow")
+                    .withDetail("A field with precision %s, scale %s must round to an absolute value less than %s."
+                            .formatted(
+                                    type.precision(), type.scale(), integerDigits == 0 ? "1" : "10^" + integerDigits)));
+        }
+        return rounded;
+    }
+
+    /** Returns {@code value} with a non-negative scale, and throws 22003 if it exceeds the limits of the type. */
+    public static BigDecimal normalize(BigDecimal value) {
+        if (value.scale() > MAX_SCALE
+                || (value.signum() != 0 && (long) value.precision() - value.scale() > MAX_INTEGER_DIGITS)) {
+            throw ValueErrors.createNumericOverflow();
+        }
+        return value.scale() < 0 ? value.setScale(0) : value;
+    }
+
+    /** Returns the exponent of the leading base-10000 digit. */
+    public static int getWeight(BigDecimal value) {
+        return value.signum() == 0 ? 0 : Math.floorDiv(value.precision() - value.scale() - 1, DIGITS_PER_GROUP);
+    }
+
+    static BigDecimal computeSquareRoot(BigDecimal value, int scale) {
+        BigInteger root = value.movePointRight(2 * (scale + 1)).toBigInteger().sqrt();
+        return new BigDecimal(root, scale + 1).setScale(scale, RoundingMode.HALF_UP);
+    }
+
+    private static int getQuotientScale(BigDecimal dividend, BigDecimal divisor) {
+        int weight = getWeight(dividend) - getWeight(divisor);
+        if (getLeadingGroup(dividend) <= getLeadingGroup(divisor)) {
+            weight--;
+        }
+        int scale = Math.max(
+                MIN_SIGNIFICANT_DIGITS - weight * DIGITS_PER_GROUP, Math.max(dividend.scale(), divisor.scale()));
+        return Math.clamp(scale, 0, MAX_RESULT_SCALE);
+    }
+
+    private static int getLeadingGroup(BigDecimal value) {
+        return Math.abs(
+                value.scaleByPowerOfTen(-DIGITS_PER_GROUP * getWeight(value)).intValue());
+    }
+
+    private static void checkDivisor(BigDecimal divisor) {
+        if (divisor.signum() == 0) {
+            throw ValueErrors.createDivisionByZero();
+        }
+    }
+}
