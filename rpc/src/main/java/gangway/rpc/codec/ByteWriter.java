@@ -1,0 +1,77 @@
+package gangway.rpc.codec;
+
+import java.util.Arrays;
+
+/** A growing output buffer. */
+public final class ByteWriter {
+    private static final int INITIAL_CAPACITY = 256;
+    private static final int MAX_VARINT_BYTES = 10;
+
+    private byte[] bytes;
+    private int length;
+
+    /** Creates a buffer whose first {@code reservedBytes} are left for the caller to fill. */
+    public ByteWriter(int reservedBytes) {
+        bytes = new byte[reservedBytes + INITIAL_CAPACITY];
+        length = reservedBytes;
+    }
+
+    /** Returns the backing array, which is valid up to {@link #getLength}. */
+    public byte[] getArray() {
+        return bytes;
+    }
+
+    public int getLength() {
+        return length;
+    }
+
+    public void writeByte(int value) {
+        ensureCapacity(1);
+        bytes[length++] = (byte) value;
+    }
+
+    public void writeFixedInt(int value) {
+        ensureCapacity(Integer.BYTES);
+        for (int shift = 0; shift < Integer.SIZE; shift += Byte.SIZE) {
+            bytes[length++] = (byte) (value >>> shift);
+        }
+    }
+
+    void writeDouble(double value) {
+        long bits = Double.doubleToRawLongBits(value);
+        writeFixedInt((int) bits);
+        writeFixedInt((int) (bits >>> Integer.SIZE));
+    }
+
+    public void writeUnsigned(long value) {
+        ensureCapacity(MAX_VARINT_BYTES);
+        long remainingBits = value;
+        while ((remainingBits & ~0x7FL) != 0) {
+            bytes[length++] = (byte) (remainingBits | 0x80);
+            remainingBits >>>= 7;
+        }
+        bytes[length++] = (byte) remainingBits;
+    }
+
+    void writeSigned(long value) {
+        writeUnsigned((value << 1) ^ (value >> 63));
+    }
+
+    void writeLength(int elementCount) {
+        writeUnsigned(elementCount + 1L);
+    }
+
+    void writeBytes(byte[] source) {
+        writeLength(source.length);
+        ensureCapacity(source.length);
+        System.arraycopy(source, 0, bytes, length, source.length);
+        length += source.length;
+    }
+
+    private void ensureCapacity(int additionalBytes) {
+        if (additionalBytes > bytes.length - length) {
+            int requiredCapacity = Math.addExact(length + INITIAL_CAPACITY, additionalBytes);
+            bytes = Arrays.copyOf(bytes, Math.max(requiredCapacity, 2 * bytes.length));
+        }
+    }
+}

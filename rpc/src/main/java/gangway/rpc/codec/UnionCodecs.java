@@ -1,0 +1,98 @@
+package gangway.rpc.codec;
+
+import gangway.columnar.Interval;
+import java.math.BigDecimal;
+import java.util.List;
+
+/** The codecs of types whose values are one of several alternatives. */
+final class UnionCodecs {
+    private UnionCodecs() {}
+
+    static final class EnumCodec implements ValueCodec {
+        private final NameTags<Enum<?>> constants;
+
+        EnumCodec(Class<?> type) {
+            constants = new NameTags<>(type, List.of((Enum<?>[]) type.getEnumConstants()), Enum::name);
+        }
+
+        @Override
+        public void writeValue(ByteWriter writer, Object value) {
+            writer.writeFixedInt(NameTags.computeTag(((Enum<?>) value).name()));
+        }
+
+        @Override
+        public Object readValue(ByteReader reader) {
+            return constants.readAlternative(reader);
+        }
+    }
+
+    static final class SealedCodec implements ValueCodec {
+        private final NameTags<Class<?>> cases;
+
+        SealedCodec(Class<?> type) {
+            cases = new NameTags<>(type, Codec.listCases(type), Class::getSimpleName);
+        }
+
+        @Override
+        public void writeValue(ByteWriter writer, Object value) {
+            Class<?> valueCase = Codec.getCase(value);
+            writer.writeFixedInt(NameTags.computeTag(valueCase.getSimpleName()));
+            ValueCodecs.getCodec(valueCase).writeValue(writer, value);
+        }
+
+        @Override
+        public Object readValue(ByteReader reader) {
+            return ValueCodecs.getCodec(cases.readAlternative(reader)).readValue(reader);
+        }
+    }
+
+    /** A nullable wrapper of a primitive. */
+    record BoxedCodec(PrimitiveCodec primitive) implements ValueCodec {
+        @Override
+        public void writeValue(ByteWriter writer, Object value) {
+            writer.writeByte(1);
+            primitive.writeValue(writer, value);
+        }
+
+        @Override
+        public Object readValue(ByteReader reader) {
+            reader.readByte();
+            return primitive.readValue(reader);
+        }
+    }
+
+    /** A component declared as {@code Object}, which holds a boxed SQL value. */
+    static final class SqlValueCodec implements ValueCodec {
+        /** A value's tag is its index here plus 1, so new classes are appended. */
+        private static final List<Class<?>> CLASSES = List.of(
+                Long.class,
+                String.class,
+                BigDecimal.class,
+                Double.class,
+                Boolean.class,
+                Integer.class,
+                Interval.class,
+                List.class);
+
+        @Override
+        public void writeValue(ByteWriter writer, Object value) {
+            for (int index = 0; index < CLASSES.size(); index++) {
+                if (CLASSES.get(index).isInstance(value)) {
+                    writer.writeByte(index + 1);
+                    ValueCodecs.getCodec(CLASSES.get(index)).writeValue(writer, value);
+                    return;
+                }
+            }
+            throw new IllegalArgumentException(value.getClass() + " is not the class of a boxed SQL value");
+        }
+
+        @Override
+        public Object readValue(ByteReader reader) {
+            int tag = reader.readByte();
+            if (tag > CLASSES.size()) {
+                throw new CodecException("unknown SQL value tag " + tag);
+            }
+            return ValueCodecs.getCodec(CLASSES.get(tag - 1)).readValue(reader);
+        }
+    }
+}

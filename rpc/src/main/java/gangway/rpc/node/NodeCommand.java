@@ -1,0 +1,166 @@
+package gangway.rpc.node;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNullElse;
+
+import gangway.transport.NodeAddress;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/**
+ * Runs one node in the foreground. A role's main class extends it, declares its own picocli options, and calls
+ * {@link #runMain}. Every option may also come from the environment or a file.
+ */
+@Command(sortOptions = false, showDefaultValues = true, usageHelpAutoWidth = true)
+@SuppressWarnings("NullAway.Init") // picocli assigns the options.
+public abstract class NodeCommand implements Callable<Integer> {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeCommand.class);
+
+    @Option(names = "--data-directory", required = true, paramLabel = "DIRECTORY", description = "This node's files.")
+    private Path dataDirectory;
+
+    @Option(
+            names = "--managers",
+            required = true,
+            split = ",",
+            paramLabel = "HOST:PORT",
+            description = "Every manager.")
+    private List<NodeAddress> managers;
+
+    @Option(names = "--name", description = "A unique, stable node name. Default: ROLE-HOST-PORT.")
+    private @Nullable String name;
+
+    @Option(
+            names = "--listen",
+            paramLabel = "ADDRESS",
+            defaultValue = "127.0.0.1",
+            description = "The address to bind.")
+    private InetAddress listenAddress;
+
+    @Option(
+            names = "--advertise",
+            paramLabel = "HOST",
+            description = "The host at which other nodes reach this one. Default: the listen address.")
+    private @Nullable String advertisedHost;
+
+    @Option(names = "--port", description = "The port for other nodes.")
+    private int port;
+
+    @Option(
+            names = "--credentials",
+            paramLabel = "DIRECTORY",
+            description = "The output of \"gangway credentials create\". Required beyond loopback.")
+    private @Nullable Path credentialsDirectory;
+
+    @Option(
+            names = OptionDefaults.CONFIG_OPTION,
+            paramLabel = "FILE",
+            description = "A file of option=value lines. GANGWAY_OPTION variables override it.")
+    @Nullable
+    Path configFile;
+
+    @Option(names = "--help", usageHelp = true, description = "Shows this help.")
+    boolean isHelpRequested;
+
+    private final String role;
+
+    protected NodeCommand(String role, int defaultPort) {
+        this.role = role;
+        port = defaultPort;
+    }
+
+    /** Starts the node, which is closed when the process is asked to terminate. */
+    protected abstract AutoCloseable startNode(NodeConfig config) throws Exception;
+
+    /** Parses {@code arguments} and runs the node until the process ends. */
+    public final void runMain(String... arguments) {
+        Thread.setDefaultUncaughtExceptionHandler(NodeCommand::handleUncaughtException);
+        Runtime.getRuntime().exit(createCommandLine(System.getenv()).execute(arguments));
+    }
+
+    final CommandLine createCommandLine(Map<String, String> environment) {
+        return configureErrorReporting(new CommandLine(this))
+                .setCommandName("gangway " + role)
+                .registerConverter(NodeAddress.class, NodeAddress::parse)
+                .setDefaultValueProvider(new OptionDefaults(environment));
+    }
+
+    /** Makes a command report an operator's mistake or an I/O error as one line instead of a stack trace. */
+    public static CommandLine configureErrorReporting(CommandLine commandLine) {
+        return commandLine.setExecutionExceptionHandler((exception, failedCommand, _) -> {
+            Exception cause = exception instanceof UncheckedIOException unchecked ? unchecked.getCause() : exception;
+            if (!(cause instanceof StartupException || cause instanceof IOException)) {
+                throw exception;
+            }
+            // The message of a FileSystemException may be only a path.
+            String message = cause instanceof FileSystemException ? cause.toString() : exception.getMessage();
+            failedCommand.getErr().println("gangway: " + message);
+            return 1;
+        });
+    }
+
+    final NodeConfig createConfig() {
+        if (advertisedHost == null && listenAddress.isAnyLocalAddress()) {
+            throw new StartupException("--advertise is required with --listen " + listenAddress.getHostAddress());
+        }
+        String host = requireNonNullElse(advertisedHost, listenAddress.getHostAddress());
+        return new NodeConfig(
+                requireNonNullElse(name, role + "-" + host + "-" + port),
+                dataDirectory,
+                List.copyOf(managers),
+                listenAddress,
+                host,
+                port,
+                credentialsDirectory == null ? null : Credentials.load(credentialsDirectory));
+    }
+
+    @Override
+    public final Integer call() throws Exception {
+        NodeConfig config = createConfig();
+        Files.createDirectories(dataDirectory);
+        try (FileChannel lockFile = FileChannel.open(dataDirectory.resolve("lock"), CREATE, WRITE)) {
+            if (lockFile.tryLock() == null) {
+                throw new StartupException("another process is using --data-directory " + dataDirectory);
+            }
+            AutoCloseable node = startNode(config);
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> closeNode(node), "shutdown"));
+            LOG.info("Started {} on {}:{}", config.name(), config.advertisedHost(), port);
+            Thread.currentThread().join();
+        }
+        return 0;
+    }
+
+    private static void closeNode(AutoCloseable node) {
+        try {
+            node.close();
+        } catch (Exception exception) {
+            LOG.error("Shutdown failed", exception);
+        }
+    }
+
+    /** A node that has lost one of its service threads would look alive without working, so the process ends. */
+    private static void handleUncaughtException(Thread thread, Throwable failure) {
+        try {
+            LOG.error("Uncaught exception in {}", thread, failure);
+        } finally {
+            if (!thread.isVirtual()) {
+                Runtime.getRuntime().halt(1);
+            }
+        }
+    }
+}

@@ -1,0 +1,11 @@
+/**
+ * Typed messages between nodes. The entry points are {@link RpcEndpoint} and {@link ManagerClient}.
+ *
+ * <p>A message is any record that {@link gangway.rpc.codec.Codec} supports. Messages from one sender arrive in order
+ * and at most once. They may be lost, and then the connection-lost listeners are called. A node decodes only the types
+ * for which it has a handler or expects a reply.
+ */
+@NullMarked
+package gangway.rpc;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,217 @@
+package gangway.transport;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.net.SocketTimeoutException;
+import java.net.StandardSocketOptions;
+import java.nio.ByteBuffer;
+import java.nio.channels.CancelledKeyException;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.SocketChannel;
+import java.util.concurrent.atomic.AtomicBoolean;
+import jdk.net.ExtendedSocketOptions;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One TCP connection. Any thread may send; reading and closing happen on the connection's {@link EventLoop}. */
+final class Connection implements FrameDecoder.Sink {
+    private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+
+    /** Timeouts count ticks instead of time, so that a pause of this process is not attributed to the peer. */
+    private static final int PING_AFTER_TICKS = 2;
+
+    static final int CLOSE_AFTER_TICKS = 10;
+
+    private static final int KEEPALIVE_IDLE_SECONDS = 60;
+    private static final int KEEPALIVE_INTERVAL_SECONDS = 5;
+    private static final int COALESCING_LIMIT_BYTES = 32 << 10;
+    private static final int WRITABLE_LIMIT_BYTES = 1 << 20;
+    private static final long QUEUE_LIMIT_BYTES = 4L * Frame.MAX_PAYLOAD_BYTES;
+
+    private final Transport transport;
+    private final EventLoop loop;
+    private final OutboundQueue outbound = new OutboundQueue();
+    private final FrameDecoder decoder = new FrameDecoder(this);
+
+    /** Set while a thread, a loop task or a pending write-readiness event is responsible for the outbound queue. */
+    private final AtomicBoolean hasWriter = new AtomicBoolean(true);
+
+    private volatile @Nullable SelectionKey key;
+    private volatile @Nullable NodeAddress peer;
+    private volatile @Nullable Handshake peerHandshake;
+    private volatile boolean isAwaitingInput = true;
+    private volatile boolean isClosed;
+    private int silentTickCount;
+
+    /** Creates a connection that queues frames until {@link #attachChannel}. {@code peer} is null if it is inbound. */
+    Connection(Transport transport, EventLoop loop, Frame handshake, @Nullable NodeAddress peer) {
+        this.transport = transport;
+        this.loop = loop;
+        this.peer = peer;
+        outbound.addFrame(handshake);
+    }
+
+    void attachChannel(SocketChannel channel) {
+        loop.submitTask(() -> {
+            try {
+                channel.configureBlocking(false);
+                key = loop.registerChannel(channel, this);
+                channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
+                channel.setOption(StandardSocketOptions.SO_KEEPALIVE, true);
+                channel.setOption(ExtendedSocketOptions.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS);
+                channel.setOption(ExtendedSocketOptions.TCP_KEEPINTERVAL, KEEPALIVE_INTERVAL_SECONDS);
+                if (isClosed) {
+                    channel.close();
+                } else {
+                    flushQueue();
+                }
+            } catch (IOException exception) {
+                closeNow(exception);
+            }
+        });
+    }
+
+    /**
+     * Queues a frame without waking a thread: if the loop is awake it writes the frame together with those that follow,
+     * and otherwise the caller writes it.
+     */
+    void sendFrame(Frame frame) {
+        isAwaitingInput = true;
+        enqueueFrame(frame);
+    }
+
+    private void enqueueFrame(Frame frame) {
+        long queuedBytes = outbound.addFrame(frame);
+        if (queuedBytes > QUEUE_LIMIT_BYTES) {
+            closeLater(new ProtocolException("the peer has not read " + queuedBytes + " queued bytes"));
+        } else if (hasWriter.compareAndSet(false, true)) {
+            if (loop.isAwake() && queuedBytes < COALESCING_LIMIT_BYTES) {
+                loop.submitTask(this::flushQueue);
+            } else {
+                flushQueue();
+            }
+        }
+    }
+
+    private void flushQueue() {
+        SelectionKey attachedKey = requireNonNull(key);
+        try {
+            do {
+                if (!outbound.writeTo((SocketChannel) attachedKey.channel())) {
+                    attachedKey.interestOpsOr(SelectionKey.OP_WRITE);
+                    attachedKey.selector().wakeup();
+                    break;
+                }
+                hasWriter.set(false);
+            } while (outbound.getByteCount() > 0 && hasWriter.compareAndSet(false, true));
+            notifySenders();
+        } catch (IOException | CancelledKeyException exception) {
+            closeLater(exception);
+        }
+    }
+
+    synchronized void awaitWritable() throws InterruptedException {
+        while (!isClosed && outbound.getByteCount() > WRITABLE_LIMIT_BYTES) {
+            wait();
+        }
+    }
+
+    private synchronized void notifySenders() {
+        notifyAll();
+    }
+
+    void handleReadiness(SelectionKey readyKey, ByteBuffer readBuffer) {
+        try {
+            if (readyKey.isWritable()) {
+                readyKey.interestOps(SelectionKey.OP_READ);
+                flushQueue();
+            }
+            if (readyKey.isReadable()) {
+                isAwaitingInput = false;
+                silentTickCount = 0;
+                if (((SocketChannel) readyKey.channel()).read(readBuffer.clear()) < 0) {
+                    throw new EOFException("closed by the peer");
+                }
+                decoder.decodeFrames(readBuffer.flip());
+            }
+        } catch (IOException | RuntimeException exception) {
+            closeNow(exception);
+        }
+    }
+
+    @Override
+    public void onPayload(ByteBuffer payload) throws IOException {
+        if (peerHandshake != null) {
+            transport.deliverFrame(requireNonNull(peer), payload);
+            return;
+        }
+        Handshake handshake = Handshake.decode(payload);
+        peerHandshake = handshake;
+        if (peer == null) {
+            peer = handshake.address();
+            transport.registerInbound(handshake, this);
+        }
+    }
+
+    @Override
+    public void onPing() {
+        enqueueFrame(Frame.PONG);
+    }
+
+    /** Returns whether this connection is known to lead to a process other than the one with {@code bootId}. */
+    boolean isToOtherProcess(long bootId) {
+        Handshake handshake = peerHandshake;
+        return handshake != null && handshake.bootId() != bootId;
+    }
+
+    /** Probes a peer that has been silent since the last send, and closes the connection if it stays silent. */
+    void checkLiveness() {
+        if (!isAwaitingInput && outbound.getByteCount() == 0) {
+            return;
+        }
+        silentTickCount++;
+        if (silentTickCount == PING_AFTER_TICKS) {
+            sendFrame(Frame.PING);
+        } else if (silentTickCount >= CLOSE_AFTER_TICKS) {
+            closeNow(new SocketTimeoutException("the peer did not answer a liveness probe"));
+        }
+    }
+
+    void closeLater(Exception cause) {
+        loop.submitTask(() -> closeNow(cause));
+    }
+
+    void closeNow(Exception cause) {
+        if (isClosed) {
+            return;
+        }
+        isClosed = true;
+        SelectionKey attachedKey = key;
+        if (attachedKey != null) {
+            try {
+                attachedKey.channel().close();
+            } catch (IOException exception) {
+                cause.addSuppressed(exception);
+            }
+        }
+        logClosure(cause);
+        notifySenders();
+        NodeAddress knownPeer = peer;
+        if (knownPeer != null) {
+            transport.removeConnection(knownPeer, this);
+        }
+    }
+
+    private void logClosure(Exception cause) {
+        String message = "Closed the connection with " + (peer == null ? "an unidentified peer" : peer);
+        switch (cause) {
+            case ProtocolException _, SocketTimeoutException _ -> LOG.warn("{}: {}", message, cause.getMessage());
+            case IOException _, CancelledKeyException _ -> LOG.debug(message, cause);
+            default -> LOG.error(message, cause);
+        }
+    }
+}

@@ -1,0 +1,102 @@
+package gangway.transport;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
+import java.nio.channels.SocketChannel;
+import java.time.Duration;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/** One I/O thread, which reads from its connections, finishes their writes and checks their liveness. */
+final class EventLoop implements AutoCloseable {
+    private static final int READ_BUFFER_BYTES = 128 << 10;
+
+    /** Listeners decode nested messages recursively on this thread. */
+    private static final long STACK_BYTES = 16 << 20;
+
+    private final Selector selector = Selector.open();
+    private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+    private final ByteBuffer readBuffer = ByteBuffer.allocate(READ_BUFFER_BYTES);
+    private final Duration tickInterval;
+    private final Thread thread;
+    private volatile boolean isAwake;
+    private volatile boolean isClosed;
+
+    EventLoop(String threadName, Duration tickInterval) throws IOException {
+        this.tickInterval = tickInterval;
+        thread = Thread.ofPlatform()
+                .name(threadName)
+                .daemon()
+                .stackSize(STACK_BYTES)
+                .unstarted(this::runLoop);
+        thread.start();
+    }
+
+    /** Returns whether a task submitted now is likely to run without a thread wake-up. */
+    boolean isAwake() {
+        return isAwake;
+    }
+
+    void submitTask(Runnable task) {
+        tasks.add(task);
+        if (!isAwake) {
+            selector.wakeup();
+        }
+    }
+
+    SelectionKey registerChannel(SocketChannel channel, Connection connection) throws ClosedChannelException {
+        return channel.register(selector, SelectionKey.OP_READ, connection);
+    }
+
+    private void runLoop() {
+        long lastTickNanos = System.nanoTime();
+        try (selector) {
+            while (!isClosed) {
+                // A submitter that still reads true has added its task before the emptiness check below.
+                isAwake = false;
+                if (tasks.isEmpty()) {
+                    selector.select(this::handleReadyKey, tickInterval.toMillis());
+                } else {
+                    selector.selectNow(this::handleReadyKey);
+                }
+                isAwake = true;
+                // The count is fixed first, so that a stream of new tasks cannot starve reads.
+                for (int taskCount = tasks.size(); taskCount > 0; taskCount--) {
+                    tasks.remove().run();
+                }
+                if (System.nanoTime() - lastTickNanos >= tickInterval.toNanos()) {
+                    lastTickNanos = System.nanoTime();
+                    listConnections().forEach(Connection::checkLiveness);
+                }
+            }
+            tasks.forEach(Runnable::run);
+            listConnections().forEach(connection -> connection.closeNow(new ClosedChannelException()));
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    private void handleReadyKey(SelectionKey key) {
+        isAwake = true;
+        ((Connection) key.attachment()).handleReadiness(key, readBuffer);
+    }
+
+    private List<Connection> listConnections() {
+        return selector.keys().stream()
+                .map(key -> (Connection) key.attachment())
+                .toList();
+    }
+
+    @Override
+    public void close() {
+        isClosed = true;
+        selector.wakeup();
+        Uninterruptibles.joinUninterruptibly(thread);
+    }
+}

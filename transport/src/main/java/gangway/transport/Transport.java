@@ -1,0 +1,160 @@
+package gangway.transport;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.BindException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's listening socket and its connections to peers. Thread-safe. */
+public final class Transport implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Transport.class);
+    private static final int ACCEPT_BACKLOG = 4096;
+    private static final Duration ACCEPT_RETRY_DELAY = Duration.ofMillis(200);
+
+    private final TransportConfig config;
+    private final FrameListener listener;
+    private final ServerSocketChannel serverChannel;
+    private final NodeAddress localAddress;
+    private final Frame handshake;
+    private final Thread acceptThread =
+            Thread.ofPlatform().name("accept").daemon().unstarted(this::acceptConnections);
+    private final List<EventLoop> loops = new ArrayList<>();
+    private final AtomicInteger createdConnectionCount = new AtomicInteger();
+
+    /** The connection that carries frames to each peer. If both sides connect at once, each sends on its own. */
+    private final ConcurrentMap<NodeAddress, Connection> connections = new ConcurrentHashMap<>();
+
+    /** Binds the listening socket. Inbound connections wait until {@link #startAccepting}. */
+    public Transport(TransportConfig config, FrameListener listener) throws IOException {
+        this.config = config;
+        this.listener = listener;
+        InetSocketAddress listenAddress = config.listenAddress();
+        serverChannel = ServerSocketChannel.open();
+        try {
+            serverChannel.bind(listenAddress, ACCEPT_BACKLOG);
+        } catch (BindException exception) {
+            serverChannel.close();
+            throw new IOException(
+                    "cannot listen on %s port %s: %s"
+                            .formatted(listenAddress.getHostString(), listenAddress.getPort(), exception.getMessage()),
+                    exception);
+        }
+        localAddress =
+                new NodeAddress(config.advertisedHost(), serverChannel.socket().getLocalPort());
+        handshake = new Handshake(localAddress, ThreadLocalRandom.current().nextLong()).toFrame();
+        Duration tickInterval = config.livenessTimeout().dividedBy(Connection.CLOSE_AFTER_TICKS);
+        for (int index = 0; index < config.ioThreadCount(); index++) {
+            loops.add(new EventLoop("io-" + index, tickInterval));
+        }
+    }
+
+    public void startAccepting() {
+        acceptThread.start();
+    }
+
+    public NodeAddress getLocalAddress() {
+        return localAddress;
+    }
+
+    /** Sends a frame without blocking, and connects first if necessary. A failure is reported to the listener. */
+    public void sendFrame(NodeAddress peer, Frame frame) {
+        Connection connection = connections.get(peer);
+        if (connection == null) {
+            connection = connections.computeIfAbsent(peer, this::openConnection);
+        }
+        connection.sendFrame(frame);
+    }
+
+    /** Blocks while more than 1 MiB is queued for {@code peer}. */
+    public void awaitWritable(NodeAddress peer) throws InterruptedException {
+        Connection connection = connections.get(peer);
+        if (connection != null) {
+            connection.awaitWritable();
+        }
+    }
+
+    private Connection openConnection(NodeAddress peer) {
+        Connection connection = createConnection(peer);
+        Thread.startVirtualThread(() -> {
+            try {
+                SocketChannel channel = SocketChannel.open();
+                try {
+                    int timeoutMillis = (int) config.livenessTimeout().toMillis();
+                    channel.socket().connect(new InetSocketAddress(peer.host(), peer.port()), timeoutMillis);
+                } catch (IOException exception) {
+                    channel.close();
+                    throw exception;
+                }
+                connection.attachChannel(channel);
+            } catch (IOException exception) {
+                connection.closeLater(exception);
+            }
+        });
+        return connection;
+    }
+
+    private Connection createConnection(@Nullable NodeAddress peer) {
+        EventLoop loop = loops.get(Math.floorMod(createdConnectionCount.getAndIncrement(), loops.size()));
+        return new Connection(this, loop, handshake, peer);
+    }
+
+    private void acceptConnections() {
+        while (true) {
+            try {
+                SocketChannel channel = serverChannel.accept();
+                createConnection(null).attachChannel(channel);
+            } catch (ClosedChannelException _) {
+                return;
+            } catch (IOException exception) {
+                LOG.warn("Cannot accept a connection on {}: {}", localAddress, exception.getMessage());
+                Uninterruptibles.sleepUninterruptibly(ACCEPT_RETRY_DELAY);
+            }
+        }
+    }
+
+    void registerInbound(Handshake peerHandshake, Connection connection) {
+        Connection existing = connections.putIfAbsent(peerHandshake.address(), connection);
+        if (existing != null
+                && existing.isToOtherProcess(peerHandshake.bootId())
+                && connections.replace(peerHandshake.address(), existing, connection)) {
+            existing.closeLater(new IOException("the peer restarted"));
+        }
+    }
+
+    void deliverFrame(NodeAddress sender, ByteBuffer payload) {
+        listener.onFrame(sender, payload);
+    }
+
+    void removeConnection(NodeAddress peer, Connection connection) {
+        connections.remove(peer, connection);
+        if (serverChannel.isOpen()) {
+            listener.onConnectionLost(peer);
+        }
+    }
+
+    @Override
+    public void close() {
+        try {
+            serverChannel.close();
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+        Uninterruptibles.joinUninterruptibly(acceptThread);
+        loops.forEach(EventLoop::close);
+    }
+}
