@@ -1,0 +1,134 @@
+package gangway.columnar;
+
+import com.google.common.io.ByteStreams;
+import java.io.DataInput;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the batches that {@link BatchEncoder} writes, into reused buffers. Not thread-safe. */
+@SuppressWarnings("ByteBufferBackingArray") // Each buffer wraps a whole array, so its positions are array indexes.
+public final class BatchDecoder {
+    private final List<ColumnDecoder> columnDecoders = new ArrayList<>();
+
+    /** Returns a batch that refers to {@code bytes} and is valid until the next call. */
+    public Batch decodeBatch(byte[] bytes) {
+        ByteBuffer input = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+        int rowCount = input.getInt();
+        Vector[] columns = new Vector[input.getInt()];
+        for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) {
+            if (columnIndex == columnDecoders.size()) {
+                columnDecoders.add(new ColumnDecoder());
+            }
+            columns[columnIndex] = columnDecoders.get(columnIndex).readColumn(input, rowCount);
+        }
+        return new Batch(rowCount, columns);
+    }
+
+    /** Advances {@code input} by {@code byteCount} and returns its previous position. */
+    private static int skipBytes(ByteBuffer input, int byteCount) {
+        int position = input.position();
+        input.position(position + byteCount);
+        return position;
+    }
+
+    private static final class ColumnDecoder {
+        private boolean[] nulls = {};
+        private long[] longs = {};
+        private double[] doubles = {};
+        private int[] ints = {};
+        private byte[] dictionaryBytes = {};
+        private @Nullable Dictionary dictionary;
+
+        Vector readColumn(ByteBuffer input, int rowCount) {
+            byte tag = input.get();
+            boolean[] flags = input.get() == 0 ? null : readNulls(input, rowCount);
+            return switch (tag) {
+                case BatchEncoder.LONGS -> new LongVector(readLongs(input, rowCount), flags);
+                case BatchEncoder.DOUBLES -> new DoubleVector(readDoubles(input, rowCount), flags);
+                case BatchEncoder.TEXT -> {
+                    ints = Buffers.ensureCapacity(ints, rowCount + 1);
+                    yield readText(input, rowCount, ints).withNulls(flags);
+                }
+                case BatchEncoder.DICTIONARY -> {
+                    Dictionary entries = readDictionary(input);
+                    yield new DictionaryVector(readCodes(input, rowCount), entries, flags);
+                }
+                case BatchEncoder.OBJECTS -> new ObjectVector(readObjects(input, rowCount), flags);
+                default -> throw new IllegalArgumentException("unknown column tag " + tag);
+            };
+        }
+
+        private boolean[] readNulls(ByteBuffer input, int rowCount) {
+            nulls = Buffers.ensureCapacity(nulls, rowCount);
+            byte[] bytes = input.array();
+            int offset = skipBytes(input, Math.ceilDiv(rowCount, Byte.SIZE));
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                nulls[rowIndex] = ((bytes[offset + (rowIndex >> 3)] >> (rowIndex & 7)) & 1) != 0;
+            }
+            return nulls;
+        }
+
+        private long[] readLongs(ByteBuffer input, int count) {
+            longs = Buffers.ensureCapacity(longs, count);
+            long base = input.getLong();
+            int width = input.get();
+            PackedIntegers.unpackValues(input.array(), skipBytes(input, count * width), width, base, count, longs);
+            return longs;
+        }
+
+        private int[] readCodes(ByteBuffer input, int rowCount) {
+            ints = Buffers.ensureCapacity(ints, rowCount);
+            skipBytes(input, Long.BYTES); // The base of codes is 0.
+            int width = input.get();
+            PackedIntegers.unpackDistances(input.array(), skipBytes(input, rowCount * width), width, rowCount, ints);
+            return ints;
+        }
+
+        private double[] readDoubles(ByteBuffer input, int rowCount) {
+            doubles = Buffers.ensureCapacity(doubles, rowCount);
+            input.asDoubleBuffer().get(doubles, 0, rowCount);
+            skipBytes(input, rowCount * Double.BYTES);
+            return doubles;
+        }
+
+        private TextVector readText(ByteBuffer input, int rowCount, int[] offsets) {
+            long[] lengths = readLongs(input, rowCount);
+            int offset = input.position();
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                offsets[rowIndex] = offset;
+                offset += (int) lengths[rowIndex];
+            }
+            offsets[rowCount] = offset;
+            input.position(offset);
+            return new TextVector(input.array(), offsets, null);
+        }
+
+        /** Returns the previous batch's object if the entries are the same, which keeps consumers' caches valid. */
+        private Dictionary readDictionary(ByteBuffer input) {
+            int size = input.getInt();
+            int start = skipBytes(input, input.getInt());
+            int end = input.position();
+            if (dictionary == null
+                    || dictionary.getSize() != size
+                    || !Arrays.equals(input.array(), start, end, dictionaryBytes, 0, dictionaryBytes.length)) {
+                dictionaryBytes = Arrays.copyOfRange(input.array(), start, end);
+                ByteBuffer entries = ByteBuffer.wrap(dictionaryBytes).order(ByteOrder.LITTLE_ENDIAN);
+                dictionary = new Dictionary(readText(entries, size, new int[size + 1]), size);
+            }
+            return dictionary;
+        }
+
+        private static @Nullable Object[] readObjects(ByteBuffer input, int rowCount) {
+            DataInput values = ByteStreams.newDataInput(input.array(), skipBytes(input, input.getInt()));
+            @Nullable Object[] objects = new Object[rowCount];
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                objects[rowIndex] = ValueCodec.readValue(values);
+            }
+            return objects;
+        }
+    }
+}

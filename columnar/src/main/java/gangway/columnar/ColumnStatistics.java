@@ -1,0 +1,48 @@
+package gangway.columnar;
+
+/**
+ * A mergeable summary of a column, for cost estimates only. {@link StatisticsCollector} builds it.
+ *
+ * @param valueBytes the total size of the non-null values in memory
+ * @param minimum the least finite value of a number, or of a date or time in its {@link TypeKind} unit; greater than
+ *     {@code maximum} if there is none
+ * @param distinctSketch the registers of a HyperLogLog sketch over {@link KeyHash}
+ */
+public record ColumnStatistics(long nullCount, long valueBytes, double minimum, double maximum, byte[] distinctSketch) {
+    /** Gives a standard error of 6.5%, and keeps the statistics of a write small enough for the log. */
+    static final int REGISTER_COUNT = 256;
+
+    public static final ColumnStatistics EMPTY =
+            new ColumnStatistics(0, 0, Double.MAX_VALUE, -Double.MAX_VALUE, new byte[REGISTER_COUNT]);
+
+    public boolean hasRange() {
+        return minimum <= maximum;
+    }
+
+    /** Returns the statistics of the rows of both summaries. */
+    public ColumnStatistics merge(ColumnStatistics other) {
+        byte[] registers = new byte[REGISTER_COUNT];
+        for (int index = 0; index < REGISTER_COUNT; index++) {
+            registers[index] = (byte) Math.max(distinctSketch[index], other.distinctSketch[index]);
+        }
+        return new ColumnStatistics(
+                nullCount + other.nullCount,
+                valueBytes + other.valueBytes,
+                Math.min(minimum, other.minimum),
+                Math.max(maximum, other.maximum),
+                registers);
+    }
+
+    public double estimateDistinctCount() {
+        double inverseSum = 0;
+        int emptyCount = 0;
+        for (byte rank : distinctSketch) {
+            inverseSum += Math.scalb(1.0, -rank);
+            emptyCount += rank == 0 ? 1 : 0;
+        }
+        double biasCorrection = 0.7213 / (1 + 1.079 / REGISTER_COUNT);
+        double estimate = biasCorrection * REGISTER_COUNT * REGISTER_COUNT / inverseSum;
+        boolean isSmall = estimate <= 2.5 * REGISTER_COUNT && emptyCount > 0;
+        return isSmall ? REGISTER_COUNT * Math.log((double) REGISTER_COUNT / emptyCount) : estimate;
+    }
+}
