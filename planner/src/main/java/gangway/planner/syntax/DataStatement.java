@@ -1,0 +1,40 @@
+package gangway.planner.syntax;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A statement other than a query that reads or writes rows. An empty {@code columnNames} means all columns. */
+public sealed interface DataStatement extends Statement {
+    /** An {@code INSERT}. {@code source} is null for {@code DEFAULT VALUES}. */
+    record Insert(
+            List<Query.CommonTable> commonTables,
+            QualifiedName table,
+            List<String> columnNames,
+            @Nullable Query source) implements DataStatement {}
+
+    record Update(
+            List<Query.CommonTable> commonTables,
+            FromItem.TableReference table,
+            List<Assignment> assignments,
+            List<FromItem> from,
+            @Nullable SqlExpression where)
+            implements DataStatement {}
+
+    record Assignment(String columnName, SqlExpression value, int position) {}
+
+    record Delete(
+            List<Query.CommonTable> commonTables,
+            FromItem.TableReference table,
+            List<FromItem> using,
+            @Nullable SqlExpression where)
+            implements DataStatement {}
+
+    /** {@code COPY ... FROM STDIN}. Options in the syntax without parentheses have their current names. */
+    record CopyFrom(QualifiedName table, List<String> columnNames, List<Option> options) implements DataStatement {}
+
+    /** {@code COPY ... TO STDOUT}. The form that names a table has the equivalent query. */
+    record CopyTo(NestedStatement query, List<Option> options) implements DataStatement {}
+
+    /** {@code EXPLAIN}. The keywords {@code ANALYZE} and {@code VERBOSE} become options. */
+    record Explain(NestedStatement target, List<Option> options) implements DataStatement {}
+}

@@ -1,0 +1,169 @@
+package gangway.planner.syntax;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import gangway.columnar.SqlError;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.planner.syntax.DataStatement.Assignment;
+import gangway.planner.syntax.DataStatement.CopyFrom;
+import gangway.planner.syntax.DataStatement.CopyTo;
+import gangway.planner.syntax.DataStatement.Delete;
+import gangway.planner.syntax.DataStatement.Insert;
+import gangway.planner.syntax.DataStatement.Update;
+import gangway.planner.syntax.FromItem.Alias;
+import gangway.planner.syntax.FromItem.TableReference;
+import gangway.planner.syntax.Query.CommonTable;
+import gangway.planner.syntax.SqlExpression.RowValue;
+import gangway.planner.syntax.Token.Kind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Parses queries, {@code INSERT}, {@code UPDATE}, {@code DELETE} and {@code COPY}. */
+final class DataStatementParser {
+    private final TokenCursor tokens;
+    private final QueryParser queries;
+    private final ExpressionParser expressions;
+
+    DataStatementParser(TokenCursor tokens, QueryParser queries) {
+        this.tokens = tokens;
+        this.queries = queries;
+        this.expressions = queries.getExpressionParser();
+    }
+
+    Statement parseQueryOrWrite() {
+        List<CommonTable> commonTables = queries.parseOptionalWith();
+        Statement statement;
+        if (tokens.accept("insert")) {
+            statement = parseInsert(commonTables);
+        } else if (tokens.accept("update")) {
+            TableReference table = parseTargetTable();
+            tokens.expect("set");
+            List<Assignment> assignments =
+                    ImmutableList.copyOf(Iterables.concat(tokens.parseList(this::parseAssignments)));
+            statement = new Update(
+                    commonTables,
+                    table,
+                    assignments,
+                    queries.parseOptionalFromList("from"),
+                    expressions.parseOptionalClause("where"));
+        } else if (tokens.accept("delete")) {
+            tokens.expect("from");
+            statement = new Delete(
+                    commonTables,
+                    parseTargetTable(),
+                    queries.parseOptionalFromList("using"),
+                    expressions.parseOptionalClause("where"));
+        } else {
+            return queries.parseQueryAfter(commonTables);
+        }
+        tokens.rejectFeature("returning");
+        return statement;
+    }
+
+    private Insert parseInsert(List<CommonTable> commonTables) {
+        tokens.expect("into");
+        QualifiedName table = tokens.parseQualifiedName();
+        if (tokens.accept("as")) {
+            tokens.parseIdentifier();
+        }
+        List<String> columnNames = queries.isAtSubquery() ? List.of() : tokens.parseOptionalColumnNames();
+        Query source = columnNames.isEmpty() && tokens.accept("default", "values") ? null : queries.parseQuery();
+        tokens.rejectFeature("on", "conflict");
+        return new Insert(commonTables, table, columnNames, source);
+    }
+
+    private TableReference parseTargetTable() {
+        tokens.accept("only");
+        QualifiedName name = tokens.parseQualifiedName();
+        boolean hasAlias = tokens.accept("as") || (tokens.peek().isIdentifier() && !tokens.isAt("set"));
+        return new TableReference(name, hasAlias ? new Alias(tokens.parseIdentifier(), List.of()) : null);
+    }
+
+    /** Parses {@code a = x} or {@code (a, b) = (x, y)}. */
+    private List<Assignment> parseAssignments() {
+        int position = tokens.getPosition();
+        boolean isRow = tokens.isAt("(");
+        List<String> names = isRow ? tokens.parseColumnNames() : List.of(tokens.parseIdentifier());
+        tokens.expect("=");
+        SqlExpression value = expressions.parseExpression();
+        if (!isRow) {
+            return List.of(new Assignment(names.getFirst(), value, position));
+        }
+        if (!(value instanceof RowValue row)) {
+            throw SqlText.createUnsupported(
+                    "a multiple-column assignment whose source is not a row constructor", value.position());
+        }
+        if (row.fields().size() != names.size()) {
+            throw SqlText.createError(
+                    SqlState.SYNTAX_ERROR, "number of columns does not match number of values", position);
+        }
+        return IntStream.range(0, names.size())
+                .mapToObj(index -> new Assignment(names.get(index), row.fields().get(index), position))
+                .toList();
+    }
+
+    Statement parseCopy() {
+        tokens.expect("copy");
+        if (tokens.isAt("(")) {
+            NestedStatement query = tokens.parseParenthesized(() -> tokens.captureStatement(queries::parseQuery));
+            tokens.expect("to");
+            return new CopyTo(query, parseStreamAndOptions("stdout"));
+        }
+        QualifiedName table = tokens.parseQualifiedName();
+        List<String> columnNames = tokens.parseOptionalColumnNames();
+        if (tokens.expectAny("from", "to").equals("from")) {
+            return new CopyFrom(table, columnNames, parseStreamAndOptions("stdin"));
+        }
+        String text = "SELECT %s FROM %s"
+                .formatted(
+                        columnNames.isEmpty() ? "*" : joinIdentifiers(columnNames, ", "),
+                        joinIdentifiers(table.parts(), "."));
+        return new CopyTo(
+                new NestedStatement(SqlParser.parseStatement(text), text, 0), parseStreamAndOptions("stdout"));
+    }
+
+    private static String joinIdentifiers(List<String> names, String separator) {
+        return names.stream().map(SqlText::quoteIdentifier).collect(Collectors.joining(separator));
+    }
+
+    private List<Option> parseStreamAndOptions(String streamName) {
+        if (tokens.peek().kind() == Kind.STRING || tokens.isAt("program")) {
+            SqlError error = tokens.createUnsupported("COPY with a file or program on the server")
+                    .getError();
+            throw new SqlException(error.withHint("Use psql's \\copy or gangway load."));
+        }
+        tokens.expect(streamName);
+        tokens.accept("with");
+        List<Option> options = new ArrayList<>(tokens.isAt("(") ? tokens.parseOptions() : List.of());
+        while (!tokens.isAtStatementEnd()) {
+            if (tokens.isAt("where")) {
+                throw tokens.createUnsupported("COPY with WHERE");
+            }
+            options.add(parseUnparenthesizedOption());
+        }
+        return List.copyOf(options);
+    }
+
+    private Option parseUnparenthesizedOption() {
+        int position = tokens.getPosition();
+        if (tokens.isAtAny("csv", "binary")) {
+            return new Option("format", List.of(tokens.next().value()), position);
+        }
+        if (tokens.isAtAny("header", "freeze")) {
+            return new Option(tokens.next().value(), List.of(), position);
+        }
+        if (tokens.accept("force")) {
+            String name = tokens.accept("not", "null") ? "not_null" : tokens.expectAny("quote", "null");
+            return new Option(
+                    "force_" + name,
+                    tokens.accept("*") ? List.of("*") : tokens.parseList(tokens::parseIdentifier),
+                    position);
+        }
+        String name = tokens.expectAny("delimiter", "null", "quote", "escape", "encoding");
+        tokens.accept("as");
+        return new Option(name, List.of(tokens.parseString()), position);
+    }
+}

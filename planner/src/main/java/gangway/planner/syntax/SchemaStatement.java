@@ -1,0 +1,82 @@
+package gangway.planner.syntax;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A statement that defines schemas, tables or views. */
+public sealed interface SchemaStatement extends Statement {
+    /** {@code CREATE TABLE}. {@code constraints} includes those written on a column, other than {@code NOT NULL}. */
+    record CreateTable(
+            QualifiedName name,
+            boolean isTemporary,
+            boolean ifNotExists,
+            List<ColumnSpecification> columns,
+            List<Constraint> constraints,
+            TableLayout layout)
+            implements SchemaStatement {}
+
+    record CreateTableAs(
+            QualifiedName name,
+            boolean isTemporary,
+            boolean ifNotExists,
+            List<String> columnNames,
+            TableLayout layout,
+            NestedStatement query,
+            boolean withData)
+            implements SchemaStatement {}
+
+    record CreateView(QualifiedName name, boolean orReplace, List<String> columnNames, NestedStatement query)
+            implements SchemaStatement {}
+
+    record CreateSchema(
+            String name, boolean ifNotExists, @Nullable String owner) implements SchemaStatement {}
+
+    record CreateIndex(@Nullable String name, boolean isUnique, QualifiedName table, List<String> columnNames)
+            implements SchemaStatement {}
+
+    record Drop(ObjectKind kind, List<QualifiedName> names, boolean ifExists, boolean isCascade)
+            implements SchemaStatement {}
+
+    /** {@code ALTER TABLE}, {@code ALTER VIEW} or {@code ALTER SCHEMA}. */
+    record Alter(ObjectKind kind, QualifiedName name, boolean ifExists, List<AlterAction> actions)
+            implements SchemaStatement {}
+
+    record Truncate(List<QualifiedName> tables) implements SchemaStatement {}
+
+    /** {@code COMMENT ON}. For a column, {@code name} is its table. A null {@code text} removes the comment. */
+    record Comment(
+            ObjectKind kind,
+            QualifiedName name,
+            @Nullable String columnName,
+            @Nullable String text) implements SchemaStatement {}
+
+    /** {@code ANALYZE} or {@code VACUUM}, as {@code commandTag} says. */
+    record Maintain(String commandTag, List<QualifiedName> tables) implements SchemaStatement {}
+
+    enum ObjectKind {
+        TABLE,
+        VIEW,
+        SCHEMA,
+        INDEX
+    }
+
+    /** A column definition. {@code defaultText} is the source text of its default expression. */
+    record ColumnSpecification(
+            String name,
+            TypeName type,
+            boolean isNotNull,
+            @Nullable String defaultText) {}
+
+    record Constraint(
+            ConstraintKind kind, @Nullable String name, List<String> columnNames, boolean isEnforced, int position) {}
+
+    enum ConstraintKind {
+        PRIMARY_KEY,
+        UNIQUE,
+        FOREIGN_KEY,
+        CHECK
+    }
+
+    /** The {@code WITH (...)} and {@code DISTRIBUTED} clauses. Each is optional. */
+    record TableLayout(List<Option> options, List<String> distributionColumns, boolean isReplicated) {}
+}

@@ -1,0 +1,247 @@
+package gangway.planner.syntax;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import gangway.planner.syntax.SchemaStatement.Alter;
+import gangway.planner.syntax.SchemaStatement.ColumnSpecification;
+import gangway.planner.syntax.SchemaStatement.Comment;
+import gangway.planner.syntax.SchemaStatement.Constraint;
+import gangway.planner.syntax.SchemaStatement.CreateIndex;
+import gangway.planner.syntax.SchemaStatement.CreateSchema;
+import gangway.planner.syntax.SchemaStatement.CreateTable;
+import gangway.planner.syntax.SchemaStatement.CreateTableAs;
+import gangway.planner.syntax.SchemaStatement.CreateView;
+import gangway.planner.syntax.SchemaStatement.Drop;
+import gangway.planner.syntax.SchemaStatement.Maintain;
+import gangway.planner.syntax.SchemaStatement.ObjectKind;
+import gangway.planner.syntax.SchemaStatement.TableLayout;
+import gangway.planner.syntax.SchemaStatement.Truncate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Parses the statements of {@link SchemaStatement}. */
+final class SchemaStatementParser {
+    private static final Set<String> UNSUPPORTED_OBJECT_KEYWORDS = Set.of(
+            "aggregate",
+            "cast",
+            "collation",
+            "database",
+            "default",
+            "domain",
+            "extension",
+            "foreign",
+            "function",
+            "operator",
+            "policy",
+            "procedure",
+            "publication",
+            "role",
+            "rule",
+            "sequence",
+            "server",
+            "statistics",
+            "subscription",
+            "system",
+            "tablespace",
+            "trigger",
+            "type");
+
+    private final TokenCursor tokens;
+    private final QueryParser queries;
+    private final TableElementParser elements;
+
+    SchemaStatementParser(TokenCursor tokens, QueryParser queries) {
+        this.tokens = tokens;
+        this.queries = queries;
+        this.elements = new TableElementParser(tokens, queries.getExpressionParser());
+    }
+
+    SchemaStatement parseStatement() {
+        String verb = tokens.next().value();
+        return switch (verb) {
+            case "create" -> parseCreate();
+            case "alter" -> parseAlter();
+            case "drop" -> parseDrop();
+            case "truncate" -> parseTruncate();
+            case "comment" -> parseComment();
+            default -> parseMaintain(verb.equals("vacuum") ? "VACUUM" : "ANALYZE");
+        };
+    }
+
+    private ObjectKind parseObjectKind(String command) {
+        tokens.rejectFeature("materialized", "view");
+        if (UNSUPPORTED_OBJECT_KEYWORDS.contains(tokens.peek().getSyntax())) {
+            throw tokens.createUnsupported(
+                    command + " " + Ascii.toUpperCase(tokens.peek().value()));
+        }
+        return ObjectKind.valueOf(Ascii.toUpperCase(tokens.expectAny("table", "view", "schema", "index")));
+    }
+
+    private SchemaStatement parseCreate() {
+        if (tokens.accept("unique", "index")) {
+            return parseCreateIndex(true);
+        }
+        boolean orReplace = tokens.accept("or", "replace");
+        tokens.acceptAny("global", "local", "unlogged");
+        boolean isTemporary = tokens.acceptAny("temporary", "temp");
+        ObjectKind kind = parseObjectKind("CREATE");
+        if (orReplace && kind != ObjectKind.VIEW) {
+            throw tokens.createUnsupported("CREATE OR REPLACE " + kind);
+        }
+        if (isTemporary && kind != ObjectKind.TABLE) {
+            throw tokens.createUnsupported("CREATE TEMPORARY " + kind);
+        }
+        return switch (kind) {
+            case TABLE -> parseCreateTable(isTemporary);
+            case VIEW ->
+                new CreateView(
+                        tokens.parseQualifiedName(),
+                        orReplace,
+                        tokens.parseOptionalColumnNames(),
+                        parseDefiningQuery());
+            case INDEX -> parseCreateIndex(false);
+            case SCHEMA -> {
+                boolean ifNotExists = tokens.accept("if", "not", "exists");
+                yield new CreateSchema(
+                        tokens.parseIdentifier(),
+                        ifNotExists,
+                        tokens.accept("authorization") ? tokens.parseIdentifier() : null);
+            }
+        };
+    }
+
+    private NestedStatement parseDefiningQuery() {
+        tokens.expect("as");
+        return tokens.captureStatement(queries::parseQuery);
+    }
+
+    private SchemaStatement parseCreateTable(boolean isTemporary) {
+        boolean ifNotExists = tokens.accept("if", "not", "exists");
+        QualifiedName name = tokens.parseQualifiedName();
+        if (!tokens.isAt("(") || tokens.peek(2).matches(",") || tokens.peek(2).matches(")")) {
+            List<String> columnNames = tokens.parseOptionalColumnNames();
+            TableLayout layout = parseLayout();
+            NestedStatement query = parseDefiningQuery();
+            boolean withData = tokens.accept("with", "data") || !tokens.accept("with", "no", "data");
+            return new CreateTableAs(
+                    name,
+                    isTemporary,
+                    ifNotExists,
+                    columnNames,
+                    tokens.isAt("distributed") ? parseDistribution(layout.options()) : layout,
+                    query,
+                    withData);
+        }
+        List<ColumnSpecification> columns = new ArrayList<>();
+        List<Constraint> constraints = new ArrayList<>();
+        tokens.expect("(");
+        do {
+            if (tokens.isAt("like")) {
+                throw tokens.createUnsupported("CREATE TABLE with LIKE");
+            }
+            if (elements.isAtConstraint()) {
+                constraints.add(elements.parseTableConstraint());
+            } else {
+                columns.add(elements.parseColumn(constraints));
+            }
+        } while (tokens.accept(","));
+        tokens.expect(")");
+        return new CreateTable(
+                name, isTemporary, ifNotExists, List.copyOf(columns), List.copyOf(constraints), parseLayout());
+    }
+
+    private TableLayout parseLayout() {
+        tokens.rejectFeature("partition", "by");
+        tokens.rejectFeature("inherits");
+        List<Option> options = tokens.accept("with") ? tokens.parseOptions() : List.of();
+        tokens.accept("on", "commit", "preserve", "rows");
+        tokens.rejectFeature("on", "commit");
+        return parseDistribution(options);
+    }
+
+    private TableLayout parseDistribution(List<Option> options) {
+        String method = tokens.accept("distributed") ? tokens.expectAny("by", "replicated", "randomly") : "randomly";
+        return new TableLayout(
+                options, method.equals("by") ? tokens.parseColumnNames() : List.of(), method.equals("replicated"));
+    }
+
+    private CreateIndex parseCreateIndex(boolean isUnique) {
+        tokens.accept("concurrently");
+        tokens.accept("if", "not", "exists");
+        String name = tokens.isAt("on") ? null : tokens.parseIdentifier();
+        tokens.expect("on");
+        QualifiedName table = tokens.parseQualifiedName();
+        if (tokens.accept("using")) {
+            tokens.parseIdentifier();
+        }
+        return new CreateIndex(name, isUnique, table, tokens.parseParenthesizedList(() -> {
+            String columnName = tokens.parseIdentifier();
+            tokens.acceptAny("asc", "desc");
+            return columnName;
+        }));
+    }
+
+    private Alter parseAlter() {
+        ObjectKind kind = parseObjectKind("ALTER");
+        boolean ifExists = tokens.accept("if", "exists");
+        tokens.accept("only");
+        QualifiedName name = tokens.parseQualifiedName();
+        return new Alter(
+                kind,
+                name,
+                ifExists,
+                ImmutableList.copyOf(Iterables.concat(tokens.parseList(elements::parseAlterActions))));
+    }
+
+    private Drop parseDrop() {
+        ObjectKind kind = parseObjectKind("DROP");
+        boolean ifExists = tokens.accept("if", "exists");
+        return new Drop(kind, tokens.parseList(tokens::parseQualifiedName), ifExists, elements.parseDropBehavior());
+    }
+
+    private Truncate parseTruncate() {
+        tokens.accept("table");
+        tokens.accept("only");
+        List<QualifiedName> tables = tokens.parseList(tokens::parseQualifiedName);
+        if (tokens.acceptAny("restart", "continue")) {
+            tokens.expect("identity");
+        }
+        elements.parseDropBehavior();
+        return new Truncate(tables);
+    }
+
+    private Comment parseComment() {
+        tokens.expect("on");
+        if (!tokens.accept("column")) {
+            return new Comment(parseObjectKind("COMMENT ON"), tokens.parseQualifiedName(), null, parseCommentText());
+        }
+        int position = tokens.getPosition();
+        List<String> tableParts = new ArrayList<>();
+        do {
+            tableParts.add(tokens.parseLabel());
+            tokens.expect(".");
+        } while (tokens.peek(1).matches("."));
+        return new Comment(
+                ObjectKind.TABLE,
+                TokenCursor.createQualifiedName(tableParts, position),
+                tokens.parseLabel(),
+                parseCommentText());
+    }
+
+    private @Nullable String parseCommentText() {
+        tokens.expect("is");
+        return tokens.accept("null") ? null : tokens.parseString();
+    }
+
+    private Maintain parseMaintain(String commandTag) {
+        if (tokens.isAt("(")) {
+            tokens.parseOptions();
+        }
+        List.of("full", "freeze", "verbose", "analyze").forEach(tokens::accept);
+        return new Maintain(
+                commandTag, tokens.isAtStatementEnd() ? List.of() : tokens.parseList(tokens::parseQualifiedName));
+    }
+}

@@ -1,0 +1,196 @@
+package gangway.planner.syntax;
+
+import com.google.common.base.Ascii;
+import gangway.planner.syntax.SessionStatement.Begin;
+import gangway.planner.syntax.SessionStatement.CloseCursor;
+import gangway.planner.syntax.SessionStatement.Commit;
+import gangway.planner.syntax.SessionStatement.Deallocate;
+import gangway.planner.syntax.SessionStatement.DeclareCursor;
+import gangway.planner.syntax.SessionStatement.DiscardAll;
+import gangway.planner.syntax.SessionStatement.Execute;
+import gangway.planner.syntax.SessionStatement.Fetch;
+import gangway.planner.syntax.SessionStatement.Prepare;
+import gangway.planner.syntax.SessionStatement.ReleaseSavepoint;
+import gangway.planner.syntax.SessionStatement.ResetAll;
+import gangway.planner.syntax.SessionStatement.Rollback;
+import gangway.planner.syntax.SessionStatement.RollbackToSavepoint;
+import gangway.planner.syntax.SessionStatement.Savepoint;
+import gangway.planner.syntax.SessionStatement.SetSetting;
+import gangway.planner.syntax.SessionStatement.SetTransaction;
+import gangway.planner.syntax.SessionStatement.Show;
+import gangway.planner.syntax.SessionStatement.TransactionModes;
+import gangway.planner.syntax.Token.Kind;
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Parses the statements of {@link SessionStatement}. */
+final class SessionStatementParser {
+    private final TokenCursor tokens;
+    private final QueryParser queries;
+
+    SessionStatementParser(TokenCursor tokens, QueryParser queries) {
+        this.tokens = tokens;
+        this.queries = queries;
+    }
+
+    SessionStatement parseStatement() {
+        String verb = tokens.next().value();
+        return switch (verb) {
+            case "set" -> parseSet();
+            case "reset" ->
+                tokens.accept("all") ? new ResetAll() : new SetSetting(parseSettingName(), List.of(), false);
+            case "show" -> new Show(parseSettingName());
+            case "begin", "start" -> {
+                tokens.acceptAny("work", "transaction");
+                yield new Begin(parseTransactionModes());
+            }
+            case "commit", "end" -> {
+                parseTransactionEnd();
+                yield new Commit();
+            }
+            case "rollback", "abort" -> {
+                parseTransactionEnd();
+                yield tokens.accept("to") ? new RollbackToSavepoint(parseSavepointName()) : new Rollback();
+            }
+            case "savepoint" -> new Savepoint(tokens.parseIdentifier());
+            case "release" -> new ReleaseSavepoint(parseSavepointName());
+            case "declare" -> parseDeclare();
+            case "fetch", "move" -> parseFetch(verb.equals("move"));
+            case "close" -> new CloseCursor(parseNameOrAll());
+            case "prepare" -> parsePrepare();
+            case "execute" -> parseExecute();
+            case "deallocate" -> {
+                tokens.accept("prepare");
+                yield new Deallocate(parseNameOrAll());
+            }
+            case "discard" -> {
+                tokens.expect("all");
+                yield new DiscardAll();
+            }
+            default -> throw new IllegalArgumentException("no session statement starts with " + verb);
+        };
+    }
+
+    private SessionStatement parseSet() {
+        if (tokens.accept("session", "characteristics", "as", "transaction")) {
+            return new SetTransaction(parseTransactionModes(), true);
+        }
+        boolean isLocal = tokens.accept("local");
+        if (!isLocal && !tokens.isAt("session", "authorization")) {
+            tokens.accept("session");
+        }
+        if (tokens.accept("transaction")) {
+            return new SetTransaction(parseTransactionModes(), false);
+        }
+        boolean isSpecialSyntax = tokens.isAtAny("time", "session", "role", "schema", "names");
+        String name = parseSettingName();
+        if (!tokens.acceptAny("to", "=") && !isSpecialSyntax) {
+            throw tokens.createSyntaxError();
+        }
+        boolean isReset = tokens.accept("default") || (isSpecialSyntax && tokens.acceptAny("local", "none"));
+        return new SetSetting(name, isReset ? List.of() : tokens.parseList(tokens::parseOptionValue), isLocal);
+    }
+
+    private String parseSettingName() {
+        if (tokens.accept("time", "zone")) {
+            return "timezone";
+        }
+        if (tokens.accept("transaction", "isolation", "level")) {
+            return "transaction_isolation";
+        }
+        if (tokens.accept("session", "authorization")) {
+            return "session_authorization";
+        }
+        if (tokens.accept("schema")) {
+            return "search_path";
+        }
+        if (tokens.accept("names")) {
+            return "client_encoding";
+        }
+        StringJoiner name = new StringJoiner(".");
+        do {
+            name.add(tokens.parseLabel());
+        } while (tokens.accept("."));
+        return Ascii.toLowerCase(name.toString());
+    }
+
+    private TransactionModes parseTransactionModes() {
+        String isolationLevel = null;
+        Boolean isReadOnly = null;
+        while (!tokens.isAtStatementEnd()) {
+            if (tokens.accept("isolation", "level")) {
+                isolationLevel = switch (tokens.expectAny("serializable", "repeatable", "read")) {
+                    case "repeatable" -> "repeatable " + tokens.expectAny("read");
+                    case "read" -> "read " + tokens.expectAny("committed", "uncommitted");
+                    default -> "serializable";
+                };
+            } else if (tokens.accept("read")) {
+                isReadOnly = tokens.expectAny("only", "write").equals("only");
+            } else {
+                tokens.accept("not");
+                tokens.expect("deferrable");
+            }
+            tokens.accept(",");
+        }
+        return new TransactionModes(isolationLevel, isReadOnly);
+    }
+
+    private void parseTransactionEnd() {
+        tokens.acceptAny("work", "transaction");
+        tokens.rejectFeature("and", "chain");
+        tokens.accept("and", "no", "chain");
+    }
+
+    private String parseSavepointName() {
+        tokens.accept("savepoint");
+        return tokens.parseIdentifier();
+    }
+
+    private @Nullable String parseNameOrAll() {
+        return tokens.accept("all") ? null : tokens.parseIdentifier();
+    }
+
+    private DeclareCursor parseDeclare() {
+        String name = tokens.parseIdentifier();
+        boolean isBinary = tokens.accept("binary");
+        tokens.acceptAny("insensitive", "asensitive");
+        tokens.rejectFeature("scroll");
+        tokens.accept("no", "scroll");
+        tokens.expect("cursor");
+        boolean isHoldable = !tokens.accept("without", "hold") && tokens.accept("with", "hold");
+        tokens.expect("for");
+        return new DeclareCursor(name, isBinary, isHoldable, tokens.captureStatement(queries::parseQuery));
+    }
+
+    private Fetch parseFetch(boolean isMove) {
+        tokens.acceptAny("next", "forward");
+        if (tokens.isAtAny("prior", "first", "last", "absolute", "relative", "backward", "-")) {
+            throw tokens.createUnsupported("a cursor direction other than FORWARD");
+        }
+        long rowCount = 1;
+        if (tokens.accept("all")) {
+            rowCount = Long.MAX_VALUE;
+        } else if (tokens.peek().kind() == Kind.NUMBER) {
+            rowCount = tokens.parseUnsignedInteger();
+        }
+        tokens.acceptAny("from", "in");
+        return new Fetch(tokens.parseIdentifier(), rowCount, isMove);
+    }
+
+    private Prepare parsePrepare() {
+        String name = tokens.parseIdentifier();
+        List<TypeName> types =
+                tokens.isAt("(") ? tokens.parseParenthesizedList(new TypeParser(tokens)::parseType) : List.of();
+        tokens.expect("as");
+        return new Prepare(
+                name, types, tokens.captureStatement(new DataStatementParser(tokens, queries)::parseQueryOrWrite));
+    }
+
+    private Execute parseExecute() {
+        String name = tokens.parseIdentifier();
+        Supplier<String> argumentParser = () -> tokens.captureText(queries.getExpressionParser()::parseExpression);
+        return new Execute(name, tokens.isAt("(") ? tokens.parseParenthesizedList(argumentParser) : List.of());
+    }
+}

@@ -1,0 +1,45 @@
+package gangway.planner.syntax;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The contents of {@code OVER} or of a {@code WINDOW} item.
+ *
+ * @param baseName the named window that this one extends
+ * @param isReference whether this is {@code OVER name}, which also inherits the frame
+ */
+public record WindowSpecification(
+        @Nullable String baseName,
+        boolean isReference,
+        List<SqlExpression> partitionBy,
+        List<SortItem> orderBy,
+        @Nullable Frame frame,
+        int position) {
+
+    public record Frame(Unit unit, Bound start, Bound end, Exclusion exclusion) {}
+
+    public record Bound(BoundKind kind, @Nullable SqlExpression offset) {}
+
+    public enum Unit {
+        ROWS,
+        RANGE,
+        GROUPS
+    }
+
+    /** In frame order. */
+    public enum BoundKind {
+        UNBOUNDED_PRECEDING,
+        PRECEDING,
+        CURRENT_ROW,
+        FOLLOWING,
+        UNBOUNDED_FOLLOWING
+    }
+
+    public enum Exclusion {
+        NO_OTHERS,
+        CURRENT_ROW,
+        GROUP,
+        TIES
+    }
+}
