@@ -1,0 +1,70 @@
+package gangway.plan;
+
+import com.google.common.primitives.Ints;
+import gangway.columnar.DataType;
+import gangway.plan.catalog.DataLayout;
+import gangway.plan.catalog.TableDefinition;
+import gangway.plan.node.PlanNode.TableWrite;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A tree of stages, with their tasks and the threads that those need.
+ *
+ * @param stages indexed by stage id; a stage precedes its consumer, so the last one is the root
+ * @param tasks one for each worker of each stage, in order of stage id
+ * @param vector for each worker, the greatest sum of its tasks' threads in one phase
+ * @param tables the definitions of the tables that the plan reads or writes
+ * @param skippedShards the shards of unkeyed tables that no task scans because they were empty during planning
+ */
+public record DistributedPlan(
+        List<Stage> stages,
+        List<Task> tasks,
+        ResourceVector vector,
+        List<TableDefinition> tables,
+        List<ScanAssignment> skippedShards)
+        implements ExecutablePlan {
+    public Stage getRootStage() {
+        return stages.getLast();
+    }
+
+    @Override
+    public List<DataType> getOutputTypes() {
+        return getRootStage().root().getOutputTypes();
+    }
+
+    /** Returns the root node if the plan is a write, otherwise null. */
+    public @Nullable TableWrite findWrite() {
+        return getRootStage().root() instanceof TableWrite write ? write : null;
+    }
+
+    /**
+     * Returns whether the plan can run against {@code layout}: its tables are unchanged, its replicas are readable and
+     * its skipped shards are still empty. The caller checks this at the catalog version of the grant.
+     */
+    public boolean isValid(DataLayout layout) {
+        for (TableDefinition table : tables) {
+            if (!Objects.equals(table, layout.findTable(table.id()))) {
+                return false;
+            }
+        }
+        for (ScanAssignment skipped : skippedShards) {
+            if (Arrays.stream(skipped.shards())
+                    .anyMatch(shard -> layout.getShardRowCount(skipped.tableId(), shard) > 0)) {
+                return false;
+            }
+        }
+        for (Task task : tasks) {
+            for (ScanAssignment scan : task.scans()) {
+                for (int shard : scan.shards()) {
+                    if (!Ints.contains(layout.getReadableReplicas(scan.tableId(), shard), task.worker())) {
+                        return false;
+                    }
+                }
+            }
+        }
+        return true;
+    }
+}

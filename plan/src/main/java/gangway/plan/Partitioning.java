@@ -1,0 +1,33 @@
+package gangway.plan;
+
+import java.util.List;
+
+/**
+ * Where the rows of a stage go. Every task of the stage has one stream to every task of the consumer, and ends it even
+ * if it carried no row.
+ */
+public sealed interface Partitioning {
+    /** In a worker map: the partition has no consumer. */
+    int NO_WORKER = -1;
+
+    /** To the coordinator. If the order of the rows matters, the stage has one task. */
+    record Result() implements Partitioning {}
+
+    /** Every row to every task of the consumer. With one such task, this is a gather. */
+    record Broadcast() implements Partitioning {}
+
+    /**
+     * To {@code workerByPartition[KeyHash.getPartition(hash, workerByPartition.length)]}, where {@code hash} is the
+     * first key's hash, combined with each further one by {@code KeyHash.combineHashes}. The rows of a partition with
+     * {@link #NO_WORKER} are discarded, because the shard that they would join is pruned.
+     *
+     * @param keyColumns at least one
+     */
+    record Hash(List<Integer> keyColumns, int[] workerByPartition) implements Partitioning {}
+
+    /**
+     * To {@code workerByShard[shard]}, where {@code shard} is the bigint in {@code shardColumn}. No row has a shard with
+     * {@link #NO_WORKER}.
+     */
+    record ByShard(int shardColumn, int[] workerByShard) implements Partitioning {}
+}

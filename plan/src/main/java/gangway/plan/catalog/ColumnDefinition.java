@@ -1,0 +1,30 @@
+package gangway.plan.catalog;
+
+import gangway.columnar.DataType;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A column of a relation.
+ *
+ * @param id identifies the column in segments; it survives renaming and is never reused within a table
+ * @param defaultSql the text of the {@code DEFAULT} expression, or null if there is none
+ * @param missingValue the boxed value of the rows that were written before the column was added
+ */
+public record ColumnDefinition(
+        int id,
+        String name,
+        DataType type,
+        boolean isNullable,
+        @Nullable String defaultSql,
+        @Nullable Object missingValue) {
+    /** The pseudo-columns that together identify a stored row: its shard, its write and its index in that write. */
+    public static final List<ColumnDefinition> ROW_ID = List.of(
+            new ColumnDefinition(-1, "$shard", DataType.BIGINT, false),
+            new ColumnDefinition(-2, "$write_id", DataType.BIGINT, false),
+            new ColumnDefinition(-3, "$row_index", DataType.BIGINT, false));
+
+    public ColumnDefinition(int id, String name, DataType type, boolean isNullable) {
+        this(id, name, type, isNullable, null, null);
+    }
+}

@@ -1,0 +1,43 @@
+package gangway.plan.catalog;
+
+import com.google.common.collect.Iterables;
+import java.util.List;
+
+/**
+ * A stored table.
+ *
+ * @param id is never reused
+ * @param schemaVersion increases with each change of the definition
+ * @param nextColumnId the id of the next column to be added
+ */
+public record TableDefinition(
+        long id,
+        QualifiedName name,
+        List<ColumnDefinition> columns,
+        Distribution distribution,
+        int schemaVersion,
+        int nextColumnId)
+        implements Relation {
+    /** Creates the first version of a table whose column ids are their indexes. */
+    public TableDefinition(long id, QualifiedName name, List<ColumnDefinition> columns, Distribution distribution) {
+        this(id, name, columns, distribution, 0, columns.size());
+    }
+
+    public int getShardCount() {
+        return distribution.shardCount();
+    }
+
+    public boolean isReplicated() {
+        return distribution instanceof Distribution.Replicated;
+    }
+
+    /** Returns the indexes in {@link #columns} of the distribution key, which is empty unless the table is hashed. */
+    public List<Integer> getDistributionColumnIndexes() {
+        if (!(distribution instanceof Distribution.Hashed hashed)) {
+            return List.of();
+        }
+        return hashed.columnIds().stream()
+                .map(columnId -> Iterables.indexOf(columns, column -> column.id() == columnId))
+                .toList();
+    }
+}

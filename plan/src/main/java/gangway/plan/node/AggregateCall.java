@@ -1,0 +1,76 @@
+package gangway.plan.node;
+
+import gangway.columnar.DataType;
+import gangway.columnar.TypeKind;
+import gangway.expression.AggregateFunction;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * One aggregate of an {@code Aggregate} or a {@code Window}.
+ *
+ * @param argumentColumns in the order that {@link AggregateFunction} states; a constant argument, such as a delimiter
+ *     or a fraction, is a column too. Empty in a final step.
+ * @param argumentTypes the types of the original arguments, also in a final step
+ * @param filterColumn a boolean column that selects the rows to aggregate, or {@link #NO_FILTER}
+ * @param orderBy the order of {@code ORDER BY} or {@code WITHIN GROUP}, over input columns
+ */
+public record AggregateCall(
+        AggregateFunction function,
+        List<Integer> argumentColumns,
+        List<DataType> argumentTypes,
+        boolean isDistinct,
+        int filterColumn,
+        List<SortKey> orderBy,
+        DataType resultType) {
+    public static final int NO_FILTER = -1;
+
+    /** Creates a call without {@code DISTINCT}, {@code FILTER} or {@code ORDER BY}. */
+    public AggregateCall(
+            AggregateFunction function,
+            List<Integer> argumentColumns,
+            List<DataType> argumentTypes,
+            DataType resultType) {
+        this(function, argumentColumns, argumentTypes, false, NO_FILTER, List.of(), resultType);
+    }
+
+    /** Returns whether the call can be split into a partial and a final step. */
+    public boolean isDecomposable() {
+        return !isDistinct && orderBy.isEmpty() && !getStateTypes().isEmpty();
+    }
+
+    /** Returns the types of the columns that a partial step emits, or none if the function has no partial step. */
+    public List<DataType> getStateTypes() {
+        return switch (function) {
+            case COUNT, SUM, MIN, MAX, ANY_VALUE, BOOL_AND, BOOL_OR, BIT_AND, BIT_OR, BIT_XOR -> List.of(resultType);
+            case AVG -> List.of(getAverageSumType(), DataType.BIGINT);
+            case VAR_SAMP, VAR_POP, STDDEV_SAMP, STDDEV_POP ->
+                resultType.kind() == TypeKind.NUMERIC
+                        ? List.of(DataType.BIGINT, DataType.NUMERIC, DataType.NUMERIC)
+                        : Collections.nCopies(3, DataType.DOUBLE);
+            case CORR,
+                    COVAR_POP,
+                    COVAR_SAMP,
+                    REGR_AVGX,
+                    REGR_AVGY,
+                    REGR_COUNT,
+                    REGR_INTERCEPT,
+                    REGR_R2,
+                    REGR_SLOPE,
+                    REGR_SXX,
+                    REGR_SXY,
+                    REGR_SYY -> Collections.nCopies(6, DataType.DOUBLE);
+            case STRING_AGG, ARRAY_AGG, PERCENTILE_CONT, PERCENTILE_DISC, MODE -> List.of();
+        };
+    }
+
+    private DataType getAverageSumType() {
+        DataType argumentType = argumentTypes.getFirst();
+        return switch (argumentType.kind()) {
+            case SMALLINT, INTEGER -> DataType.BIGINT;
+            case BIGINT -> DataType.ofNumeric(DataType.UNSPECIFIED, 0);
+            case NUMERIC -> DataType.ofNumeric(DataType.UNSPECIFIED, argumentType.scale());
+            default -> resultType;
+        };
+    }
+}

@@ -1,0 +1,229 @@
+package gangway.plan.node;
+
+import gangway.columnar.DataType;
+import gangway.expression.Expression;
+import gangway.expression.Expression.Call;
+import gangway.plan.catalog.TableDefinition;
+import gangway.plan.catalog.VirtualTableDefinition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A physical operator. It computes its result over all rows of its task, whatever the task's thread count.
+ *
+ * <p>Row order is defined only for the output of a {@link Sort} or {@link TopN}, and is kept by any {@link Filter},
+ * {@link Project}, {@link ProjectSet} and {@link Limit} above it. {@link PlanNodes} traverses and rewrites trees.
+ */
+public sealed interface PlanNode {
+    List<DataType> getOutputTypes();
+
+    /** A node with exactly one input, whose columns it emits unless it states otherwise. */
+    sealed interface Unary extends PlanNode {
+        PlanNode input();
+
+        @Override
+        default List<DataType> getOutputTypes() {
+            return input().getOutputTypes();
+        }
+    }
+
+    /**
+     * Emits the rows of the task's shards that satisfy every domain.
+     *
+     * @param scanId unique in the plan; it selects the task's {@code ScanAssignment}
+     * @param domains at most one for each column
+     */
+    record TableScan(int scanId, long tableId, List<ScanColumn> columns, List<ColumnDomain> domains)
+            implements PlanNode {
+        @Override
+        public List<DataType> getOutputTypes() {
+            return columns.stream().map(ScanColumn::type).toList();
+        }
+    }
+
+    /** Emits the columns at {@code columnIndexes} of a virtual table. It occurs only in a local plan. */
+    record VirtualScan(VirtualTableDefinition table, List<Integer> columnIndexes) implements PlanNode {
+        @Override
+        public List<DataType> getOutputTypes() {
+            return selectTypes(table.getColumnTypes(), columnIndexes);
+        }
+    }
+
+    /** Emits {@code rows}, whose expressions have no column references, once in each task. */
+    record ValuesList(List<DataType> types, List<List<Expression>> rows) implements PlanNode {
+        @Override
+        public List<DataType> getOutputTypes() {
+            return types;
+        }
+    }
+
+    /** Emits the rows that the tasks of stage {@code sourceStageId} send to this task. */
+    record ExchangeSource(int sourceStageId, List<DataType> types) implements PlanNode {
+        @Override
+        public List<DataType> getOutputTypes() {
+            return types;
+        }
+    }
+
+    /** Emits the batches of {@code COPY FROM} that the coordinator sends. Its stage has one task with one thread. */
+    record ClientInput(List<DataType> types) implements PlanNode {
+        @Override
+        public List<DataType> getOutputTypes() {
+            return types;
+        }
+    }
+
+    /** Emits the rows for which {@code condition} is true. */
+    record Filter(PlanNode input, Expression condition) implements Unary {}
+
+    /** Emits one column for each expression. */
+    record Project(PlanNode input, List<Expression> expressions) implements Unary {
+        @Override
+        public List<DataType> getOutputTypes() {
+            return expressions.stream().map(Expression::type).toList();
+        }
+    }
+
+    /**
+     * Appends one column for each set-returning call. An input row is repeated until all calls are exhausted, and a
+     * call that ends earlier gives NULL.
+     */
+    record ProjectSet(PlanNode input, List<Call> calls) implements Unary {
+        @Override
+        public List<DataType> getOutputTypes() {
+            return appendTypes(input.getOutputTypes(), calls.stream().map(Call::type));
+        }
+    }
+
+    /** Emits each input row once for each projection. All projections have the same column types. */
+    record Expand(PlanNode input, List<List<Expression>> projections) implements Unary {
+        @Override
+        public List<DataType> getOutputTypes() {
+            return projections.getFirst().stream().map(Expression::type).toList();
+        }
+    }
+
+    /**
+     * A hash join, or a nested-loop join if there are no keys. It reads all of {@code build} before {@code probe}.
+     *
+     * @param residual a further condition over the probe columns followed by the build columns, or null
+     * @param outputColumns indexes into the probe columns, followed by the build columns, followed by the mark
+     */
+    record Join(
+            JoinType type,
+            PlanNode probe,
+            PlanNode build,
+            List<JoinKey> keys,
+            @Nullable Expression residual,
+            List<Integer> outputColumns)
+            implements PlanNode {
+        @Override
+        public List<DataType> getOutputTypes() {
+            List<DataType> types = new ArrayList<>(probe.getOutputTypes());
+            types.addAll(build.getOutputTypes());
+            types.add(DataType.BOOLEAN);
+            return selectTypes(types, outputColumns);
+        }
+    }
+
+    /**
+     * Emits the group columns, followed by the result or the state columns of each call. Without group columns, a
+     * single or final step emits exactly one row, even for no input.
+     */
+    record Aggregate(PlanNode input, Step step, List<Integer> groupColumns, List<AggregateCall> calls)
+            implements Unary {
+        /** The part of an aggregation that a node computes. */
+        public enum Step {
+            /** From rows to results. */
+            SINGLE,
+            /** From rows to states. It may emit a group more than once. */
+            PARTIAL,
+            /** From the output layout of a partial step to results. */
+            FINAL
+        }
+
+        @Override
+        public List<DataType> getOutputTypes() {
+            return appendTypes(
+                    selectTypes(input.getOutputTypes(), groupColumns),
+                    step == Step.PARTIAL
+                            ? calls.stream().flatMap(call -> call.getStateTypes().stream())
+                            : calls.stream().map(AggregateCall::resultType));
+        }
+    }
+
+    /** Emits the rows of all inputs, which have the same column types. */
+    record UnionAll(List<PlanNode> inputs) implements PlanNode {
+        @Override
+        public List<DataType> getOutputTypes() {
+            return inputs.getFirst().getOutputTypes();
+        }
+    }
+
+    /** Sorts each partition by {@code orderBy}, and appends one column for each call. */
+    record Window(PlanNode input, List<Integer> partitionColumns, List<SortKey> orderBy, List<WindowCall> calls)
+            implements Unary {
+        @Override
+        public List<DataType> getOutputTypes() {
+            return appendTypes(input.getOutputTypes(), calls.stream().map(WindowCall::resultType));
+        }
+    }
+
+    /** Emits all rows in the order of {@code keys}. */
+    record Sort(PlanNode input, List<SortKey> keys) implements Unary {}
+
+    /** Emits the first {@code rowCount} rows, which is positive, in the order of {@code keys}. */
+    record TopN(PlanNode input, List<SortKey> keys, int rowCount) implements Unary {}
+
+    /** Skips {@code offset} rows, and then emits at most {@code rowCount}. */
+    record Limit(PlanNode input, long offset, long rowCount) implements Unary {
+        /** The {@code rowCount} of an {@code OFFSET} without {@code LIMIT}. */
+        public static final long UNLIMITED = Long.MAX_VALUE;
+    }
+
+    /** Appends a bigint column: the shard into which the row is to be inserted. */
+    record AssignShard(PlanNode input, ShardRule rule) implements Unary {
+        @Override
+        public List<DataType> getOutputTypes() {
+            return appendTypes(input.getOutputTypes(), Stream.of(DataType.BIGINT));
+        }
+    }
+
+    /**
+     * Inserts and deletes rows, and emits nothing. It is the root of the root stage, each task has one thread, and all
+     * rows of a shard reach one task, on a worker with a readable replica of that shard.
+     *
+     * <p>The input has every column of {@code table} unless the operation is a deletion; then the bigint shard; then,
+     * unless the operation is an insertion, the bigint write id and row index of the row to delete. The writer refuses
+     * an inserted NULL in a column that is not nullable.
+     */
+    record TableWrite(PlanNode input, TableDefinition table, Operation operation) implements Unary {
+        /** What the input rows stand for. */
+        public enum Operation {
+            INSERT,
+            DELETE,
+            /** Two input rows for each updated row: an insertion, whose write id is NULL, and a deletion. */
+            UPDATE
+        }
+
+        /** Returns the index of the shard among the input columns. */
+        public int getShardColumn() {
+            return operation == Operation.DELETE ? 0 : table.columns().size();
+        }
+
+        @Override
+        public List<DataType> getOutputTypes() {
+            return List.of();
+        }
+    }
+
+    private static List<DataType> selectTypes(List<DataType> types, List<Integer> indexes) {
+        return indexes.stream().map(types::get).toList();
+    }
+
+    private static List<DataType> appendTypes(List<DataType> types, Stream<DataType> appendedTypes) {
+        return Stream.concat(types.stream(), appendedTypes).toList();
+    }
+}

@@ -1,0 +1,4 @@
+package gangway.plan.node;
+
+/** One column of a sort order. */
+public record SortKey(int column, boolean isDescending, boolean isNullsFirst) {}
