@@ -1,0 +1,56 @@
+package gangway.columnar;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class BatchCodecTest {
+    private final BatchEncoder encoder = new BatchEncoder();
+    private final BatchDecoder decoder = new BatchDecoder();
+
+    @Test
+    void preservesEveryRepresentationAtEveryRowCount() {
+        List<DataType> types = List.of(
+                DataType.BIGINT,
+                DataType.DOUBLE,
+                DataType.TEXT,
+                DataType.ofNumeric(38, 1),
+                DataType.ofArray(DataType.INTERVAL));
+        List<List<Object>> rows = List.of(
+                List.of(1L, -0.0, "", new BigDecimal("1.5"), List.of()),
+                List.of(200L, 2.5, "road", new BigDecimal("-0.1"), List.of(new Interval(1, 2, 3))),
+                Arrays.asList(60_000L, null, null, null, null),
+                List.of(1L << 30, Double.NaN, "日本語", new BigDecimal("1e30").setScale(1), Arrays.asList(null, null)),
+                Arrays.asList(Long.MIN_VALUE, 1.0, "x".repeat(2000), new BigDecimal("2.0"), null));
+
+        for (int rowCount = 0; rowCount <= rows.size(); rowCount++) {
+            List<List<Object>> expectedRows = rows.subList(0, rowCount);
+            Batch decoded = decoder.decodeBatch(encoder.encodeBatch(Batch.fromRows(types, expectedRows)));
+            assertThat(decoded.toRows(types)).isEqualTo(expectedRows);
+        }
+    }
+
+    @Test
+    void reusesTheDictionaryObjectWhileItsEntriesAreUnchanged() {
+        Dictionary first = transferDictionary("air", "sea");
+
+        assertThat(transferDictionary("air", "sea")).isSameAs(first);
+        assertThat(transferDictionary("air", "SEA")).isNotSameAs(first);
+    }
+
+    private Dictionary transferDictionary(String firstEntry, String secondEntry) {
+        List<DataType> types = List.of(DataType.TEXT);
+        Batch entries = Batch.fromRows(types, List.of(List.of(firstEntry), List.of(secondEntry)));
+        Dictionary dictionary = new Dictionary((TextVector) entries.getColumn(0), 2);
+        Batch batch =
+                new Batch(3, new DictionaryVector(new int[] {1, 0, 1}, dictionary, new boolean[] {false, false, true}));
+
+        Batch decoded = decoder.decodeBatch(encoder.encodeBatch(batch));
+
+        assertThat(decoded.toRows(types)).isEqualTo(batch.toRows(types));
+        return ((DictionaryVector) decoded.getColumn(0)).dictionary();
+    }
+}

@@ -1,0 +1,125 @@
+package gangway.storage;
+
+import static gangway.storage.RowGroup.BLOCK_ROW_COUNT;
+
+import com.google.common.io.ByteArrayDataOutput;
+import com.google.common.io.ByteStreams;
+import gangway.columnar.DataType;
+import gangway.columnar.Dictionary;
+import gangway.columnar.DictionaryVector;
+import gangway.columnar.DoubleVector;
+import gangway.columnar.LongVector;
+import gangway.columnar.ObjectVector;
+import gangway.columnar.TextVector;
+import gangway.columnar.ValueCodec;
+import gangway.columnar.VectorBuilder;
+import gangway.storage.Chunk.Encoding;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Chooses the encoding of one column of a row group, and writes its blocks and metadata. */
+final class ChunkEncoder {
+    private static final int MAX_BOUND_BYTES = 40;
+
+    private final ExtentWriter writer;
+    private final IntegerBlockEncoder blockEncoder;
+
+    ChunkEncoder(ExtentWriter writer) {
+        this.writer = writer;
+        blockEncoder = new IntegerBlockEncoder(writer);
+    }
+
+    /** Returns the extent of the chunk's metadata. */
+    Extent writeChunk(VectorBuilder column) {
+        int rowCount = column.getRowCount();
+        Chunk chunk = switch (column.build()) {
+            case LongVector longs -> Chunk.create(Encoding.INTEGER, writeBlocks(longs, rowCount), List.of(), null);
+            case DoubleVector doubles -> writeFloats(doubles, rowCount);
+            case TextVector text -> writeText(text, rowCount);
+            case ObjectVector objects ->
+                writeVariableLength(Encoding.BOXED, serializeValues(objects, rowCount), rowCount);
+            case DictionaryVector _ -> throw new AssertionError("VectorBuilder does not build a DictionaryVector");
+        };
+        return writer.writeMetadata(chunk::writeTo);
+    }
+
+    private Chunk writeFloats(DoubleVector doubles, int rowCount) {
+        long[] keys = new long[rowCount];
+        Arrays.setAll(keys, rowIndex -> FloatKeys.toKey(doubles.values()[rowIndex]));
+        return Chunk.create(
+                Encoding.FLOAT, writeBlocks(new LongVector(keys, doubles.nulls()), rowCount), List.of(), null);
+    }
+
+    private Chunk writeText(TextVector text, int rowCount) {
+        long[] codes = new long[rowCount];
+        Dictionary dictionary = DictionaryEncoder.encodeText(text, rowCount, codes);
+        if (dictionary == null) {
+            return writeVariableLength(Encoding.TEXT, text, rowCount);
+        }
+        List<IntegerBlock> blocks = writeBlocks(new LongVector(codes, text.nulls()), rowCount);
+        return Chunk.create(Encoding.DICTIONARY, blocks, List.of(), dictionary);
+    }
+
+    private Chunk writeVariableLength(Encoding encoding, TextVector values, int rowCount) {
+        long[] lengths = new long[rowCount];
+        Arrays.setAll(lengths, values::getLength);
+        List<IntegerBlock> blocks = writeBlocks(new LongVector(lengths, values.nulls()), rowCount);
+        List<Payload> payloads = new ArrayList<>();
+        for (int startRow = 0; startRow < rowCount; startRow += BLOCK_ROW_COUNT) {
+            payloads.add(writePayload(values, startRow, Math.min(rowCount, startRow + BLOCK_ROW_COUNT)));
+        }
+        return Chunk.create(encoding, blocks, payloads, null);
+    }
+
+    private List<IntegerBlock> writeBlocks(LongVector integers, int rowCount) {
+        List<IntegerBlock> blocks = new ArrayList<>();
+        for (int startRow = 0; startRow < rowCount; startRow += BLOCK_ROW_COUNT) {
+            blocks.add(blockEncoder.writeBlock(integers, startRow, Math.min(rowCount, startRow + BLOCK_ROW_COUNT)));
+        }
+        return blocks;
+    }
+
+    private Payload writePayload(TextVector values, int startRow, int endRow) {
+        int leastRow = startRow;
+        int greatestRow = startRow;
+        for (int rowIndex = startRow + 1; rowIndex < endRow; rowIndex++) {
+            if (values.isNull(rowIndex)) {
+                continue;
+            }
+            if (values.isNull(leastRow) || DictionaryEncoder.compareRows(values, rowIndex, leastRow) < 0) {
+                leastRow = rowIndex;
+            }
+            if (values.isNull(greatestRow) || DictionaryEncoder.compareRows(values, rowIndex, greatestRow) > 0) {
+                greatestRow = rowIndex;
+            }
+        }
+        byte[] upperBound = copyPrefix(values, greatestRow);
+        if (upperBound.length < values.getLength(greatestRow)) {
+            upperBound[upperBound.length - 1] = (byte) 0xFF; // Exceeds every byte of UTF-8.
+        }
+        int[] offsets = values.offsets();
+        Extent extent = writer.writeBytes(values.bytes(), offsets[startRow], offsets[endRow] - offsets[startRow]);
+        return new Payload(extent, copyPrefix(values, leastRow), upperBound);
+    }
+
+    private static byte[] copyPrefix(TextVector values, int rowIndex) {
+        int start = values.offsets()[rowIndex];
+        return Arrays.copyOfRange(values.bytes(), start, start + Math.min(MAX_BOUND_BYTES, values.getLength(rowIndex)));
+    }
+
+    private static TextVector serializeValues(ObjectVector objects, int rowCount) {
+        VectorBuilder serialized = new VectorBuilder(DataType.TEXT);
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            if (objects.isNull(rowIndex)) {
+                serialized.appendNull();
+            } else {
+                ByteArrayDataOutput output = ByteStreams.newDataOutput();
+                ValueCodec.writeValue(output, objects.values()[rowIndex]);
+                byte[] bytes = output.toByteArray();
+                serialized.appendText(bytes, 0, bytes.length);
+            }
+        }
+        return (TextVector) serialized.build();
+    }
+}

@@ -1,0 +1,62 @@
+package gangway.storage;
+
+import com.google.common.io.ByteArrayDataOutput;
+import com.google.common.io.ByteStreams;
+import java.io.ByteArrayOutputStream;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.function.Consumer;
+
+/** Lays out a segment's extents one after another, and emits the bytes in pieces of bounded size. */
+final class ExtentWriter {
+    private static final int PIECE_BYTES = 256 * 1024;
+
+    interface MetadataSerializer {
+        void writeTo(DataOutput output) throws IOException;
+    }
+
+    private final Consumer<byte[]> output;
+    private final ByteArrayOutputStream piece = new ByteArrayOutputStream();
+    private long byteCount;
+
+    ExtentWriter(Consumer<byte[]> output) {
+        this.output = output;
+    }
+
+    Extent writeBytes(byte[] bytes, int offset, int length) {
+        Extent extent = new Extent(byteCount, length, Extent.computeChecksum(bytes, offset, length));
+        for (int writtenLength = 0; writtenLength < length; ) {
+            int partLength = Math.min(length - writtenLength, PIECE_BYTES - piece.size());
+            piece.write(bytes, offset + writtenLength, partLength);
+            writtenLength += partLength;
+            if (piece.size() == PIECE_BYTES) {
+                flush();
+            }
+        }
+        byteCount += length;
+        return extent;
+    }
+
+    Extent writeMetadata(MetadataSerializer serializer) {
+        ByteArrayDataOutput metadata = ByteStreams.newDataOutput();
+        try {
+            serializer.writeTo(metadata);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+        byte[] bytes = metadata.toByteArray();
+        return writeBytes(bytes, 0, bytes.length);
+    }
+
+    void flush() {
+        if (piece.size() > 0) {
+            output.accept(piece.toByteArray());
+            piece.reset();
+        }
+    }
+
+    long getByteCount() {
+        return byteCount;
+    }
+}

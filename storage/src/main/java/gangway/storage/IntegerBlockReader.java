@@ -1,0 +1,87 @@
+package gangway.storage;
+
+import gangway.columnar.Buffers;
+import gangway.columnar.Gatherer;
+import gangway.columnar.PackedIntegers;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes the selected rows of integer blocks. Each result is valid until the next call. Not thread-safe. */
+final class IntegerBlockReader {
+    private @Nullable IntegerBlock loadedBlock;
+    private byte[] packed = {};
+    private int[] distances = {};
+    private long[] values = {};
+    private boolean[] nulls = {};
+
+    /** Returns the distances of a block that is not wide. The caller may overwrite them. */
+    int[] readDistances(SegmentFile file, IntegerBlock block, RowSelection selection) {
+        loadBlock(file, block);
+        int count = selection.getCount();
+        distances = Buffers.ensureCapacity(distances, count);
+        if (selection.isWholeBlock()) {
+            PackedIntegers.unpackDistances(packed, 0, block.width(), count, distances);
+        } else {
+            PackedIntegers.gatherDistances(packed, block.width(), selection.getRows(), count, distances);
+        }
+        return distances;
+    }
+
+    /** Returns the values, with the block's marker for NULL. */
+    long[] readValues(SegmentFile file, IntegerBlock block, RowSelection selection) {
+        int count = selection.getCount();
+        if (block.isWide() || (selection.isWholeBlock() && block.step() == 1)) {
+            loadBlock(file, block);
+            values = Buffers.ensureCapacity(values, selection.getBlockRowCount());
+            PackedIntegers.unpackValues(
+                    packed, 0, block.width(), block.minimum(), selection.getBlockRowCount(), values);
+            if (!selection.isWholeBlock()) {
+                Gatherer.gatherLongs(values, selection.getRows(), 0, count, values, 0);
+            }
+        } else {
+            values = Buffers.ensureCapacity(values, count);
+            scaleDistances(readDistances(file, block, selection), count, block.minimum(), block.step(), values);
+        }
+        return values;
+    }
+
+    /** Returns the NULL flags of the {@code count} rows that {@link #readValues} returned last. */
+    boolean @Nullable [] findNullValues(IntegerBlock block, int count) {
+        if (!block.hasNulls()) {
+            return null;
+        }
+        nulls = Buffers.ensureCapacity(nulls, count);
+        long nullMarker = block.nullMarker();
+        for (int index = 0; index < count; index++) {
+            long difference = values[index] - nullMarker;
+            nulls[index] = (int) ((difference | -difference) >>> 63) == 0; // Compiles without a branch.
+        }
+        return nulls;
+    }
+
+    /** Returns the NULL flags of the {@code count} rows that {@link #readDistances} returned last. */
+    boolean @Nullable [] findNullDistances(IntegerBlock block, int count) {
+        if (!block.hasNulls()) {
+            return null;
+        }
+        nulls = Buffers.ensureCapacity(nulls, count);
+        int nullDistance = block.getDistance(block.nullMarker());
+        for (int index = 0; index < count; index++) {
+            nulls[index] = (distances[index] ^ nullDistance) == 0; // Compiles without a branch.
+        }
+        return nulls;
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Equal records may describe blocks of different files.
+    private void loadBlock(SegmentFile file, IntegerBlock block) {
+        if (block != loadedBlock) {
+            packed = file.readExtent(block.extent(), packed);
+            loadedBlock = block;
+        }
+    }
+
+    private static void scaleDistances(int[] distances, int count, long minimum, long step, long[] values) {
+        for (int index = 0; index < count; index++) {
+            values[index] = minimum + step * distances[index];
+        }
+    }
+}

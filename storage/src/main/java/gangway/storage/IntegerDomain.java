@@ -1,0 +1,141 @@
+package gangway.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import gangway.columnar.DataType;
+import gangway.columnar.Dictionary;
+import gangway.columnar.ValueDomain;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The non-null values of a {@link ValueDomain}, translated to the integers that a chunk stores.
+ *
+ * @param lower the least accepted integer; greater than {@code upper} if the domain is empty
+ * @param members the accepted integers in ascending order, or null if all between the bounds are accepted
+ */
+record IntegerDomain(long lower, long upper, long @Nullable [] members) {
+    private static final IntegerDomain EMPTY = new IntegerDomain(Long.MAX_VALUE, Long.MIN_VALUE, null);
+    private static final BigInteger LEAST_KEY = BigInteger.valueOf(Long.MIN_VALUE);
+    private static final BigInteger GREATEST_KEY = BigInteger.valueOf(Long.MAX_VALUE);
+
+    /** The integers that equal a value. If there is none, the value lies between {@code last} and {@code first}. */
+    private record EqualKeys(BigInteger first, BigInteger last) {
+        EqualKeys(long first, long last) {
+            this(BigInteger.valueOf(first), BigInteger.valueOf(last));
+        }
+    }
+
+    /** Translates {@code domain} for the {@code INTEGER} and {@code FLOAT} encodings. */
+    static IntegerDomain fromNumbers(ValueDomain domain, DataType type) {
+        return translateDomain(domain, value -> findNumberKeys(value, Math.max(0, type.scale())));
+    }
+
+    static IntegerDomain fromDictionary(ValueDomain domain, Dictionary dictionary) {
+        return translateDomain(domain, value -> findCodes(((String) value).getBytes(UTF_8), dictionary));
+    }
+
+    /** Matches a zone whose values lie between two inclusive bounds. */
+    ZoneMatch matchZone(long minimum, long maximum) {
+        if (Math.max(minimum, lower) > Math.min(maximum, upper)) {
+            return ZoneMatch.NONE;
+        }
+        if (members == null) {
+            return lower <= minimum && maximum <= upper ? ZoneMatch.ALL : ZoneMatch.UNKNOWN;
+        }
+        return members[findFirstAtLeast(members, minimum)] > maximum ? ZoneMatch.NONE : ZoneMatch.UNKNOWN;
+    }
+
+    static int findFirstAtLeast(long[] sortedValues, long bound) {
+        int low = 0;
+        int high = sortedValues.length;
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (sortedValues[middle] < bound) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    private static IntegerDomain translateDomain(ValueDomain domain, Function<Object, EqualKeys> keyFinder) {
+        return switch (domain) {
+            case ValueDomain.OnlyNull() -> EMPTY;
+            case ValueDomain.AnyOf(List<Object> values) -> translateMembers(values, keyFinder);
+            case ValueDomain.Range range -> {
+                BigInteger lower = LEAST_KEY;
+                if (range.lower() != null) {
+                    EqualKeys keys = keyFinder.apply(range.lower());
+                    lower = range.includesLower() ? keys.first : keys.last.add(BigInteger.ONE);
+                }
+                BigInteger upper = GREATEST_KEY;
+                if (range.upper() != null) {
+                    EqualKeys keys = keyFinder.apply(range.upper());
+                    upper = range.includesUpper() ? keys.last : keys.first.subtract(BigInteger.ONE);
+                }
+                yield clampRange(lower, upper);
+            }
+        };
+    }
+
+    private static IntegerDomain translateMembers(List<Object> values, Function<Object, EqualKeys> keyFinder) {
+        long[] members = new long[2 * values.size()]; // Zero has two keys as a float.
+        int count = 0;
+        for (Object value : values) {
+            EqualKeys keys = keyFinder.apply(value);
+            IntegerDomain range = clampRange(keys.first, keys.last);
+            if (range.lower <= range.upper) {
+                members[count++] = range.lower;
+            }
+            if (range.lower < range.upper) {
+                members[count++] = range.upper;
+            }
+        }
+        Arrays.sort(members, 0, count);
+        return count == 0 ? EMPTY : new IntegerDomain(members[0], members[count - 1], Arrays.copyOf(members, count));
+    }
+
+    private static IntegerDomain clampRange(BigInteger lower, BigInteger upper) {
+        BigInteger first = lower.max(LEAST_KEY);
+        BigInteger last = upper.min(GREATEST_KEY);
+        return first.compareTo(last) > 0 ? EMPTY : new IntegerDomain(first.longValue(), last.longValue(), null);
+    }
+
+    private static EqualKeys findNumberKeys(Object value, int scale) {
+        return switch (value) {
+            case Long number -> new EqualKeys(number, number);
+            case Boolean flag -> flag ? new EqualKeys(1, 1) : new EqualKeys(0, 0);
+            case Double number when number == 0 -> new EqualKeys(FloatKeys.toKey(-0.0), FloatKeys.toKey(0.0));
+            case Double number -> new EqualKeys(FloatKeys.toKey(number), FloatKeys.toKey(number));
+            case BigDecimal number ->
+                new EqualKeys(
+                        number.setScale(scale, RoundingMode.CEILING).unscaledValue(),
+                        number.setScale(scale, RoundingMode.FLOOR).unscaledValue());
+            default -> throw new IllegalArgumentException("not a number: " + value.getClass());
+        };
+    }
+
+    private static EqualKeys findCodes(byte[] value, Dictionary dictionary) {
+        int low = 0;
+        int high = dictionary.getSize() - 1;
+        while (low <= high) {
+            int code = (low + high) >>> 1;
+            int order = TextDomain.compareRow(dictionary.getEntries(), code, value);
+            if (order == 0) {
+                return new EqualKeys(code, code);
+            } else if (order < 0) {
+                low = code + 1;
+            } else {
+                high = code - 1;
+            }
+        }
+        return new EqualKeys(low, high);
+    }
+}

@@ -1,0 +1,87 @@
+package gangway.storage;
+
+import gangway.columnar.Batch;
+import java.lang.ref.SoftReference;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Consecutive rows of a segment, with one {@link Chunk} per column: the unit of work of a scan. Thread-safe. */
+final class RowGroup {
+    /** The rows in every block but a row group's last. It is part of the format, and fits in a {@link Batch}. */
+    static final int BLOCK_ROW_COUNT = 2048;
+
+    private final SegmentFile file;
+    private final int firstRowIndex;
+    private final SegmentFooter.RowGroupEntry entry;
+    private final Map<Integer, SoftReference<Chunk>> cachedChunks = new ConcurrentHashMap<>();
+
+    RowGroup(SegmentFile file, int firstRowIndex, SegmentFooter.RowGroupEntry entry) {
+        this.file = file;
+        this.firstRowIndex = firstRowIndex;
+        this.entry = entry;
+    }
+
+    SegmentFile getFile() {
+        return file;
+    }
+
+    int getRowCount() {
+        return entry.rowCount();
+    }
+
+    int getBlockCount() {
+        return Math.ceilDiv(getRowCount(), BLOCK_ROW_COUNT);
+    }
+
+    int getBlockRowCount(int blockIndex) {
+        return Math.min(BLOCK_ROW_COUNT, getRowCount() - blockIndex * BLOCK_ROW_COUNT);
+    }
+
+    /** Returns the index in the segment of a block's first row. */
+    int getFirstRowIndex(int blockIndex) {
+        return firstRowIndex + blockIndex * BLOCK_ROW_COUNT;
+    }
+
+    /** Returns null if the segment was written without the column. */
+    @Nullable
+    Chunk findChunk(int columnId) {
+        SoftReference<Chunk> reference = cachedChunks.get(columnId);
+        Chunk chunk = reference == null ? null : reference.get();
+        if (chunk != null) {
+            return chunk;
+        }
+        Extent extent = entry.chunksByColumnId().get(columnId);
+        if (extent == null) {
+            return null;
+        }
+        chunk = file.readMetadata(extent, Chunk::readFrom);
+        cachedChunks.put(columnId, new SoftReference<>(chunk));
+        return chunk;
+    }
+
+    /** Returns the value in every row of a column that has no chunk. */
+    @Nullable
+    Object getConstantValue(StoredColumn column) {
+        if (column.columnId() == StoredColumn.SHARD.columnId()) {
+            return (long) file.getId().shard();
+        }
+        if (column.columnId() == StoredColumn.WRITE_ID.columnId()) {
+            return file.getId().writeId();
+        }
+        return column.missingValue();
+    }
+
+    void verifyChecksums() {
+        byte[] buffer = {};
+        for (Extent extent : entry.chunksByColumnId().values()) {
+            Chunk chunk = file.readMetadata(extent, Chunk::readFrom);
+            for (IntegerBlock block : chunk.blocks()) {
+                buffer = file.readExtent(block.extent(), buffer);
+            }
+            for (Payload payload : chunk.payloads()) {
+                buffer = file.readExtent(payload.extent(), buffer);
+            }
+        }
+    }
+}

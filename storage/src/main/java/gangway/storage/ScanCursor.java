@@ -1,0 +1,135 @@
+package gangway.storage;
+
+import gangway.columnar.Batch;
+import gangway.columnar.Vector;
+import gangway.storage.TableScan.Morsel;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Reads one thread's share of a {@link TableScan}. For each block it consults the zone maps, evaluates the undecided
+ * filters in order on the rows that remain, and decodes the output columns for those rows only. Not thread-safe.
+ */
+public final class ScanCursor {
+    private final TableScan scan;
+    private final ColumnReader[] readers;
+    private final FilterEvaluator[] filters;
+    private final @Nullable Chunk[] filterChunks;
+    private final boolean[] isFilterUndecided;
+    private final RowSelection selection = new RowSelection();
+    private @Nullable Morsel morsel;
+    private int nextBlockIndex;
+    private long scannedRowCount;
+
+    ScanCursor(TableScan scan, List<StoredColumn> columns, List<ColumnFilter> columnFilters) {
+        this.scan = scan;
+        readers = new ColumnReader[columns.size()];
+        Map<Integer, ColumnReader> readersByColumnId = new HashMap<>();
+        for (int index = 0; index < readers.length; index++) {
+            readers[index] = new ColumnReader(columns.get(index));
+            readersByColumnId.put(columns.get(index).columnId(), readers[index]);
+        }
+        filters = new FilterEvaluator[columnFilters.size()];
+        for (int index = 0; index < filters.length; index++) {
+            ColumnFilter filter = columnFilters.get(index);
+            // A shared reader copies and verifies a block once for both uses.
+            ColumnReader reader = readersByColumnId.computeIfAbsent(
+                    filter.column().columnId(), _ -> new ColumnReader(filter.column()));
+            filters[index] = new FilterEvaluator(filter.domain(), reader);
+        }
+        filterChunks = new Chunk[filters.length];
+        isFilterUndecided = new boolean[filters.length];
+    }
+
+    /**
+     * Returns the next non-empty batch, valid until the next call, or null at the end of the scan.
+     *
+     * @param checkpoint runs after each block that was read in vain, so that a selective scan can yield or be cancelled
+     * @throws UnreadableSegmentException if a segment is damaged
+     */
+    public @Nullable Batch readBatch(Runnable checkpoint) {
+        while (true) {
+            Morsel current = morsel;
+            if (current == null || nextBlockIndex == current.rowGroup().getBlockCount()) {
+                current = takeMatchingMorsel();
+                if (current == null) {
+                    return null;
+                }
+            }
+            int blockIndex = nextBlockIndex++;
+            if (mayMatchBlock(blockIndex)) {
+                selectRows(current, blockIndex);
+                if (selection.getCount() > 0) {
+                    return decodeRows(current.rowGroup(), blockIndex);
+                }
+                checkpoint.run();
+            }
+        }
+    }
+
+    /** Returns the number of rows so far in blocks that the zone maps did not exclude. */
+    public long getScannedRowCount() {
+        return scannedRowCount;
+    }
+
+    private @Nullable Morsel takeMatchingMorsel() {
+        nextBlockIndex = 0;
+        do {
+            morsel = scan.takeMorsel();
+        } while (morsel != null && !mayMatchRowGroup(morsel.rowGroup()));
+        return morsel;
+    }
+
+    private boolean mayMatchRowGroup(RowGroup rowGroup) {
+        for (int index = 0; index < filters.length; index++) {
+            filterChunks[index] = rowGroup.findChunk(filters[index].getColumnId());
+            if (!filters[index].mayMatchChunk(rowGroup, filterChunks[index])) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean mayMatchBlock(int blockIndex) {
+        for (int index = 0; index < filters.length; index++) {
+            Chunk chunk = filterChunks[index];
+            ZoneMatch match = chunk == null ? ZoneMatch.ALL : filters[index].matchBlock(chunk, blockIndex);
+            if (match == ZoneMatch.NONE) {
+                return false;
+            }
+            isFilterUndecided[index] = match == ZoneMatch.UNKNOWN;
+        }
+        return true;
+    }
+
+    private void selectRows(Morsel current, int blockIndex) {
+        RowGroup rowGroup = current.rowGroup();
+        int blockRowCount = rowGroup.getBlockRowCount(blockIndex);
+        scannedRowCount += blockRowCount;
+        selection.selectAll(blockRowCount);
+        for (int index = 0; index < filters.length && selection.getCount() > 0; index++) {
+            Chunk chunk = filterChunks[index];
+            if (chunk != null && isFilterUndecided[index]) {
+                filters[index].filterRows(rowGroup, chunk, blockIndex, selection);
+            }
+        }
+        RoaringBitmap deletedRows = current.deletedRows();
+        int firstRowIndex = rowGroup.getFirstRowIndex(blockIndex);
+        if (deletedRows != null && deletedRows.intersects(firstRowIndex, (long) firstRowIndex + blockRowCount)) {
+            int[] rows = selection.getRows();
+            selection.retainIf(index -> !deletedRows.contains(firstRowIndex + rows[index]));
+        }
+    }
+
+    private Batch decodeRows(RowGroup rowGroup, int blockIndex) {
+        Vector[] columns = new Vector[readers.length];
+        for (int index = 0; index < readers.length; index++) {
+            Chunk chunk = rowGroup.findChunk(readers[index].getColumn().columnId());
+            columns[index] = readers[index].readVector(rowGroup, chunk, blockIndex, selection);
+        }
+        return new Batch(selection.getCount(), columns);
+    }
+}

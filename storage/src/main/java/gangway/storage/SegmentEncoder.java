@@ -1,0 +1,110 @@
+package gangway.storage;
+
+import gangway.columnar.Batch;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.columnar.VectorBuilder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Encodes rows, in the order given, and deletions into the bytes of one segment. The caller appends those bytes to a
+ * {@link PendingSegment} on each replica. Not thread-safe.
+ */
+public final class SegmentEncoder {
+    private static final int MAX_ROW_GROUP_ROW_COUNT = 64 * RowGroup.BLOCK_ROW_COUNT;
+    private static final long MAX_ROW_GROUP_BYTES = 32L << 20;
+
+    private final SegmentId id;
+    private final List<StoredColumn> columns;
+    private final ExtentWriter writer;
+    private final List<SegmentFooter.RowGroupEntry> rowGroups = new ArrayList<>();
+    private final Map<Long, RoaringBitmap> deletionsByWriteId = new TreeMap<>();
+    private List<VectorBuilder> builders;
+    private int bufferedRowCount;
+    private long rowCount;
+
+    /**
+     * Creates an encoder for batches that have {@code columns}, in that order.
+     *
+     * @param output receives the segment's bytes in order, in arrays of at most 256 KiB that it may keep
+     */
+    public SegmentEncoder(SegmentId id, List<StoredColumn> columns, Consumer<byte[]> output) {
+        this.id = id;
+        this.columns = columns;
+        writer = new ExtentWriter(output);
+        builders = createBuilders(columns);
+    }
+
+    public void appendBatch(Batch batch) {
+        rowCount += batch.rowCount();
+        if (rowCount > Integer.MAX_VALUE) {
+            throw new SqlException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "one statement writes more than %s rows to shard %s".formatted(Integer.MAX_VALUE, id.shard()),
+                    "Use more shards, or split the statement.");
+        }
+        for (int startRow = 0; startRow < batch.rowCount(); ) {
+            int count = Math.min(batch.rowCount() - startRow, MAX_ROW_GROUP_ROW_COUNT - bufferedRowCount);
+            for (int columnIndex = 0; columnIndex < builders.size(); columnIndex++) {
+                builders.get(columnIndex).appendRange(batch.getColumn(columnIndex), startRow, count);
+            }
+            startRow += count;
+            bufferedRowCount += count;
+            if (bufferedRowCount == MAX_ROW_GROUP_ROW_COUNT || getRetainedBytes() > MAX_ROW_GROUP_BYTES) {
+                flushRowGroup();
+            }
+        }
+    }
+
+    /** Deletes a row of an earlier write in this shard. Returns false if this encoder has already deleted it. */
+    public boolean deleteRow(long writeId, long rowIndex) {
+        return deletionsByWriteId
+                .computeIfAbsent(writeId, _ -> new RoaringBitmap())
+                .checkedAdd(Math.toIntExact(rowIndex));
+    }
+
+    /** Returns the size of the buffered rows, which {@link #flushRowGroup} frees. */
+    public long getRetainedBytes() {
+        long retainedBytes = 0;
+        for (VectorBuilder builder : builders) {
+            retainedBytes += builder.getRetainedBytes();
+        }
+        return retainedBytes;
+    }
+
+    public long getRowCount() {
+        return rowCount;
+    }
+
+    /** Ends the current row group. The encoder does this itself; call it only to free memory. */
+    public void flushRowGroup() {
+        if (bufferedRowCount == 0) {
+            return;
+        }
+        ChunkEncoder chunkEncoder = new ChunkEncoder(writer);
+        Map<Integer, Extent> chunks = new TreeMap<>();
+        for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
+            chunks.put(columns.get(columnIndex).columnId(), chunkEncoder.writeChunk(builders.get(columnIndex)));
+        }
+        rowGroups.add(new SegmentFooter.RowGroupEntry(bufferedRowCount, chunks));
+        builders = createBuilders(columns);
+        bufferedRowCount = 0;
+    }
+
+    /** Emits the remaining bytes, and returns the size of the segment. */
+    public long finishSegment() {
+        flushRowGroup();
+        new SegmentFooter(id, rowGroups, deletionsByWriteId).writeTo(writer);
+        writer.flush();
+        return writer.getByteCount();
+    }
+
+    private static List<VectorBuilder> createBuilders(List<StoredColumn> columns) {
+        return columns.stream().map(column -> new VectorBuilder(column.type())).toList();
+    }
+}

@@ -1,0 +1,104 @@
+package gangway.storage;
+
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * The root of a segment's metadata.
+ *
+ * <pre>
+ * file     = (block* chunk)* footer trailer
+ * footer   = tableId:i64 shard:i32 writeId:i64 count:i32 rowGroup* count:i32 deletion*
+ * rowGroup = rowCount:i32 count:i32 (columnId:i32 chunk:extent)*
+ * deletion = writeId:i64 rowIndexes:roaringBitmap
+ * trailer  = footer:extent formatVersion:i32 "GWSG"
+ * </pre>
+ *
+ * @param deletionsByWriteId the rows of earlier segments of the shard that this write deletes
+ */
+record SegmentFooter(SegmentId id, List<RowGroupEntry> rowGroups, Map<Long, RoaringBitmap> deletionsByWriteId) {
+    static final int FORMAT_VERSION = 1;
+
+    private static final int MAGIC = 0x47575347;
+    private static final int TRAILER_BYTES = Extent.ENCODED_BYTES + 2 * Integer.BYTES;
+
+    record RowGroupEntry(int rowCount, Map<Integer, Extent> chunksByColumnId) {}
+
+    static SegmentFooter readFrom(SegmentFile file) {
+        byte[] trailer = file.readUnverified(file.getByteCount() - TRAILER_BYTES, TRAILER_BYTES);
+        Extent extent = file.parseMetadata(trailer, SegmentFooter::parseTrailer);
+        SegmentFooter footer = file.readMetadata(extent, SegmentFooter::parseFields);
+        if (!footer.id.equals(file.getId())) {
+            throw file.createException("its file holds " + footer.id, null);
+        }
+        return footer;
+    }
+
+    void writeTo(ExtentWriter writer) {
+        Extent extent = writer.writeMetadata(this::writeFields);
+        writer.writeMetadata(trailer -> {
+            extent.writeTo(trailer);
+            trailer.writeInt(FORMAT_VERSION);
+            trailer.writeInt(MAGIC);
+        });
+    }
+
+    private static Extent parseTrailer(DataInput input) throws IOException {
+        Extent extent = Extent.readFrom(input);
+        int formatVersion = input.readInt();
+        if (input.readInt() != MAGIC || extent.length() == 0) {
+            throw new IOException("its file does not end with a segment trailer");
+        }
+        if (formatVersion != FORMAT_VERSION) {
+            throw new IOException("its format version is %s, but this release reads version %s"
+                    .formatted(formatVersion, FORMAT_VERSION));
+        }
+        return extent;
+    }
+
+    private static SegmentFooter parseFields(DataInput input) throws IOException {
+        SegmentId id = new SegmentId(input.readLong(), input.readInt(), input.readLong());
+        List<RowGroupEntry> rowGroups = new ArrayList<>();
+        for (int remainingGroups = input.readInt(); remainingGroups > 0; remainingGroups--) {
+            RowGroupEntry rowGroup = new RowGroupEntry(input.readInt(), new HashMap<>());
+            for (int remainingChunks = input.readInt(); remainingChunks > 0; remainingChunks--) {
+                rowGroup.chunksByColumnId.put(input.readInt(), Extent.readFrom(input));
+            }
+            rowGroups.add(rowGroup);
+        }
+        Map<Long, RoaringBitmap> deletions = new HashMap<>();
+        for (int remainingDeletions = input.readInt(); remainingDeletions > 0; remainingDeletions--) {
+            RoaringBitmap rowIndexes = new RoaringBitmap();
+            deletions.put(input.readLong(), rowIndexes);
+            rowIndexes.deserialize(input);
+        }
+        return new SegmentFooter(id, rowGroups, deletions);
+    }
+
+    private void writeFields(DataOutput output) throws IOException {
+        output.writeLong(id.tableId());
+        output.writeInt(id.shard());
+        output.writeLong(id.writeId());
+        output.writeInt(rowGroups.size());
+        for (RowGroupEntry rowGroup : rowGroups) {
+            output.writeInt(rowGroup.rowCount);
+            output.writeInt(rowGroup.chunksByColumnId.size());
+            for (Map.Entry<Integer, Extent> chunk : rowGroup.chunksByColumnId.entrySet()) {
+                output.writeInt(chunk.getKey());
+                chunk.getValue().writeTo(output);
+            }
+        }
+        output.writeInt(deletionsByWriteId.size());
+        for (Map.Entry<Long, RoaringBitmap> deletion : deletionsByWriteId.entrySet()) {
+            output.writeLong(deletion.getKey());
+            deletion.getValue().runOptimize();
+            deletion.getValue().serialize(output);
+        }
+    }
+}

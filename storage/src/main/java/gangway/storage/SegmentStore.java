@@ -1,0 +1,134 @@
+package gangway.storage;
+
+import com.google.common.io.MoreFiles;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The segments of one worker, as files named {@code TABLE_SHARD_WRITE.segment} in one directory. Thread-safe. */
+public final class SegmentStore implements AutoCloseable {
+    private static final Pattern SEGMENT_FILE_NAME = Pattern.compile("(-?\\d+)_(\\d+)_(-?\\d+)\\.segment");
+    private static final String TEMPORARY_SUFFIX = ".pending";
+
+    private final Path directory;
+    private final Set<SegmentId> storedIds = ConcurrentHashMap.newKeySet();
+    private final Map<SegmentId, Segment> openSegments = new ConcurrentHashMap<>();
+    private final AtomicLong temporaryFileCount = new AtomicLong();
+
+    /** Opens or creates the store in {@code directory}, and deletes the files of unfinished writes. */
+    public SegmentStore(Path directory) throws IOException {
+        this.directory = Files.createDirectories(directory);
+        syncDirectory(directory.resolve(".."));
+        for (Path file : MoreFiles.listFiles(directory)) {
+            String name = file.getFileName().toString();
+            Matcher matcher = SEGMENT_FILE_NAME.matcher(name);
+            if (matcher.matches()) {
+                storedIds.add(new SegmentId(
+                        Long.parseLong(matcher.group(1)),
+                        Integer.parseInt(matcher.group(2)),
+                        Long.parseLong(matcher.group(3))));
+            } else if (name.endsWith(TEMPORARY_SUFFIX)) {
+                Files.delete(file);
+            }
+        }
+    }
+
+    public PendingSegment createSegment(SegmentId id) throws IOException {
+        return new PendingSegment(this, id, directory.resolve(temporaryFileCount.incrementAndGet() + TEMPORARY_SUFFIX));
+    }
+
+    public boolean hasSegment(SegmentId id) {
+        return storedIds.contains(id);
+    }
+
+    public Set<SegmentId> listSegments() {
+        return Set.copyOf(storedIds);
+    }
+
+    /**
+     * Starts a scan that returns {@code columns} of the rows that pass all {@code filters}. Put the most selective
+     * filter first.
+     *
+     * @throws UnreadableSegmentException unless the store holds every write of {@code shards}
+     */
+    public TableScan openScan(
+            long tableId, List<ShardVersion> shards, List<StoredColumn> columns, List<ColumnFilter> filters) {
+        List<List<Segment>> segmentsByShard = new ArrayList<>();
+        for (ShardVersion version : shards) {
+            List<Segment> segments = new ArrayList<>();
+            for (long writeId : version.writeIds()) {
+                segments.add(openSegment(new SegmentId(tableId, version.shard(), writeId)));
+            }
+            segmentsByShard.add(segments);
+        }
+        return new TableScan(segmentsByShard, columns, filters);
+    }
+
+    public long getByteCount(SegmentId id) {
+        return openSegment(id).file().getByteCount();
+    }
+
+    /** Returns up to {@code maxLength} raw bytes for a peer, whose commit verifies them; none at the end of the file. */
+    public byte[] readBytes(SegmentId id, long offset, int maxLength) {
+        SegmentFile file = openSegment(id).file();
+        return file.readUnverified(offset, (int) Math.min(maxLength, file.getByteCount() - offset));
+    }
+
+    /** Reads the segment's file afresh, and throws {@link UnreadableSegmentException} if it is missing or damaged. */
+    public void verifySegment(SegmentId id) {
+        Segment.verifyFile(id, getPath(id));
+    }
+
+    /** Deletes the segment if it exists. A scan that still reads it fails with {@link UnreadableSegmentException}. */
+    public synchronized void deleteSegment(SegmentId id) throws IOException {
+        storedIds.remove(id);
+        Files.deleteIfExists(getPath(id));
+        closeSegment(id);
+    }
+
+    @Override
+    public void close() {
+        openSegments.keySet().forEach(this::closeSegment);
+    }
+
+    void installSegment(SegmentId id, Path temporaryFile) throws IOException {
+        synchronized (this) {
+            Files.move(temporaryFile, getPath(id), StandardCopyOption.ATOMIC_MOVE);
+            closeSegment(id);
+        }
+        syncDirectory(directory);
+        storedIds.add(id);
+    }
+
+    private Segment openSegment(SegmentId id) {
+        Segment segment = openSegments.get(id);
+        return segment != null ? segment : openSegments.computeIfAbsent(id, _ -> Segment.open(id, getPath(id)));
+    }
+
+    private void closeSegment(SegmentId id) {
+        Segment segment = openSegments.remove(id);
+        if (segment != null) {
+            segment.close();
+        }
+    }
+
+    private Path getPath(SegmentId id) {
+        return directory.resolve(id.tableId() + "_" + id.shard() + "_" + id.writeId() + ".segment");
+    }
+
+    private static void syncDirectory(Path directory) throws IOException {
+        try (FileChannel channel = FileChannel.open(directory)) {
+            channel.force(true);
+        }
+    }
+}

@@ -1,0 +1,80 @@
+package gangway.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import gangway.columnar.TextVector;
+import gangway.columnar.ValueDomain;
+import java.util.Arrays;
+import java.util.List;
+
+/** The non-null strings of a {@link ValueDomain}, as disjoint half-open ranges of UTF-8 bytes. */
+final class TextDomain {
+    private static final byte[] LEAST_STRING = {};
+    private static final byte[] ABOVE_ALL_STRINGS = {(byte) 0xFF};
+
+    /** Ascending. Elements alternate between an inclusive start and an exclusive end. */
+    private final byte[][] boundaries;
+
+    TextDomain(ValueDomain domain) {
+        boundaries = switch (domain) {
+            case ValueDomain.OnlyNull() -> new byte[0][];
+            case ValueDomain.AnyOf(List<Object> members) ->
+                members.stream()
+                        .distinct()
+                        .<byte[]>mapMulti((member, consumer) -> {
+                            consumer.accept(encodeBoundary(member, false));
+                            consumer.accept(encodeBoundary(member, true));
+                        })
+                        .sorted(Arrays::compareUnsigned)
+                        .toArray(byte[][]::new);
+            case ValueDomain.Range range -> {
+                byte[] start =
+                        range.lower() == null ? LEAST_STRING : encodeBoundary(range.lower(), !range.includesLower());
+                byte[] end = range.upper() == null
+                        ? ABOVE_ALL_STRINGS
+                        : encodeBoundary(range.upper(), range.includesUpper());
+                yield Arrays.compareUnsigned(start, end) < 0 ? new byte[][] {start, end} : new byte[0][];
+            }
+        };
+    }
+
+    static int compareRow(TextVector vector, int rowIndex, byte[] value) {
+        int[] offsets = vector.offsets();
+        return Arrays.compareUnsigned(vector.bytes(), offsets[rowIndex], offsets[rowIndex + 1], value, 0, value.length);
+    }
+
+    boolean containsRow(TextVector vector, int rowIndex) {
+        int[] offsets = vector.offsets();
+        return !vector.isNull(rowIndex)
+                && countBoundariesUpTo(vector.bytes(), offsets[rowIndex], offsets[rowIndex + 1]) % 2 == 1;
+    }
+
+    /** Matches a zone whose values lie between two inclusive bounds. */
+    ZoneMatch matchZone(byte[] lowerBound, byte[] upperBound) {
+        int lowerCount = countBoundariesUpTo(lowerBound, 0, lowerBound.length);
+        if (lowerCount != countBoundariesUpTo(upperBound, 0, upperBound.length)) {
+            return ZoneMatch.UNKNOWN;
+        }
+        return lowerCount % 2 == 1 ? ZoneMatch.ALL : ZoneMatch.NONE;
+    }
+
+    private int countBoundariesUpTo(byte[] bytes, int start, int end) {
+        int low = 0;
+        int high = boundaries.length;
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (Arrays.compareUnsigned(boundaries[middle], 0, boundaries[middle].length, bytes, start, end) <= 0) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    /** Returns the bytes of {@code value}, or if {@code isSuccessor} those of the least string above it. */
+    private static byte[] encodeBoundary(Object value, boolean isSuccessor) {
+        byte[] bytes = ((String) value).getBytes(UTF_8);
+        return isSuccessor ? Arrays.copyOf(bytes, bytes.length + 1) : bytes;
+    }
+}

@@ -1,0 +1,302 @@
+package gangway.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import gangway.columnar.Batch;
+import gangway.columnar.DataType;
+import gangway.columnar.Interval;
+import gangway.columnar.ValueDomain;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class SegmentStoreTest {
+    private static final long TABLE_ID = 7;
+    private static final int SHARD = 3;
+    private static final StoredColumn KEY = new StoredColumn(0, DataType.BIGINT);
+    private static final StoredColumn NAME = new StoredColumn(1, DataType.TEXT);
+
+    private record Distribution(DataType type, BiFunction<Random, Integer, Object> generator) {}
+
+    private static final List<Distribution> DISTRIBUTIONS = List.of(
+            new Distribution(DataType.BOOLEAN, (random, _) -> random.nextBoolean()),
+            new Distribution(DataType.BIGINT, (_, _) -> 42L),
+            new Distribution(DataType.BIGINT, (random, row) -> row + random.nextLong(3)),
+            new Distribution(DataType.BIGINT, (random, _) -> random.nextLong(256) - 100),
+            new Distribution(DataType.BIGINT, (random, _) -> random.nextLong(9000)),
+            new Distribution(DataType.BIGINT, (random, _) -> random.nextLong(1L << 31)),
+            new Distribution(DataType.BIGINT, (random, _) -> random.nextLong()),
+            new Distribution(DataType.BIGINT, (random, _) -> Long.MAX_VALUE - random.nextInt(3)),
+            new Distribution(DataType.BIGINT, (random, _) -> Long.MIN_VALUE + random.nextInt(3)),
+            new Distribution(DataType.BIGINT, (random, _) -> pickValue(random, Long.MIN_VALUE, Long.MAX_VALUE, 0L, 2L)),
+            new Distribution(DataType.TIMESTAMP, (random, _) -> random.nextLong(-500, 500) * 1_000_000),
+            new Distribution(DataType.DOUBLE, (random, _) -> random.nextGaussian()),
+            new Distribution(
+                    DataType.DOUBLE,
+                    (random, _) -> pickValue(random, 0.0, -0.0, Double.NaN, Double.NEGATIVE_INFINITY, 1.5)),
+            new Distribution(DataType.ofNumeric(12, 2), (random, _) -> BigDecimal.valueOf(random.nextInt(999) - 99, 2)),
+            new Distribution(
+                    DataType.ofNumeric(38, 4),
+                    (random, _) -> new BigDecimal(new BigInteger(random.nextInt(66), random), 4)),
+            new Distribution(
+                    DataType.NUMERIC, (random, _) -> BigDecimal.valueOf(random.nextInt(500), random.nextInt(3))),
+            new Distribution(DataType.INTERVAL, (random, _) -> new Interval(random.nextInt(3), random.nextInt(70), 0)),
+            new Distribution(DataType.TEXT, (random, _) -> pickValue(random, "", "rail", "road", "\uFFFD", "🚚")),
+            new Distribution(DataType.TEXT, (_, row) -> "depot " + row / 10),
+            new Distribution(DataType.TEXT, (_, row) -> "WF%08d".formatted(row)),
+            new Distribution(DataType.TEXT, (random, _) -> "é".repeat(30) + random.nextInt()));
+
+    @TempDir
+    Path directory;
+
+    private SegmentStore store;
+
+    @BeforeEach
+    void openStore() throws IOException {
+        store = new SegmentStore(directory);
+    }
+
+    @AfterEach
+    void closeStore() {
+        store.close();
+    }
+
+    static IntStream generateSeeds() {
+        return IntStream.range(0, 4 * DISTRIBUTIONS.size());
+    }
+
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("generateSeeds")
+    void returnsExactlyTheRowsThatPassTheFilters(int seed) throws IOException {
+        Random random = new Random(seed);
+        List<Distribution> distributions = List.of(
+                DISTRIBUTIONS.get(seed % DISTRIBUTIONS.size()),
+                DISTRIBUTIONS.get(random.nextInt(DISTRIBUTIONS.size())));
+        List<StoredColumn> columns = List.of(
+                new StoredColumn(0, distributions.get(0).type()),
+                new StoredColumn(1, distributions.get(1).type()));
+        int nullPattern = seed / DISTRIBUTIONS.size();
+        List<List<Object>> rows = new ArrayList<>();
+        for (int rowIndex = 0, rowCount = nullPattern == 3 ? 5 : 5000; rowIndex < rowCount; rowIndex++) {
+            List<Object> row = new ArrayList<>();
+            for (Distribution distribution : distributions) {
+                boolean isNull = nullPattern == 2 ? rowIndex < 2100 : nullPattern > 0 && random.nextInt(4) == 0;
+                row.add(isNull ? null : distribution.generator().apply(random, rowIndex));
+            }
+            rows.add(row);
+        }
+        writeSegment(1, columns, rows);
+
+        assertThat(scanRows(columns, List.of(), 1)).isEqualTo(rows);
+        for (int trial = 0; trial < 30; trial++) {
+            List<ColumnFilter> filters = new ArrayList<>();
+            Stream<List<Object>> expectedRows = rows.stream();
+            for (int remainingCount = 1 + random.nextInt(2); remainingCount > 0; remainingCount--) {
+                int columnIndex = random.nextInt(2);
+                ValueDomain domain = generateDomain(
+                        random,
+                        () -> perturbValue(
+                                random,
+                                Objects.requireNonNullElseGet(
+                                        rows.get(random.nextInt(rows.size())).get(columnIndex),
+                                        () -> distributions
+                                                .get(columnIndex)
+                                                .generator()
+                                                .apply(random, 0))));
+                filters.add(new ColumnFilter(columns.get(columnIndex), domain));
+                var predicate = domain.toPredicate();
+                expectedRows = expectedRows.filter(row -> predicate.test(row.get(columnIndex)));
+            }
+            assertThat(scanRows(columns, filters, 1)).as("%s", filters).isEqualTo(expectedRows.toList());
+        }
+    }
+
+    @Test
+    void skipsBlocksThatZoneMapsExclude() throws IOException {
+        writeSegment(
+                1,
+                List.of(KEY),
+                LongStream.range(0, 200_000).mapToObj(List::<Object>of).toList());
+        ColumnFilter filter = new ColumnFilter(KEY, new ValueDomain.AnyOf(List.of(5L, 150_000L)));
+        List<StoredColumn> columns = List.of(KEY, StoredColumn.ROW_INDEX);
+        ScanCursor cursor = openCursor(columns, List.of(filter), 1);
+
+        assertThat(readRows(cursor, columns)).containsExactly(List.of(5L, 5L), List.of(150_000L, 150_000L));
+        assertThat(cursor.getScannedRowCount()).isEqualTo(2L * RowGroup.BLOCK_ROW_COUNT);
+    }
+
+    @Test
+    void hidesDeletedRowsOnlyFromVersionsThatIncludeTheDeletion() throws IOException {
+        writeSegment(1, List.of(KEY), List.of(List.of(10L), List.of(11L), List.of(12L)));
+        writeSegment(2, List.of(KEY), List.of(List.of(20L)), 1);
+        writeSegment(3, List.of(KEY), List.of(), 0);
+        List<StoredColumn> columns = List.of(KEY, StoredColumn.SHARD, StoredColumn.WRITE_ID, StoredColumn.ROW_INDEX);
+
+        assertThat(scanRows(columns, List.of(), 1, 2, 3))
+                .containsExactly(List.of(12L, 3L, 1L, 2L), List.of(20L, 3L, 2L, 0L));
+        assertThat(scanRows(List.of(KEY), List.of(), 1, 2)).containsExactly(List.of(10L), List.of(12L), List.of(20L));
+    }
+
+    @Test
+    void readsTheMissingValueForAColumnAddedLater() throws IOException {
+        writeSegment(1, List.of(KEY), List.of(List.of(1L)));
+        StoredColumn added = new StoredColumn(5, DataType.TEXT, "default");
+
+        assertThat(scanRows(List.of(KEY, added), List.of(), 1)).containsExactly(List.of(1L, "default"));
+        assertThat(scanRows(List.of(KEY), List.of(new ColumnFilter(added, new ValueDomain.OnlyNull())), 1))
+                .isEmpty();
+    }
+
+    @Test
+    void keepsOnlyCommittedSegmentsAfterRestart() throws IOException {
+        writeSegment(1, List.of(KEY), List.of(List.of(1L)));
+        try (PendingSegment unfinished = store.createSegment(new SegmentId(TABLE_ID, SHARD, 2))) {
+            unfinished.appendBytes(new byte[100]);
+            closeStore();
+            openStore();
+
+            assertThat(directory.toFile().list()).containsExactly("7_3_1.segment");
+        }
+        assertThat(store.listSegments()).containsExactly(new SegmentId(TABLE_ID, SHARD, 1));
+        assertThatThrownBy(() -> scanRows(List.of(KEY), List.of(), 1, 2))
+                .hasMessage("cannot read write 2 in shard 3 of table 7: its file is missing");
+    }
+
+    @Test
+    void detectsDamageToAnyByteAndTruncationAtAnyLength() throws IOException {
+        List<StoredColumn> columns = List.of(KEY, NAME, new StoredColumn(2, DataType.NUMERIC));
+        writeSegment(1, columns, List.of(List.of(1L, "road", BigDecimal.TEN), Arrays.asList(900L, "sea", null)), 4);
+        Path file = directory.resolve("7_3_1.segment");
+        byte[] original = Files.readAllBytes(file);
+
+        for (int offset = 0; offset < original.length; offset++) {
+            byte[] flipped = original.clone();
+            flipped[offset] ^= (byte) (1 << (offset % 8));
+            for (byte[] damaged : List.of(flipped, Arrays.copyOf(original, offset))) {
+                store.close();
+                Files.write(file, damaged);
+                assertThatThrownBy(() -> scanRows(columns, List.of(), 1), "offset %s", offset)
+                        .isInstanceOf(UnreadableSegmentException.class);
+            }
+        }
+    }
+
+    @Test
+    void detectsDamageToASegmentThatIsAlreadyOpen() throws IOException {
+        writeSegment(1, List.of(KEY), List.of(List.of(1L), List.of(2L)));
+        assertThat(scanRows(List.of(KEY), List.of(), 1)).hasSize(2);
+
+        Files.write(directory.resolve("7_3_1.segment"), new byte[] {9}, StandardOpenOption.WRITE);
+
+        assertThatThrownBy(() -> scanRows(List.of(KEY), List.of(), 1)).hasMessageContaining("checksum mismatch");
+    }
+
+    @Test
+    void refusesToCommitACopyWithANewerFormatVersion() throws IOException {
+        writeSegment(1, List.of(KEY), List.of(List.of(1L)));
+        SegmentId id = new SegmentId(TABLE_ID, SHARD, 1);
+        byte[] bytes = store.readBytes(id, 0, Integer.MAX_VALUE);
+        bytes[bytes.length - Integer.BYTES - 1] = 99;
+
+        try (PendingSegment copy = store.createSegment(id)) {
+            copy.appendBytes(bytes);
+            assertThatThrownBy(copy::commit)
+                    .hasMessageEndingWith("its format version is 99, but this release reads version 1");
+        }
+        assertThat(scanRows(List.of(KEY), List.of(), 1)).containsExactly(List.of(1L));
+    }
+
+    private static Object pickValue(Random random, Object... values) {
+        return values[random.nextInt(values.length)];
+    }
+
+    /** Returns {@code value} or a close neighbour, which the column may be unable to hold. */
+    private static Object perturbValue(Random random, Object value) {
+        if (random.nextBoolean()) {
+            return value;
+        }
+        return switch (value) {
+            case Long number -> number + random.nextInt(3) - 1;
+            case BigDecimal number ->
+                number.add(new BigDecimal((String) pickValue(random, "0.00001", "1e30", "-1e30")));
+            case String string -> string + "!";
+            default -> value;
+        };
+    }
+
+    private static ValueDomain generateDomain(Random random, Supplier<Object> values) {
+        return switch (random.nextInt(5)) {
+            case 0 -> new ValueDomain.OnlyNull();
+            case 1, 2 ->
+                new ValueDomain.AnyOf(
+                        Stream.generate(values).limit(1L << random.nextInt(8)).toList());
+            default ->
+                new ValueDomain.Range(
+                        random.nextInt(3) == 0 ? null : values.get(),
+                        random.nextBoolean(),
+                        random.nextInt(3) == 0 ? null : values.get(),
+                        random.nextBoolean());
+        };
+    }
+
+    /** Writes {@code rows}, and deletes the rows of write 1 at {@code deletedRowIndexes}. */
+    private void writeSegment(
+            long writeId, List<StoredColumn> columns, List<List<Object>> rows, int... deletedRowIndexes)
+            throws IOException {
+        SegmentId id = new SegmentId(TABLE_ID, SHARD, writeId);
+        List<byte[]> pieces = new ArrayList<>();
+        SegmentEncoder encoder = new SegmentEncoder(id, columns, pieces::add);
+        encoder.appendBatch(Batch.fromRows(getTypes(columns), rows));
+        for (int rowIndex : deletedRowIndexes) {
+            encoder.deleteRow(1, rowIndex);
+        }
+        encoder.finishSegment();
+        try (PendingSegment segment = store.createSegment(id)) {
+            for (byte[] piece : pieces) {
+                segment.appendBytes(piece);
+            }
+            segment.commit();
+        }
+    }
+
+    private ScanCursor openCursor(List<StoredColumn> columns, List<ColumnFilter> filters, long... writeIds) {
+        return store.openScan(TABLE_ID, List.of(new ShardVersion(SHARD, writeIds)), columns, filters)
+                .openCursor();
+    }
+
+    private List<List<Object>> scanRows(List<StoredColumn> columns, List<ColumnFilter> filters, long... writeIds) {
+        return readRows(openCursor(columns, filters, writeIds), columns);
+    }
+
+    private static List<List<Object>> readRows(ScanCursor cursor, List<StoredColumn> columns) {
+        List<List<Object>> rows = new ArrayList<>();
+        for (Batch batch = cursor.readBatch(() -> {}); batch != null; batch = cursor.readBatch(() -> {})) {
+            rows.addAll(batch.toRows(getTypes(columns)));
+        }
+        return rows;
+    }
+
+    private static List<DataType> getTypes(List<StoredColumn> columns) {
+        return columns.stream().map(StoredColumn::type).toList();
+    }
+}
