@@ -1,0 +1,143 @@
+package gangway.manager.store;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import gangway.rpc.node.StartupException;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A file of checksummed blocks, followed by preallocated zeros. A block is synchronized before the next is written, so
+ * a crash can tear only the last one.
+ *
+ * <pre>
+ * int32 "GWMB" | int32 CRC-32C of the rest | int32 format version | int32 payload length | payload
+ * </pre>
+ */
+final class BlockFile implements Closeable {
+    static final int FORMAT_VERSION = 1;
+    private static final int MAGIC = 0x47574D42;
+    private static final int CHECKSUM_OFFSET = 4;
+    private static final int VERSION_OFFSET = 8;
+    private static final int LENGTH_OFFSET = 12;
+    private static final int HEADER_BYTES = 16;
+
+    /** Also the largest single write, which bounds the direct buffer that the JDK caches for the thread. */
+    private static final int PREALLOCATION_BYTES = 1 << 20;
+
+    /**
+     * The readable part of a file.
+     *
+     * @param isDamaged whether an invalid block is the first one or precedes a valid one, which no crash explains
+     */
+    record Contents(List<byte[]> payloads, boolean isDamaged) {}
+
+    private final FileChannel channel;
+    private long endOffset;
+    private long allocatedBytes;
+
+    private BlockFile(FileChannel channel) {
+        this.channel = channel;
+    }
+
+    /** Atomically replaces {@code file} with one that holds one block, and opens it for appending. */
+    static BlockFile replaceFile(Path file, byte[] payload) throws IOException {
+        Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+        BlockFile blockFile = new BlockFile(FileChannel.open(temporaryFile, CREATE, WRITE, TRUNCATE_EXISTING));
+        try (FileChannel directory = FileChannel.open(file.toAbsolutePath().getParent())) {
+            blockFile.appendBlock(payload);
+            Files.move(temporaryFile, file, ATOMIC_MOVE);
+            directory.force(true);
+            return blockFile;
+        } catch (IOException exception) {
+            blockFile.close();
+            Files.deleteIfExists(temporaryFile);
+            throw exception;
+        }
+    }
+
+    /** Appends a block durably. */
+    void appendBlock(byte[] payload) throws IOException {
+        byte[] header = new byte[HEADER_BYTES];
+        ByteBuffer fields = ByteBuffer.wrap(header).putInt(MAGIC).putInt(0).putInt(FORMAT_VERSION).putInt(payload.length);
+        fields.putInt(CHECKSUM_OFFSET, computeChecksum(header, 0, payload));
+        writeBytes(header, endOffset);
+        writeBytes(payload, endOffset + HEADER_BYTES);
+        boolean isFirstBlock = endOffset == 0;
+        endOffset += HEADER_BYTES + payload.length;
+        if (endOffset > allocatedBytes && !isFirstBlock) {
+            // Overwriting allocated zeros needs no file system journal commit when it is synchronized.
+            writeBytes(new byte[PREALLOCATION_BYTES], endOffset);
+            allocatedBytes = endOffset + PREALLOCATION_BYTES;
+        }
+        channel.force(false);
+    }
+
+    private void writeBytes(byte[] bytes, long fileOffset) throws IOException {
+        int writtenBytes = 0;
+        while (writtenBytes < bytes.length) {
+            int length = Math.min(PREALLOCATION_BYTES, bytes.length - writtenBytes);
+            writtenBytes += channel.write(ByteBuffer.wrap(bytes, writtenBytes, length), fileOffset + writtenBytes);
+        }
+    }
+
+    static Contents readFile(Path file) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        List<byte[]> payloads = new ArrayList<>();
+        int offset = 0;
+        for (byte[] payload = parseBlock(file, bytes, 0); payload != null; payload = parseBlock(file, bytes, offset)) {
+            payloads.add(payload);
+            offset += HEADER_BYTES + payload.length;
+        }
+        boolean isDamaged = payloads.isEmpty();
+        for (; offset < bytes.length && !isDamaged; offset++) {
+            isDamaged = bytes[offset] != 0 && parseBlock(file, bytes, offset) != null;
+        }
+        return new Contents(payloads, isDamaged);
+    }
+
+    private static byte @Nullable [] parseBlock(Path file, byte[] bytes, int offset) {
+        ByteBuffer block = ByteBuffer.wrap(bytes).slice(offset, bytes.length - offset);
+        if (block.limit() < HEADER_BYTES || block.getInt(0) != MAGIC) {
+            return null;
+        }
+        int length = block.getInt(LENGTH_OFFSET);
+        if (length < 0 || length > block.limit() - HEADER_BYTES) {
+            return null;
+        }
+        byte[] payload = Arrays.copyOfRange(bytes, offset + HEADER_BYTES, offset + HEADER_BYTES + length);
+        if (computeChecksum(bytes, offset, payload) != block.getInt(CHECKSUM_OFFSET)) {
+            return null;
+        }
+        int version = block.getInt(VERSION_OFFSET);
+        if (version != FORMAT_VERSION) {
+            throw new StartupException("%s has format version %s, but this release reads only version %s"
+                    .formatted(file, version, FORMAT_VERSION));
+        }
+        return payload;
+    }
+
+    private static int computeChecksum(byte[] bytes, int headerOffset, byte[] payload) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes, headerOffset + VERSION_OFFSET, HEADER_BYTES - VERSION_OFFSET);
+        checksum.update(payload);
+        return (int) checksum.getValue();
+    }
+
+    @Override
+    public void close() throws IOException {
+        channel.close();
+    }
+}

@@ -1,0 +1,137 @@
+package gangway.manager.store;
+
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static java.util.Objects.requireNonNull;
+
+import gangway.manager.raft.DiskStatus;
+import gangway.manager.raft.HardState;
+import gangway.manager.raft.LogPosition;
+import gangway.manager.raft.RaftEntry;
+import gangway.manager.raft.Snapshot;
+import gangway.manager.raft.StoredState;
+import gangway.manager.store.LogRecord.Block;
+import gangway.manager.store.LogRecord.Entries;
+import gangway.manager.store.LogRecord.Header;
+import gangway.manager.store.LogRecord.StateChange;
+import gangway.rpc.codec.Codec;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Synchronous access to the files in a manager's data directory. */
+public final class RaftFiles implements Closeable {
+    private static final Logger LOG = LoggerFactory.getLogger(RaftFiles.class);
+    private static final Codec<Block> BLOCK_CODEC = Codec.of(Block.class);
+    private static final Codec<Snapshot> SNAPSHOT_CODEC = Codec.of(Snapshot.class);
+
+    /**
+     * What a data directory holds.
+     *
+     * @param members the addresses of the group that wrote it, or none if the log is missing
+     */
+    public record Contents(List<String> members, StoredState state) {}
+
+    private final Path logFile;
+    private final Path snapshotFile;
+    private final List<String> members;
+    private LogPosition snapshotPosition = LogPosition.START;
+    private @Nullable BlockFile openLog;
+
+    /** Creates an accessor that records {@code members} in the logs it writes. */
+    public RaftFiles(Path directory, List<String> members) {
+        logFile = directory.resolve("log");
+        snapshotFile = directory.resolve("snapshot");
+        this.members = members;
+    }
+
+    /** Reads the files. If they are damaged, it returns the usable part with {@link DiskStatus#DAMAGED}. */
+    public Contents readContents() throws IOException {
+        BlockFile.Contents snapshotBlocks = readBlocks(snapshotFile);
+        BlockFile.Contents logBlocks = readBlocks(logFile);
+        Snapshot snapshot = snapshotBlocks.payloads().isEmpty()
+                ? Snapshot.NONE
+                : SNAPSHOT_CODEC.decode(snapshotBlocks.payloads().getFirst());
+        snapshotPosition = snapshot.position();
+
+        Header header = new Header(List.of(), LogPosition.START);
+        HardState hardState = HardState.INITIAL;
+        List<RaftEntry> entries = new ArrayList<>();
+        for (byte[] payload : logBlocks.payloads()) {
+            for (LogRecord record : BLOCK_CODEC.decode(payload).records()) {
+                switch (record) {
+                    case Header storedHeader -> header = storedHeader;
+                    case StateChange change -> hardState = change.hardState();
+                    case Entries written -> {
+                        int retainedCount = Math.toIntExact(written.firstIndex() - 1 - header.base().index());
+                        entries.subList(retainedCount, entries.size()).clear();
+                        entries.addAll(written.entries());
+                    }
+                }
+            }
+        }
+
+        boolean isSnapshotMissing = header.base().index() > snapshotPosition.index();
+        boolean isLogMissing = logBlocks.payloads().isEmpty() && Files.exists(snapshotFile);
+        if (logBlocks.isDamaged() || isSnapshotMissing || isLogMissing) {
+            LOG.warn("{} or {} is damaged or missing; continuing with the usable part", logFile, snapshotFile);
+            hardState = new HardState(
+                    Math.max(hardState.term(), snapshotPosition.term()), HardState.NO_MEMBER, DiskStatus.DAMAGED);
+        }
+        return new Contents(
+                header.members(), new StoredState(hardState, snapshot, selectEntriesAfterSnapshot(header.base(), entries)));
+    }
+
+    /** The snapshot is replaced before the log, so after a crash the log may start before it or conflict with it. */
+    private List<RaftEntry> selectEntriesAfterSnapshot(LogPosition base, List<RaftEntry> entries) {
+        long coveredCount = snapshotPosition.index() - base.index();
+        if (coveredCount < 0 || coveredCount > entries.size()) {
+            return List.of();
+        }
+        long term = coveredCount == 0 ? base.term() : entries.get((int) coveredCount - 1).term();
+        return term == snapshotPosition.term() ? entries.subList((int) coveredCount, entries.size()) : List.of();
+    }
+
+    /** Keeps a copy of a damaged file, because its later blocks may be the only copy of some entries. */
+    private static BlockFile.Contents readBlocks(Path file) throws IOException {
+        if (Files.notExists(file)) {
+            return new BlockFile.Contents(List.of(), false);
+        }
+        BlockFile.Contents contents = BlockFile.readFile(file);
+        if (contents.isDamaged()) {
+            Files.copy(file, file.resolveSibling(file.getFileName() + ".damaged"), REPLACE_EXISTING);
+        }
+        return contents;
+    }
+
+    /** Durably replaces the stored state, and opens the new log for {@link #appendRecords}. */
+    public void replaceState(StoredState state) throws IOException {
+        LogPosition base = state.snapshot().position();
+        if (!base.equals(snapshotPosition)) {
+            BlockFile.replaceFile(snapshotFile, SNAPSHOT_CODEC.encode(state.snapshot())).close();
+            snapshotPosition = base;
+        }
+        Block block = new Block(List.of(
+                new Header(members, base),
+                new StateChange(state.hardState()),
+                new Entries(base.index() + 1, state.entries())));
+        close();
+        openLog = BlockFile.replaceFile(logFile, BLOCK_CODEC.encode(block));
+    }
+
+    void appendRecords(List<LogRecord> records) throws IOException {
+        requireNonNull(openLog).appendBlock(BLOCK_CODEC.encode(new Block(records)));
+    }
+
+    @Override
+    public void close() throws IOException {
+        if (openLog != null) {
+            openLog.close();
+        }
+    }
+}

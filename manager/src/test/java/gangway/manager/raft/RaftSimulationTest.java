@@ -1,0 +1,106 @@
+package gangway.manager.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import gangway.manager.raft.RaftReplica.Status;
+import gangway.manager.raft.SimulatedGroup.Member;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Random faults from a seed. The system property {@code raft.seeds} sets the number of seeds per group size. */
+final class RaftSimulationTest {
+    private static final int FAULT_COUNT = 120;
+
+    @ParameterizedTest(name = "members={0}")
+    @ValueSource(ints = {1, 2, 3, 4, 5})
+    void keepsCommittedEntriesAndResumesAfterFaults(int memberCount) {
+        LongStream.range(0, Long.getLong("raft.seeds", 200)).parallel().forEach(seed -> assertThatCode(
+                        () -> new FaultSchedule(new SimulatedGroup(memberCount, seed)).runSchedule())
+                .as("seed=%s", seed)
+                .doesNotThrowAnyException());
+    }
+
+    private static final class FaultSchedule {
+        private static final Set<Status> REJOINED = Set.of(Status.AWAITING_LEADER, Status.FOLLOWING, Status.LEADING);
+
+        private record DiskCopy(Member member, StoredState state) {}
+
+        private final SimulatedGroup group;
+        private final List<DiskCopy> diskCopies = new ArrayList<>();
+
+        /** The one member that has lost data and has not durably caught up. */
+        private Member rolledBackMember;
+
+        FaultSchedule(SimulatedGroup group) {
+            this.group = group;
+            group.members.forEach(member -> diskCopies.add(new DiskCopy(member, StoredState.INITIAL)));
+        }
+
+        void runSchedule() {
+            group.runFor(2000);
+            group.messageFaultProbability = group.random.nextDouble(0.25);
+            for (int count = 0; count < FAULT_COUNT; count++) {
+                injectFault(chooseMember());
+                group.runFor(group.random.nextInt(group.random.nextBoolean() ? 40 : 1000));
+            }
+
+            group.messageFaultProbability = 0;
+            group.healLinks();
+            group.members.forEach(this::resumeMember);
+            group.runFor(20_000);
+            int expectedCount = group.getCommittedCount();
+            group.runFor(1000);
+            assertThat(group.members).allMatch(member -> member.appliedCount > expectedCount);
+        }
+
+        private void injectFault(Member member) {
+            switch (group.random.nextInt(20)) {
+                case 0 -> member.crash();
+                case 1 -> member.restart();
+                case 2 -> member.isPaused = true;
+                case 3 -> group.listMembers(Status.LEADING).forEach(group::isolateMember);
+                case 4, 5 -> group.cutLink(member, chooseMember());
+                case 6, 7 -> group.healLinks();
+                case 8 -> diskCopies.add(new DiskCopy(member, member.disk.getDurableState()));
+                case 9, 10, 11 -> rollBackDisk();
+                case 12 -> group.members.forEach(group.random.nextInt(4) == 0 ? Member::restart : this::resumeMember);
+                case 13, 14 -> {
+                    resumeMember(member);
+                    member.takeSnapshot();
+                }
+                case 15 -> group.listMembers(Status.FOLLOWING).forEach(observer -> group.reportConnectionLoss(observer, member));
+                default -> resumeMember(member);
+            }
+        }
+
+        private void rollBackDisk() {
+            if (rolledBackMember != null) {
+                if (rolledBackMember.replica == null || !REJOINED.contains(rolledBackMember.replica.getStatus())) {
+                    return;
+                }
+                rolledBackMember.disk.completeOperations(Integer.MAX_VALUE);
+            }
+            if (group.members.size() > 1) {
+                DiskCopy copy = diskCopies.get(group.random.nextInt(diskCopies.size()));
+                rolledBackMember = copy.member();
+                rolledBackMember.restartFrom(copy.state());
+            }
+        }
+
+        private void resumeMember(Member member) {
+            member.isPaused = false;
+            if (member.replica == null) {
+                member.restart();
+            }
+        }
+
+        private Member chooseMember() {
+            return group.members.get(group.random.nextInt(group.members.size()));
+        }
+    }
+}

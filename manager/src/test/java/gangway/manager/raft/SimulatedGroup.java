@@ -1,0 +1,192 @@
+package gangway.manager.raft;
+
+import static com.google.common.base.Verify.verify;
+
+import com.google.common.primitives.Ints;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+
+/**
+ * A group of replicas on a simulated clock, network and disks. Leaders propose unique values continuously. The group
+ * throws if a term has two leaders or two members apply different values at one index.
+ */
+final class SimulatedGroup {
+    static final int STEP_MILLIS = 10;
+
+    /** Smaller than a snapshot, so that every transfer takes several chunks. */
+    private static final int MAX_MESSAGE_BYTES = 24;
+
+    private static final int SNAPSHOT_BYTES = 60;
+
+    private record Delivery(long timeMillis, int sender, int receiver, RaftMessage message) {}
+
+    final class Member implements RaftHost {
+        final int index;
+        SimulatedDisk disk = new SimulatedDisk(StoredState.INITIAL);
+        RaftReplica replica;
+        boolean isPaused;
+        boolean isReplaced;
+        int appliedCount;
+        int restoreCount;
+
+        Member(int index) {
+            this.index = index;
+        }
+
+        void crash() {
+            replica = null;
+        }
+
+        void restart() {
+            restartFrom(disk.getDurableState());
+        }
+
+        void restartFrom(StoredState state) {
+            disk = new SimulatedDisk(state);
+            appliedCount = 0;
+            isPaused = false;
+            RaftConfig config = new RaftConfig(isLinkCut.length, index, MAX_MESSAGE_BYTES);
+            replica = new RaftReplica(config, state, disk, this, random, nowMillis);
+        }
+
+        void takeSnapshot() {
+            byte[] state = new byte[SNAPSHOT_BYTES];
+            System.arraycopy(Ints.toByteArray(appliedCount), 0, state, SNAPSHOT_BYTES - Integer.BYTES, Integer.BYTES);
+            replica.compactLog(new Snapshot(replica.getAppliedPosition(), state));
+        }
+
+        @Override
+        public void restoreState(byte[] state) {
+            appliedCount = Ints.fromByteArray(Arrays.copyOfRange(state, SNAPSHOT_BYTES - Integer.BYTES, SNAPSHOT_BYTES));
+            restoreCount++;
+        }
+
+        @Override
+        public void sendMessage(int member, RaftMessage message) {
+            if (message instanceof RaftMessage.Append) {
+                RaftReplica leader = leadersByTerm.computeIfAbsent(message.term(), _ -> replica);
+                verify(leader.equals(replica), "term %s has two leaders", message.term());
+            }
+            if (isLinkCut[index][member] || random.nextDouble() < messageFaultProbability) {
+                return;
+            }
+            do {
+                long delayMillis = random.nextLong(random.nextDouble() < messageFaultProbability ? 3000 : STEP_MILLIS);
+                deliveries.add(new Delivery(nowMillis + 1 + delayMillis, index, member, message));
+            } while (random.nextDouble() < messageFaultProbability);
+        }
+
+        @Override
+        public void applyPayload(byte[] payload) {
+            int value = Ints.fromByteArray(payload);
+            if (appliedCount == committedValues.size()) {
+                committedValues.add(value);
+            }
+            verify(committedValues.get(appliedCount) == value, "committed entry %s was replaced", appliedCount);
+            appliedCount++;
+        }
+
+        @Override
+        public void onLeadershipGained(long term) {}
+
+        @Override
+        public void onLeadershipLost() {}
+
+        @Override
+        public void onGroupReplaced() {
+            isReplaced = true;
+        }
+    }
+
+    final List<Member> members = new ArrayList<>();
+    final SplittableRandom random;
+
+    /** The probability of each of loss, duplication and a long delay. */
+    double messageFaultProbability;
+
+    private final boolean[][] isLinkCut;
+    private final PriorityQueue<Delivery> deliveries = new PriorityQueue<>(Comparator.comparingLong(Delivery::timeMillis));
+    private final Map<Long, RaftReplica> leadersByTerm = new HashMap<>();
+    private final List<Integer> committedValues = new ArrayList<>();
+    private long nowMillis;
+    private int lastProposedValue;
+
+    SimulatedGroup(int memberCount, long seed) {
+        random = new SplittableRandom(seed);
+        isLinkCut = new boolean[memberCount][memberCount];
+        for (int index = 0; index < memberCount; index++) {
+            members.add(new Member(index));
+        }
+        members.forEach(Member::restart);
+    }
+
+    /** Runs the group, and returns the number of values that were committed meanwhile. */
+    int runFor(long durationMillis) {
+        int initialCount = committedValues.size();
+        for (long elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += STEP_MILLIS) {
+            nowMillis += STEP_MILLIS;
+            deliverMessages();
+            members.stream().filter(member -> member.replica != null && !member.isPaused).forEach(this::stepMember);
+        }
+        return committedValues.size() - initialCount;
+    }
+
+    private void deliverMessages() {
+        while (!deliveries.isEmpty() && deliveries.peek().timeMillis() <= nowMillis) {
+            Delivery delivery = deliveries.remove();
+            Member receiver = members.get(delivery.receiver());
+            if (receiver.isPaused) {
+                deliveries.add(new Delivery(nowMillis + 200, delivery.sender(), delivery.receiver(), delivery.message()));
+            } else if (receiver.replica != null) {
+                receiver.replica.onMessage(delivery.sender(), delivery.message(), nowMillis);
+            }
+        }
+    }
+
+    private void stepMember(Member member) {
+        member.disk.completeOperations(random.nextInt(12));
+        member.replica.onTick(nowMillis);
+        if (member.replica.isReadyToPropose()) {
+            member.replica.proposePayload(Ints.toByteArray(++lastProposedValue), nowMillis);
+        }
+    }
+
+    void reportConnectionLoss(Member observer, Member peer) {
+        observer.replica.onConnectionLost(peer.index, nowMillis);
+    }
+
+    void cutLink(Member sender, Member receiver) {
+        isLinkCut[sender.index][receiver.index] = true;
+    }
+
+    void isolateMember(Member member) {
+        for (Member other : members) {
+            cutLink(member, other);
+            cutLink(other, member);
+        }
+    }
+
+    void healLinks() {
+        Arrays.stream(isLinkCut).forEach(row -> Arrays.fill(row, false));
+    }
+
+    List<Member> listMembers(RaftReplica.Status status) {
+        return members.stream()
+                .filter(member -> member.replica != null && member.replica.getStatus() == status)
+                .toList();
+    }
+
+    int getCommittedCount() {
+        return committedValues.size();
+    }
+
+    int getElectionCount() {
+        return leadersByTerm.size();
+    }
+}
