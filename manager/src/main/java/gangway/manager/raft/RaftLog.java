@@ -65,7 +65,9 @@ final class RaftLog {
 
     boolean containsPosition(LogPosition position) {
         long index = position.index();
-        return index >= base.index() && index <= getLastIndex() && getPosition(index).equals(position);
+        return index >= base.index()
+                && index <= getLastIndex()
+                && getPosition(index).equals(position);
     }
 
     /** Returns the entries after {@code index}, up to the first with which the payloads reach {@code maxBytes}. */
@@ -100,8 +102,8 @@ final class RaftLog {
 
     private void storeSnapshot(Snapshot newSnapshot) {
         snapshot = newSnapshot;
-        storage.replaceState(
-                new StoredState(hardState, snapshot, copyEntriesAfter(snapshot.position().index(), Long.MAX_VALUE)));
+        storage.replaceState(new StoredState(
+                hardState, snapshot, copyEntriesAfter(snapshot.position().index(), Long.MAX_VALUE)));
     }
 
     private int countEntriesUpTo(long index) {

@@ -64,7 +64,12 @@ public final class RaftReplica {
 
     /** Creates a member and restores {@code host} from the stored snapshot. */
     public RaftReplica(
-            RaftConfig config, StoredState state, RaftStorage storage, RaftHost host, RandomGenerator random, long nowMillis) {
+            RaftConfig config,
+            StoredState state,
+            RaftStorage storage,
+            RaftHost host,
+            RandomGenerator random,
+            long nowMillis) {
         this.config = config;
         this.storage = storage;
         this.host = host;
@@ -176,7 +181,12 @@ public final class RaftReplica {
     private void handleProbe(int sender, Probe probe) {
         electionTimer.recordMemberFailure(sender, nowMillis);
         sendWhenDurable(
-                sender, new ProbeReply(getTerm(), probe.nonce(), log.getLastPosition(), log.getHardState().diskStatus()));
+                sender,
+                new ProbeReply(
+                        getTerm(),
+                        probe.nonce(),
+                        log.getLastPosition(),
+                        log.getHardState().diskStatus()));
     }
 
     private void handleProbeReply(int sender, ProbeReply reply) {
@@ -364,7 +374,8 @@ public final class RaftReplica {
             }
             int receivedBytes = snapshotReceiver.addChunk(chunk);
             if (receivedBytes < chunk.totalBytes()) {
-                sendWhenDurable(leader, new AppendReply(getTerm(), chunk.sequence(), false, commitIndex, receivedBytes));
+                sendWhenDurable(
+                        leader, new AppendReply(getTerm(), chunk.sequence(), false, commitIndex, receivedBytes));
                 return;
             }
             log.installSnapshot(snapshotReceiver.toSnapshot());

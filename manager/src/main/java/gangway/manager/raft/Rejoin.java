@@ -69,7 +69,8 @@ final class Rejoin {
                 .toList();
         boolean isNewGroup =
                 highestPosition.index() == 0 && ownPosition.index() == 0 && !statuses.contains(DiskStatus.DAMAGED);
-        boolean isQuorumLost = statuses.stream().filter(DiskStatus::isIncomplete).count() > memberCount / 2;
+        boolean isQuorumLost =
+                statuses.stream().filter(DiskStatus::isIncomplete).count() > memberCount / 2;
         return isNewGroup || !isQuorumLost || statuses.contains(DiskStatus.RECOVERY_SOURCE) ? highestPosition : null;
     }
 
@@ -79,7 +80,8 @@ final class Rejoin {
 
     private boolean hasMajorityOfOthers(long minimumTerm) {
         long replyCount = replies.values().stream()
-                .filter(reply -> reply.term() >= minimumTerm && !reply.diskStatus().isIncomplete())
+                .filter(reply ->
+                        reply.term() >= minimumTerm && !reply.diskStatus().isIncomplete())
                 .count();
         return replyCount > (memberCount - 1) / 2;
     }

@@ -88,7 +88,8 @@ final class Replicator {
                     progress.awaitedSequence = lastSequence;
                 }
                 progress.lastSendMillis = nowMillis;
-                host.sendMessage(member, createMessage(progress, sendsData ? config.maxMessageBytes() : 0, commitIndex));
+                host.sendMessage(
+                        member, createMessage(progress, sendsData ? config.maxMessageBytes() : 0, commitIndex));
             }
         }
     }
@@ -96,7 +97,8 @@ final class Replicator {
     private RaftMessage createMessage(Progress progress, int maxBytes, long commitIndex) {
         long index = progress.previousIndex;
         if (index >= log.getBaseIndex()) {
-            return new Append(term, lastSequence, log.getPosition(index), log.copyEntriesAfter(index, maxBytes), commitIndex);
+            return new Append(
+                    term, lastSequence, log.getPosition(index), log.copyEntriesAfter(index, maxBytes), commitIndex);
         }
         Snapshot snapshot = log.getSnapshot();
         int totalBytes = snapshot.state().length;

@@ -71,7 +71,11 @@ final class BlockFile implements Closeable {
     /** Appends a block durably. */
     void appendBlock(byte[] payload) throws IOException {
         byte[] header = new byte[HEADER_BYTES];
-        ByteBuffer fields = ByteBuffer.wrap(header).putInt(MAGIC).putInt(0).putInt(FORMAT_VERSION).putInt(payload.length);
+        ByteBuffer fields = ByteBuffer.wrap(header)
+                .putInt(MAGIC)
+                .putInt(0)
+                .putInt(FORMAT_VERSION)
+                .putInt(payload.length);
         fields.putInt(CHECKSUM_OFFSET, computeChecksum(header, 0, payload));
         writeBytes(header, endOffset);
         writeBytes(payload, endOffset + HEADER_BYTES);

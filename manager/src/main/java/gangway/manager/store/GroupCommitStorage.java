@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 public final class GroupCommitStorage implements RaftStorage, AutoCloseable {
     private static final class Batch {
         /** If set, this is written before {@code records}. */
-        @Nullable StoredState replacement;
+        @Nullable
+        StoredState replacement;
 
         final List<LogRecord> records = new ArrayList<>();
         final List<Runnable> actions = new ArrayList<>();
@@ -28,7 +29,8 @@ public final class GroupCommitStorage implements RaftStorage, AutoCloseable {
     private final RaftFiles files;
     private final Executor actionExecutor;
     private final Consumer<IOException> failureListener;
-    private final Thread thread = Thread.ofPlatform().name("raft-storage").daemon().unstarted(this::writeBatches);
+    private final Thread thread =
+            Thread.ofPlatform().name("raft-storage").daemon().unstarted(this::writeBatches);
     private @Nullable Batch pendingBatch;
     private boolean isWriting;
     private boolean isClosed;

@@ -68,7 +68,8 @@ public final class RaftFiles implements Closeable {
                     case Header storedHeader -> header = storedHeader;
                     case StateChange change -> hardState = change.hardState();
                     case Entries written -> {
-                        int retainedCount = Math.toIntExact(written.firstIndex() - 1 - header.base().index());
+                        int retainedCount = Math.toIntExact(
+                                written.firstIndex() - 1 - header.base().index());
                         entries.subList(retainedCount, entries.size()).clear();
                         entries.addAll(written.entries());
                     }
@@ -84,7 +85,8 @@ public final class RaftFiles implements Closeable {
                     Math.max(hardState.term(), snapshotPosition.term()), HardState.NO_MEMBER, DiskStatus.DAMAGED);
         }
         return new Contents(
-                header.members(), new StoredState(hardState, snapshot, selectEntriesAfterSnapshot(header.base(), entries)));
+                header.members(),
+                new StoredState(hardState, snapshot, selectEntriesAfterSnapshot(header.base(), entries)));
     }
 
     /** The snapshot is replaced before the log, so after a crash the log may start before it or conflict with it. */
@@ -93,7 +95,9 @@ public final class RaftFiles implements Closeable {
         if (coveredCount < 0 || coveredCount > entries.size()) {
             return List.of();
         }
-        long term = coveredCount == 0 ? base.term() : entries.get((int) coveredCount - 1).term();
+        long term = coveredCount == 0
+                ? base.term()
+                : entries.get((int) coveredCount - 1).term();
         return term == snapshotPosition.term() ? entries.subList((int) coveredCount, entries.size()) : List.of();
     }
 
@@ -113,7 +117,8 @@ public final class RaftFiles implements Closeable {
     public void replaceState(StoredState state) throws IOException {
         LogPosition base = state.snapshot().position();
         if (!base.equals(snapshotPosition)) {
-            BlockFile.replaceFile(snapshotFile, SNAPSHOT_CODEC.encode(state.snapshot())).close();
+            BlockFile.replaceFile(snapshotFile, SNAPSHOT_CODEC.encode(state.snapshot()))
+                    .close();
             snapshotPosition = base;
         }
         Block block = new Block(List.of(

@@ -19,10 +19,12 @@ final class RaftSimulationTest {
     @ParameterizedTest(name = "members={0}")
     @ValueSource(ints = {1, 2, 3, 4, 5})
     void keepsCommittedEntriesAndResumesAfterFaults(int memberCount) {
-        LongStream.range(0, Long.getLong("raft.seeds", 200)).parallel().forEach(seed -> assertThatCode(
-                        () -> new FaultSchedule(new SimulatedGroup(memberCount, seed)).runSchedule())
-                .as("seed=%s", seed)
-                .doesNotThrowAnyException());
+        LongStream.range(0, Long.getLong("raft.seeds", 200))
+                .parallel()
+                .forEach(seed -> assertThatCode(
+                                () -> new FaultSchedule(new SimulatedGroup(memberCount, seed)).runSchedule())
+                        .as("seed=%s", seed)
+                        .doesNotThrowAnyException());
     }
 
     private static final class FaultSchedule {
@@ -73,7 +75,9 @@ final class RaftSimulationTest {
                     resumeMember(member);
                     member.takeSnapshot();
                 }
-                case 15 -> group.listMembers(Status.FOLLOWING).forEach(observer -> group.reportConnectionLoss(observer, member));
+                case 15 ->
+                    group.listMembers(Status.FOLLOWING)
+                            .forEach(observer -> group.reportConnectionLoss(observer, member));
                 default -> resumeMember(member);
             }
         }

@@ -32,7 +32,8 @@ final class SimulatedDisk implements RaftStorage {
     @Override
     public void writeEntries(long firstIndex, List<RaftEntry> entries) {
         pendingOperations.add(() -> {
-            int retainedCount = (int) (firstIndex - 1 - state.snapshot().position().index());
+            int retainedCount =
+                    (int) (firstIndex - 1 - state.snapshot().position().index());
             List<RaftEntry> allEntries = new ArrayList<>(state.entries().subList(0, retainedCount));
             allEntries.addAll(entries);
             state = new StoredState(state.hardState(), state.snapshot(), allEntries);

@@ -63,7 +63,8 @@ final class SimulatedGroup {
 
         @Override
         public void restoreState(byte[] state) {
-            appliedCount = Ints.fromByteArray(Arrays.copyOfRange(state, SNAPSHOT_BYTES - Integer.BYTES, SNAPSHOT_BYTES));
+            appliedCount =
+                    Ints.fromByteArray(Arrays.copyOfRange(state, SNAPSHOT_BYTES - Integer.BYTES, SNAPSHOT_BYTES));
             restoreCount++;
         }
 
@@ -111,7 +112,8 @@ final class SimulatedGroup {
     double messageFaultProbability;
 
     private final boolean[][] isLinkCut;
-    private final PriorityQueue<Delivery> deliveries = new PriorityQueue<>(Comparator.comparingLong(Delivery::timeMillis));
+    private final PriorityQueue<Delivery> deliveries =
+            new PriorityQueue<>(Comparator.comparingLong(Delivery::timeMillis));
     private final Map<Long, RaftReplica> leadersByTerm = new HashMap<>();
     private final List<Integer> committedValues = new ArrayList<>();
     private long nowMillis;
@@ -132,7 +134,9 @@ final class SimulatedGroup {
         for (long elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += STEP_MILLIS) {
             nowMillis += STEP_MILLIS;
             deliverMessages();
-            members.stream().filter(member -> member.replica != null && !member.isPaused).forEach(this::stepMember);
+            members.stream()
+                    .filter(member -> member.replica != null && !member.isPaused)
+                    .forEach(this::stepMember);
         }
         return committedValues.size() - initialCount;
     }
@@ -142,7 +146,8 @@ final class SimulatedGroup {
             Delivery delivery = deliveries.remove();
             Member receiver = members.get(delivery.receiver());
             if (receiver.isPaused) {
-                deliveries.add(new Delivery(nowMillis + 200, delivery.sender(), delivery.receiver(), delivery.message()));
+                deliveries.add(
+                        new Delivery(nowMillis + 200, delivery.sender(), delivery.receiver(), delivery.message()));
             } else if (receiver.replica != null) {
                 receiver.replica.onMessage(delivery.sender(), delivery.message(), nowMillis);
             }

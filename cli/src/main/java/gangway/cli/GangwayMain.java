@@ -1,0 +1,33 @@
+package gangway.cli;
+
+import gangway.cli.cluster.ClusterCommand;
+import gangway.rpc.node.NodeCommand;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.ScopeType;
+
+/** The root command. {@code bin/gangway} starts the node commands directly, each with its own class path. */
+@Command(
+        name = "gangway",
+        description = "A distributed SQL executor with all-or-nothing thread reservation.",
+        mixinStandardHelpOptions = true,
+        versionProvider = GangwayMain.class,
+        scope = ScopeType.INHERIT,
+        sortOptions = false,
+        subcommands = {ClusterCommand.class})
+public final class GangwayMain implements IVersionProvider {
+    public static void main(String[] arguments) {
+        CommandLine commandLine = NodeCommand.configureErrorReporting(new CommandLine(new GangwayMain()));
+        commandLine
+                .getCommandSpec()
+                .usageMessage()
+                .footer("%nTo run one node: gangway manager|coordinator|worker --help");
+        System.exit(commandLine.execute(arguments));
+    }
+
+    @Override
+    public String[] getVersion() {
+        return new String[] {"gangway " + GangwayMain.class.getPackage().getImplementationVersion()};
+    }
+}

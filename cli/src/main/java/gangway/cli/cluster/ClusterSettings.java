@@ -1,0 +1,52 @@
+package gangway.cli.cluster;
+
+import gangway.rpc.node.StartupException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The options of {@code gangway cluster start}.
+ *
+ * @param workerMemoryBytes each worker's memory for queries, or null to derive it from the machine's memory
+ */
+public record ClusterSettings(
+        int managerCount,
+        int coordinatorCount,
+        int workerCount,
+        int basePort,
+        int workerThreads,
+        @Nullable Long workerMemoryBytes,
+        boolean audit) {
+    public static final ClusterSettings DEFAULT = new ClusterSettings(3, 2, 4, 5430, 256, null, false);
+
+    private static final int MAX_PORT = 65_535;
+
+    public ClusterSettings {
+        requirePositive("--managers", managerCount);
+        requirePositive("--coordinators", coordinatorCount);
+        requirePositive("--workers", workerCount);
+        requirePositive("--base-port", basePort);
+        requirePositive("--worker-threads", workerThreads);
+        if (workerMemoryBytes != null) {
+            requirePositive("--worker-memory", workerMemoryBytes);
+        }
+        long portCount = 3L * coordinatorCount + managerCount + workerCount;
+        if (basePort + portCount - 1 > MAX_PORT) {
+            throw new StartupException("%s ports from --base-port %s exceed the highest port, %s"
+                    .formatted(portCount, basePort, MAX_PORT));
+        }
+    }
+
+    int getNodeCount(NodeRole role) {
+        return switch (role) {
+            case MANAGER -> managerCount;
+            case COORDINATOR -> coordinatorCount;
+            case WORKER -> workerCount;
+        };
+    }
+
+    private static void requirePositive(String option, long value) {
+        if (value < 1) {
+            throw new StartupException("%s must be at least 1, got %s".formatted(option, value));
+        }
+    }
+}

@@ -1,0 +1,167 @@
+package gangway.cli.cluster;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.google.common.collect.Lists;
+import gangway.rpc.node.StartupException;
+import java.io.File;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** Starts and stops the node processes of the cluster in one directory. The processes outlive this one. */
+public final class LocalCluster {
+    private static final Duration TERMINATION_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration KILL_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+
+    /** Nodes start in groups, so that starting JVMs do not take the CPU from the heartbeats of running ones. */
+    private static final int STARTING_NODES_PER_CORE = 5;
+
+    private final Path directory;
+
+    public LocalCluster(Path directory) throws IOException {
+        this.directory = directory.toFile().getCanonicalFile().toPath();
+    }
+
+    /** Returns the cluster that the directory already holds. */
+    public Optional<ClusterFile> findStoredCluster() throws IOException {
+        return Files.exists(directory.resolve(ClusterFile.FILE_NAME))
+                ? Optional.of(ClusterFile.read(directory))
+                : Optional.empty();
+    }
+
+    /**
+     * Starts every node that is not running, and returns when each coordinator answers queries. If that fails, it ends
+     * the processes that it started.
+     */
+    public ClusterFile startCluster(ClusterSettings settings) throws IOException, InterruptedException {
+        Files.createDirectories(directory);
+        ReadinessProbe probe = new ReadinessProbe();
+        try {
+            ClusterFile cluster;
+            try (FileChannel _ = lockDirectory()) {
+                List<LocalNode> existingNodes =
+                        findStoredCluster().map(ClusterFile::nodes).orElse(List.of());
+                cluster = ClusterFile.assignNodes(directory, settings, existingNodes);
+                cluster = launchNodes(cluster, cluster.nodes(), probe);
+            }
+            for (LocalNode coordinator : cluster.listNodes(NodeRole.COORDINATOR)) {
+                probe.awaitWorkers(coordinator, cluster.listNodes(NodeRole.WORKER));
+            }
+            return cluster;
+        } catch (IOException | InterruptedException | RuntimeException exception) {
+            probe.listProcesses().forEach(ProcessHandle::destroyForcibly);
+            throw exception;
+        }
+    }
+
+    /** Starts one node unless it is running, and returns when it listens. The cluster need not have a quorum. */
+    public LocalNode startNode(String name) throws IOException, InterruptedException {
+        ClusterFile.read(directory).findNode(name);
+        try (FileChannel _ = lockDirectory()) {
+            ClusterFile cluster = ClusterFile.read(directory);
+            return launchNodes(cluster, List.of(cluster.findNode(name)), new ReadinessProbe())
+                    .findNode(name);
+        }
+    }
+
+    /** Ends all nodes, including paused ones. */
+    public void stopCluster() throws IOException, InterruptedException {
+        // The managers end first, so that the shutdown of the other nodes changes no ticket and no replica set.
+        stopNodes(ClusterFile.read(directory).listNodes(NodeRole.MANAGER));
+        try (FileChannel _ = lockDirectory()) {
+            stopNodes(ClusterFile.read(directory).nodes());
+        }
+    }
+
+    private FileChannel lockDirectory() throws IOException {
+        FileChannel channel = FileChannel.open(directory.resolve("cluster.lock"), CREATE, WRITE);
+        channel.lock();
+        return channel;
+    }
+
+    private ClusterFile launchNodes(ClusterFile cluster, List<LocalNode> nodes, ReadinessProbe probe)
+            throws IOException, InterruptedException {
+        List<LocalNode> stoppedNodes =
+                nodes.stream().filter(node -> node.findProcess().isEmpty()).toList();
+        for (LocalNode node : stoppedNodes) {
+            verifyPortsFree(node);
+        }
+        ClusterFile updatedCluster = cluster;
+        int groupSize = STARTING_NODES_PER_CORE * Runtime.getRuntime().availableProcessors();
+        for (List<LocalNode> group : Lists.partition(stoppedNodes, groupSize)) {
+            for (LocalNode node : group) {
+                Process process = launchProcess(cluster, node);
+                probe.watchProcess(node, process);
+                updatedCluster = updatedCluster.withPid(node.name(), process.pid());
+            }
+            updatedCluster.write(directory);
+            for (LocalNode node : group) {
+                probe.awaitListening(node);
+            }
+        }
+        return updatedCluster;
+    }
+
+    private static void verifyPortsFree(LocalNode node) throws IOException {
+        for (Integer port : Arrays.asList(node.port(), node.sqlPort(), node.httpPort())) {
+            try {
+                if (port != null) {
+                    new ServerSocket(port, 0, InetAddress.ofLiteral(node.host())).close();
+                }
+            } catch (BindException exception) {
+                throw new StartupException(
+                        "%s cannot listen on port %s: %s. Free the port, or give a new cluster another --base-port."
+                                .formatted(node.name(), port, exception.getMessage()),
+                        exception);
+            }
+        }
+    }
+
+    private static Process launchProcess(ClusterFile cluster, LocalNode node) throws IOException {
+        File logFile = new File(node.logFile());
+        Files.createDirectories(logFile.toPath().getParent());
+        ProcessBuilder builder = new ProcessBuilder(NodeCommandLine.buildCommand(cluster, node))
+                .redirectErrorStream(true)
+                .redirectOutput(Redirect.appendTo(logFile));
+        // By default glibc keeps up to 8 malloc arenas for each core of the machine, in every process.
+        builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
+        return builder.start();
+    }
+
+    private static void stopNodes(List<LocalNode> nodes) throws InterruptedException {
+        List<LocalNode> unresponsiveNodes = signalAndAwaitExit(nodes, ProcessHandle::destroy, TERMINATION_TIMEOUT);
+        List<LocalNode> runningNodes =
+                signalAndAwaitExit(unresponsiveNodes, ProcessHandle::destroyForcibly, KILL_TIMEOUT);
+        if (!runningNodes.isEmpty()) {
+            throw new StartupException("cannot end " + Lists.transform(runningNodes, LocalNode::name));
+        }
+    }
+
+    /** Returns the nodes that still run after {@code timeout}. */
+    private static List<LocalNode> signalAndAwaitExit(
+            List<LocalNode> nodes, Consumer<ProcessHandle> signal, Duration timeout) throws InterruptedException {
+        nodes.forEach(node -> node.findProcess().ifPresent(signal));
+        long startNanos = System.nanoTime();
+        List<LocalNode> runningNodes = nodes;
+        while (!runningNodes.isEmpty() && System.nanoTime() - startNanos < timeout.toNanos()) {
+            Thread.sleep(POLL_INTERVAL);
+            runningNodes = runningNodes.stream()
+                    .filter(node -> node.findProcess().isPresent())
+                    .toList();
+        }
+        return runningNodes;
+    }
+}

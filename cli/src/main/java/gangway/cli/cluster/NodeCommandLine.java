@@ -1,0 +1,95 @@
+package gangway.cli.cluster;
+
+import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import gangway.cli.cluster.NodeResources.Machine;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Builds the {@code java} command that runs one node of a local cluster. */
+final class NodeCommandLine {
+    private static final long MAX_INITIAL_HEAP_BYTES = 1L << 30;
+
+    private final Machine machine = Machine.detect();
+    private final List<String> words = new ArrayList<>();
+    private final ClusterFile cluster;
+    private final LocalNode node;
+    private final NodeResources resources;
+
+    private NodeCommandLine(ClusterFile cluster, LocalNode node) {
+        this.cluster = cluster;
+        this.node = node;
+        resources = NodeResources.compute(node.role(), cluster.settings(), machine);
+    }
+
+    static List<String> buildCommand(ClusterFile cluster, LocalNode node) {
+        NodeCommandLine commandLine = new NodeCommandLine(cluster, node);
+        commandLine.addJvmOptions();
+        commandLine.addMainClass();
+        commandLine.addNodeOptions();
+        return commandLine.words;
+    }
+
+    private void addJvmOptions() {
+        Path configDirectory = Path.of(System.getProperty("gangway.home"), "conf");
+        addWords(Path.of(System.getProperty("java.home"), "bin", "java"), "@" + configDirectory.resolve("jvm.options"));
+        addWords(
+                "-XX:ActiveProcessorCount=" + Math.max(2, resources.coreCount()),
+                resources.coreCount() > 2 ? "-XX:+UseParallelGC" : "-XX:+UseSerialGC",
+                "-Xms" + formatSize(Math.min(resources.heapBytes() / 4, MAX_INITIAL_HEAP_BYTES)),
+                "-Xmx" + formatSize(resources.heapBytes()));
+        if (node.role() == NodeRole.WORKER && cluster.settings().workerCount() > machine.coreCount()) {
+            addWords(
+                    "-XX:+UnlockDiagnosticVMOptions",
+                    "-XX:CompilerDirectivesFile=" + configDirectory.resolve("shared-core-compiler-directives.json"));
+        }
+        for (String variable :
+                List.of("GANGWAY_JAVA_OPTIONS", "GANGWAY_" + node.role().name() + "_JAVA_OPTIONS")) {
+            words.addAll(Splitter.on(CharMatcher.whitespace())
+                    .omitEmptyStrings()
+                    .splitToList(System.getenv().getOrDefault(variable, "")));
+        }
+    }
+
+    private void addMainClass() {
+        String jarName = "gangway-%s-%s.jar"
+                .formatted(node.role(), getClass().getPackage().getImplementationVersion());
+        addWords(
+                "-cp",
+                Path.of(System.getProperty("gangway.libraries"), jarName),
+                node.role().getMainClass());
+    }
+
+    private void addNodeOptions() {
+        String managers = cluster.listNodes(NodeRole.MANAGER).stream()
+                .map(manager -> manager.host() + ":" + manager.port())
+                .collect(joining(","));
+        addWords("--name", node.name(), "--data-directory", node.dataDirectory());
+        addWords("--managers", managers, "--port", node.port());
+        if (node.sqlPort() != null && node.httpPort() != null) {
+            addWords("--sql-port", node.sqlPort(), "--http-port", node.httpPort());
+        }
+        if (node.role() == NodeRole.WORKER) {
+            ClusterSettings settings = cluster.settings();
+            addWords("--threads", settings.workerThreads(), "--cores", resources.coreCount());
+            addWords("--memory", requireNonNullElse(settings.workerMemoryBytes(), resources.getQueryMemoryBytes()));
+            if (settings.audit()) {
+                addWords("--audit");
+            }
+        }
+    }
+
+    private void addWords(Object... values) {
+        for (Object value : values) {
+            words.add(value.toString());
+        }
+    }
+
+    private static String formatSize(long byteCount) {
+        return (byteCount >> 20) + "m";
+    }
+}

@@ -1,0 +1,103 @@
+package gangway.cli.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import gangway.rpc.node.StartupException;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Waits for starting nodes, and fails at once with the end of a node's log if its process exits. */
+final class ReadinessProbe {
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+    private static final int REPORTED_LOG_LINES = 15;
+
+    private interface Check {
+        void runCheck() throws IOException, SQLException;
+    }
+
+    private final Map<LocalNode, Process> startedProcesses = new HashMap<>();
+
+    void watchProcess(LocalNode node, Process process) {
+        startedProcesses.put(node, process);
+    }
+
+    List<ProcessHandle> listProcesses() {
+        return startedProcesses.values().stream().map(Process::toHandle).toList();
+    }
+
+    void awaitListening(LocalNode node) throws IOException, InterruptedException {
+        awaitSuccess(
+                node, () -> new Socket(node.host(), node.sqlPort() == null ? node.port() : node.sqlPort()).close());
+    }
+
+    /** Waits until {@code coordinator} answers a query, and reports all of {@code workers} as live. */
+    void awaitWorkers(LocalNode coordinator, List<LocalNode> workers) throws IOException, InterruptedException {
+        awaitSuccess(coordinator, () -> {
+            Set<String> missingNames =
+                    new TreeSet<>(workers.stream().map(LocalNode::name).toList());
+            String url = coordinator.formatJdbcUrl() + "?user=admin&socketTimeout=15&preferQueryMode=simple";
+            try (Connection connection = DriverManager.getConnection(url);
+                    Statement statement = connection.createStatement();
+                    ResultSet rows = statement.executeQuery("SELECT name FROM gangway.nodes WHERE state = 'live'")) {
+                while (rows.next()) {
+                    missingNames.remove(rows.getString(1));
+                }
+            }
+            if (!missingNames.isEmpty()) {
+                throw new IOException("these workers have not registered: " + missingNames);
+            }
+        });
+    }
+
+    private void awaitSuccess(LocalNode node, Check check) throws IOException, InterruptedException {
+        long startNanos = System.nanoTime();
+        while (true) {
+            verifyProcessesAlive();
+            try {
+                check.runCheck();
+                return;
+            } catch (IOException | SQLException exception) {
+                if (System.nanoTime() - startNanos > TIMEOUT.toNanos()) {
+                    throw new StartupException(
+                            "%s is not ready after %s s: %s; see %s"
+                                    .formatted(
+                                            node.name(), TIMEOUT.toSeconds(), exception.getMessage(), node.logFile()),
+                            exception);
+                }
+            }
+            Thread.sleep(POLL_INTERVAL);
+        }
+    }
+
+    private void verifyProcessesAlive() throws IOException {
+        for (Map.Entry<LocalNode, Process> entry : startedProcesses.entrySet()) {
+            if (!entry.getValue().isAlive()) {
+                LocalNode node = entry.getKey();
+                List<String> lines = new String(Files.readAllBytes(Path.of(node.logFile())), UTF_8)
+                        .lines()
+                        .toList();
+                List<String> lastLines = lines.subList(Math.max(0, lines.size() - REPORTED_LOG_LINES), lines.size());
+                throw new StartupException("%s exited with status %s. %s ends with:%n%s"
+                        .formatted(
+                                node.name(),
+                                entry.getValue().exitValue(),
+                                node.logFile(),
+                                String.join("\n", lastLines)));
+            }
+        }
+    }
+}
