@@ -1,0 +1,40 @@
+package gangway.planner.algebra;
+
+import gangway.columnar.DataType;
+import gangway.expression.AggregateFunction;
+import gangway.expression.Expression;
+import gangway.expression.Expression.Constant;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/** A call of an aggregate function. {@code filter} is TRUE if the call has none. */
+public record Aggregation(
+        AggregateFunction function,
+        List<Expression> arguments,
+        boolean isDistinct,
+        Expression filter,
+        List<OrderKey> orderBy,
+        DataType type) {
+    public static Aggregation of(AggregateFunction function, DataType type, Expression... arguments) {
+        return new Aggregation(function, List.of(arguments), false, Constant.TRUE, List.of(), type);
+    }
+
+    public static Aggregation ofCount(Expression... arguments) {
+        return of(AggregateFunction.COUNT, DataType.BIGINT, arguments);
+    }
+
+    public Aggregation mapExpressions(UnaryOperator<Expression> mapper) {
+        return new Aggregation(
+                function,
+                arguments.stream().map(mapper).toList(),
+                isDistinct,
+                mapper.apply(filter),
+                OrderKey.mapExpressions(orderBy, mapper),
+                type);
+    }
+
+    /** Returns whether the result for no rows is 0. For every other function it is NULL. */
+    boolean isCount() {
+        return function == AggregateFunction.COUNT || function == AggregateFunction.REGR_COUNT;
+    }
+}

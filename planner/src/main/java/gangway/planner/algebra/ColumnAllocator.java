@@ -1,0 +1,22 @@
+package gangway.planner.algebra;
+
+import gangway.columnar.DataType;
+import gangway.expression.Expression;
+import gangway.expression.Expression.ColumnReference;
+
+/** Assigns the column ids of one statement. */
+public final class ColumnAllocator {
+    private int nextId;
+
+    public ColumnReference createColumn(DataType type) {
+        return new ColumnReference(nextId++, type);
+    }
+
+    public Definition<Expression> defineColumn(Expression value) {
+        return new Definition<>(createColumn(value.type()), value);
+    }
+
+    public Definition<Aggregation> defineAggregate(Aggregation value) {
+        return new Definition<>(createColumn(value.type()), value);
+    }
+}

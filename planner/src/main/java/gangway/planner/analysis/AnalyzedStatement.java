@@ -1,0 +1,41 @@
+package gangway.planner.analysis;
+
+import gangway.columnar.DataType;
+import gangway.expression.Expression;
+import gangway.plan.catalog.Relation;
+import gangway.plan.catalog.TableDefinition;
+import gangway.plan.node.PlanNode.TableWrite;
+import gangway.planner.OutputColumn;
+import gangway.planner.algebra.QueryNode;
+import gangway.planner.relational.RelConverter;
+import java.util.List;
+import org.apache.calcite.rel.RelNode;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A query or write with all names and types resolved. Immutable.
+ *
+ * @param outputs the result columns of a query; all columns of the table for {@code INSERT}; the columns of
+ *     {@code ColumnDefinition.ROW_ID} for {@code DELETE}; and those followed by all new columns for {@code UPDATE}
+ * @param columns the description of the result, which is empty for a write
+ * @param parameterTypes the types of {@code $1} to {@code $n}, which are the parameters with index 0 to n - 1
+ * @param literals the sources of the parameters from index n
+ * @param readRelations the relations for which the statement needs the {@code SELECT} privilege
+ */
+public record AnalyzedStatement(
+        QueryNode tree,
+        List<Expression> outputs,
+        List<OutputColumn> columns,
+        List<DataType> parameterTypes,
+        LiteralBindings literals,
+        List<Relation> readRelations,
+        @Nullable Write write) {
+
+    /** The target of a write. {@code mayRepeatRows} tells whether a join can produce a row id more than once. */
+    public record Write(TableDefinition table, TableWrite.Operation operation, boolean mayRepeatRows) {}
+
+    /** Returns a new Calcite tree, confined to the calling thread, with one column for each of {@link #outputs}. */
+    public RelNode createRel() {
+        return RelConverter.convertQuery(tree, outputs);
+    }
+}
