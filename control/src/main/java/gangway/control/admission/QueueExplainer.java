@@ -1,0 +1,95 @@
+package gangway.control.admission;
+
+import static java.util.Objects.requireNonNull;
+
+import gangway.control.catalog.Catalog;
+import gangway.control.ticket.QueueStatus;
+import gangway.plan.ResourceVector;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.function.Predicate;
+
+/** Says why queued tickets wait. It changes nothing. */
+public final class QueueExplainer {
+    private final Catalog catalog;
+    private final CapacityLedger ledger;
+    private final ThreadCounts earmarkedThreads;
+    private final long earmarkTicketId;
+    private final Map<TeamQueue, QueueStatus> headStatuses = new HashMap<>();
+
+    QueueExplainer(Catalog catalog, CapacityLedger ledger, ThreadCounts earmarkedThreads, long earmarkTicketId) {
+        this.catalog = catalog;
+        this.ledger = ledger;
+        this.earmarkedThreads = earmarkedThreads;
+        this.earmarkTicketId = earmarkTicketId;
+    }
+
+    /** Explains a queued request, in time proportional to the number of requests behind it. */
+    public QueueStatus explainRequest(AdmissionRequest request) {
+        NavigableMap<Long, AdmissionRequest> queue = request.team.requestsBySequence;
+        return explainRequest(
+                request, queue.size() - queue.tailMap(request.sequence, false).size());
+    }
+
+    /** Explains a queued request whose {@code position} the caller has counted. */
+    public QueueStatus explainRequest(AdmissionRequest request, int position) {
+        AdmissionRequest head = request.team.requestsBySequence.firstEntry().getValue();
+        QueueStatus headStatus = headStatuses.computeIfAbsent(request.team, _ -> explainHead(head));
+        return position == 1
+                ? headStatus
+                : new QueueStatus(
+                        position,
+                        "queue order: ticket " + head.ticketId + " is first and is blocked by "
+                                + headStatus.blockedReason(),
+                        head.ticketId);
+    }
+
+    private QueueStatus explainHead(AdmissionRequest head) {
+        TeamQueue team = head.team;
+        if (team.definition.isPaused()) {
+            return new QueueStatus(1, "pause: team \"" + team.definition.name() + "\" is paused", 0);
+        }
+        ResourceVector vector = head.vector;
+        if (vector == null) {
+            return new QueueStatus(1, "planning: the ticket needs a new plan from a coordinator", 0);
+        }
+        int workerIndex = team.findWorkerOverLimit(vector);
+        if (workerIndex >= 0) {
+            String reason = "thread_limit: " + describeDemand(vector, workerIndex) + ", where team \""
+                    + team.definition.name() + "\" has reserved " + team.reservedThreads.get(workerIndex) + " of "
+                    + team.getThreadLimit();
+            return new QueueStatus(1, reason, findOldestHolder(workerIndex, holder -> holder.team.equals(team)));
+        }
+        workerIndex = ledger.findFullWorker(vector, new ThreadCounts());
+        if (workerIndex >= 0) {
+            int capacity = ledger.getCapacity(workerIndex);
+            String reason = "worker capacity: " + describeDemand(vector, workerIndex) + ", where "
+                    + (capacity - ledger.getFreeThreads(workerIndex)) + " of " + capacity + " are reserved";
+            return new QueueStatus(1, reason, findOldestHolder(workerIndex, _ -> true));
+        }
+        workerIndex = ledger.findFullWorker(vector, earmarkedThreads);
+        // The earmark is not in a snapshot, so a manager that has just restored one knows only that there is one.
+        String reason = workerIndex < 0
+                ? "earmark: the free threads are kept for another ticket"
+                : "earmark: " + describeDemand(vector, workerIndex) + ", whose free threads are kept for ticket "
+                        + earmarkTicketId;
+        return new QueueStatus(1, reason, earmarkTicketId);
+    }
+
+    private String describeDemand(ResourceVector vector, int workerIndex) {
+        int threadCount = vector.getThreads(workerIndex);
+        return "needs " + threadCount + (threadCount == 1 ? " thread" : " threads") + " on worker \""
+                + catalog.getWorker(workerIndex).getName() + "\"";
+    }
+
+    private long findOldestHolder(int workerIndex, Predicate<AdmissionRequest> filter) {
+        for (long grantIndex : ledger.listGrantIndexes(workerIndex)) {
+            AdmissionRequest holder = requireNonNull(ledger.findGrantHolder(grantIndex));
+            if (filter.test(holder)) {
+                return holder.ticketId;
+            }
+        }
+        return 0;
+    }
+}

@@ -1,0 +1,48 @@
+package gangway.control.admission;
+
+import gangway.plan.ResourceVector;
+import java.util.Arrays;
+
+/** A mutable thread count for each worker. */
+final class ThreadCounts {
+    private int[] counts = new int[0];
+    private long total;
+
+    int get(int workerIndex) {
+        return workerIndex < counts.length ? counts[workerIndex] : 0;
+    }
+
+    long getTotal() {
+        return total;
+    }
+
+    int getMaximum() {
+        return Arrays.stream(counts).max().orElse(0);
+    }
+
+    void set(int workerIndex, int threadCount) {
+        addRange(workerIndex, workerIndex + 1, threadCount - get(workerIndex));
+    }
+
+    void add(ResourceVector vector) {
+        for (ResourceVector.Run run : vector.runs()) {
+            addRange(run.firstWorker(), run.getEndWorker(), run.threadCount());
+        }
+    }
+
+    void subtract(ResourceVector vector) {
+        for (ResourceVector.Run run : vector.runs()) {
+            addRange(run.firstWorker(), run.getEndWorker(), -run.threadCount());
+        }
+    }
+
+    private void addRange(int firstWorker, int endWorker, int threadCount) {
+        if (endWorker > counts.length) {
+            counts = Arrays.copyOf(counts, endWorker);
+        }
+        for (int workerIndex = firstWorker; workerIndex < endWorker; workerIndex++) {
+            counts[workerIndex] += threadCount;
+        }
+        total += (long) threadCount * (endWorker - firstWorker);
+    }
+}

@@ -1,0 +1,6 @@
+package gangway.control.catalog;
+
+import gangway.plan.catalog.ViewDefinition;
+
+/** A view. */
+public record View(ViewDefinition definition, ObjectAttributes attributes) {}

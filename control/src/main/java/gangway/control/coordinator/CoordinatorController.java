@@ -1,0 +1,246 @@
+package gangway.control.coordinator;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import gangway.columnar.SqlError;
+import gangway.control.catalog.Catalog;
+import gangway.control.catalog.CatalogChange;
+import gangway.control.protocol.Command;
+import gangway.control.protocol.CoordinatorIdentity;
+import gangway.control.protocol.CoordinatorMessage;
+import gangway.control.protocol.Event;
+import gangway.control.protocol.Outcome;
+import gangway.control.protocol.ReadRequest;
+import gangway.control.protocol.Timeouts;
+import gangway.control.protocol.WorkerMessage;
+import gangway.control.ticket.Grant;
+import gangway.control.ticket.QueryRequest;
+import gangway.control.ticket.QueueStatus;
+import gangway.plan.ResourceVector;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * A coordinator's side of the control protocol. The host plans and runs queries; this class decides everything that
+ * concerns the managers. No call fails or times out because of them: commands wait until there is a leader.
+ *
+ * <p>Not thread-safe. Each method returns the effects that the host must perform, in order. {@code nowMillis} is any
+ * monotonic clock. Query ids and request ids come from {@link #allocateId}.
+ */
+public final class CoordinatorController {
+    private static final int OBJECT_COUNTER_BITS = 32;
+
+    private final long bootId;
+    private final List<CoordinatorEffect> effects = new ArrayList<>();
+    private final ManagerChannel channel;
+    private final QueryTracker queries;
+    private final RequestTracker requests;
+
+    /** The grants received since the latest round of worker heartbeats. Most end before they need one. */
+    private final List<Grant> recentGrants = new ArrayList<>();
+
+    private final List<Grant> longRunningGrants = new ArrayList<>();
+    private Catalog catalog = Catalog.INITIAL;
+    private long lastId;
+    private long lastObjectNumber;
+    private long nextWorkerHeartbeatAtMillis = Long.MIN_VALUE;
+
+    public CoordinatorController(CoordinatorIdentity identity, List<String> managerAddresses) {
+        bootId = identity.bootId();
+        channel = new ManagerChannel(identity, managerAddresses, effects::add);
+        queries = new QueryTracker(channel, effects::add);
+        requests = new RequestTracker(bootId, channel, effects::add);
+    }
+
+    /** Returns a new query id or request id. */
+    public long allocateId() {
+        return ++lastId;
+    }
+
+    /** Returns an id for a new table or view that is unique in the cluster. The coordinator must be registered. */
+    public long allocateObjectId() {
+        checkState(getCoordinatorId() != 0, "the coordinator is not registered");
+        return ((long) getCoordinatorId() << OBJECT_COUNTER_BITS) + ++lastObjectNumber;
+    }
+
+    /** Returns the id of this boot, which is unique in the cluster and counts from 1; 0 until registered. */
+    public int getCoordinatorId() {
+        return channel.getCoordinatorId();
+    }
+
+    /** Returns the catalog replica, which may lag; see {@link #synchronizeCatalog}. */
+    public Catalog getCatalog() {
+        return catalog;
+    }
+
+    public int getQueryCount() {
+        return queries.getQueryCount();
+    }
+
+    public List<ManagerStatus> listManagers(long nowMillis) {
+        return channel.listManagers(nowMillis);
+    }
+
+    /** Requests a ticket. {@code TicketAccepted}, {@code TicketJoined} or {@code QueryEnded} follows. */
+    public List<CoordinatorEffect> submitQuery(long queryId, QueryRequest request, ResourceVector vector) {
+        queries.submitQuery(queryId, request, vector);
+        return drainEffects();
+    }
+
+    /** Answers {@code PlanRequired}. A grant may still carry the vector of any earlier plan of the query. */
+    public List<CoordinatorEffect> updatePlan(long queryId, ResourceVector vector) {
+        queries.updatePlan(queryId, vector);
+        return drainEffects();
+    }
+
+    /**
+     * Answers {@code PlanRequired} with an error. After SQLSTATE 58030, a shard without a readable replica, {@code
+     * PlanRequired} repeats until the manager's deadline. After any other, {@code QueryEnded} follows at once.
+     */
+    public List<CoordinatorEffect> failPlan(long queryId, SqlError error) {
+        queries.failPlan(queryId, error);
+        return drainEffects();
+    }
+
+    /**
+     * Ends an attempt. After a write has succeeded, the host must commit or abort its write id, {@code grantIndex}.
+     *
+     * @param unconfirmedWorkers the workers that were sent a start message and have not confirmed the grant
+     */
+    public List<CoordinatorEffect> releaseGrant(
+            long queryId, long grantIndex, List<Integer> unconfirmedWorkers, long cpuMillis, Outcome outcome) {
+        queries.releaseGrant(queryId, new Command.ReleaseGrant(grantIndex, unconfirmedWorkers, cpuMillis, outcome));
+        return drainEffects();
+    }
+
+    /**
+     * Ends a query in any state; no further effect names it. If it holds a grant, all of its workers are fenced, so
+     * {@link #releaseGrant} is cheaper for an attempt whose workers can still confirm.
+     */
+    public List<CoordinatorEffect> cancelQuery(long queryId, SqlError error) {
+        queries.cancelQuery(queryId, error);
+        return drainEffects();
+    }
+
+    /** Ends a ticket of any coordinator, unless it has finished. {@code RequestCompleted} follows. */
+    public List<CoordinatorEffect> cancelTicket(long requestId, long ticketId, SqlError error) {
+        channel.sendCommand(new Command.EndTicket(ticketId, error));
+        return synchronizeCatalog(requestId);
+    }
+
+    /**
+     * Commits {@code changes} atomically and exactly once. {@code RequestCompleted} follows; if a change lowers a team's
+     * limit, only when the team's reservations are within it. A commit that fails also aborts {@code writeIds}.
+     *
+     * @param writeIds the write id of every succeeded write of the transaction, including those that wrote no row
+     */
+    public List<CoordinatorEffect> commitTransaction(long requestId, List<CatalogChange> changes, List<Long> writeIds) {
+        requests.sendRequest(
+                requestId, new Command.CommitTransaction(requestId, List.copyOf(changes), List.copyOf(writeIds)));
+        return drainEffects();
+    }
+
+    /** Rolls back succeeded writes. Their tickets end with {@code error}. */
+    public List<CoordinatorEffect> abortWrites(List<Long> writeIds, SqlError error) {
+        channel.sendCommand(new Command.AbortWrites(List.copyOf(writeIds), error));
+        return drainEffects();
+    }
+
+    /** {@code RequestCompleted} follows when the replica includes every commit that preceded this call. */
+    public List<CoordinatorEffect> synchronizeCatalog(long requestId) {
+        requests.sendRequest(requestId, new Command.Barrier(requestId));
+        return drainEffects();
+    }
+
+    /** Reads the replicated state linearizably. {@code ReadCompleted} follows. */
+    public List<CoordinatorEffect> readState(long requestId, ReadRequest request) {
+        requests.startRead(requestId, request);
+        return drainEffects();
+    }
+
+    public List<CoordinatorEffect> onMessage(String sender, CoordinatorMessage message, long nowMillis) {
+        switch (message) {
+            case CoordinatorMessage.EventBatch batch -> onEventBatch(sender, batch, nowMillis);
+            case CoordinatorMessage.RenewalReply(String name) -> channel.onRenewalReply(sender, name, nowMillis);
+            case CoordinatorMessage.ReadReply reply -> requests.onReadReply(reply);
+        }
+        return drainEffects();
+    }
+
+    public List<CoordinatorEffect> onTick(long nowMillis) {
+        channel.onTick(nowMillis);
+        queries.onTick(nowMillis);
+        requests.onTick(nowMillis);
+        if (nowMillis >= nextWorkerHeartbeatAtMillis) {
+            nextWorkerHeartbeatAtMillis = nowMillis + Timeouts.HEARTBEAT_INTERVAL_MILLIS;
+            sendWorkerHeartbeats();
+        }
+        return drainEffects();
+    }
+
+    private void onEventBatch(String sender, CoordinatorMessage.EventBatch batch, long nowMillis) {
+        if (batch.bootId() != bootId || batch.coordinatorId() < getCoordinatorId()) {
+            return;
+        }
+        if (batch.coordinatorId() > getCoordinatorId() && getCoordinatorId() != 0) {
+            channel.resetChannel();
+            queries.onChannelReset();
+            requests.onChannelReset();
+        }
+        for (Event event : channel.receiveBatch(sender, batch, nowMillis)) {
+            onEvent(event, nowMillis);
+        }
+    }
+
+    private void onEvent(Event event, long nowMillis) {
+        switch (event) {
+            case Event.LeaseStarted started -> {
+                updateCatalog(started.catalog());
+                queries.onLeaseStarted(started.returnedTicketIds());
+            }
+            case Event.LeaseExpired() -> queries.onLeaseExpired();
+            case Event.CatalogChanged changed -> updateCatalog(catalog.applyChanges(changed.changes()));
+            case Event.TicketAccepted(long queryId, long ticketId) -> queries.onAccepted(queryId, ticketId);
+            case Event.TicketJoined(long queryId, long ticketId) -> queries.onJoined(queryId, ticketId);
+            case Event.TicketRefused(long queryId, SqlError error) -> queries.onRefused(queryId, error);
+            case Event.TicketQueued(long ticketId, QueueStatus status) -> queries.onQueued(ticketId, status);
+            case Event.TicketGranted(Grant grant) -> {
+                recentGrants.add(grant);
+                queries.onGranted(grant, catalog);
+            }
+            case Event.PlanRequired(long ticketId) -> queries.onPlanRequired(ticketId);
+            case Event.TicketAdopted(long ticketId, QueryRequest request) ->
+                queries.onAdopted(allocateId(), ticketId, request);
+            case Event.TicketRevoked(long ticketId, SqlError error) -> queries.onRevoked(ticketId, error);
+            case Event.RequestCompleted completed -> requests.onCompleted(completed, nowMillis);
+        }
+    }
+
+    private void updateCatalog(Catalog newCatalog) {
+        List<Integer> lostWorkers = newCatalog.findLostWorkers(catalog);
+        catalog = newCatalog;
+        effects.add(new CoordinatorEffect.CatalogUpdated(newCatalog));
+        lostWorkers.forEach(workerIndex -> effects.add(new CoordinatorEffect.WorkerLost(workerIndex)));
+    }
+
+    private void sendWorkerHeartbeats() {
+        longRunningGrants.removeIf(grant -> !queries.holdsGrant(grant));
+        BitSet workers = new BitSet();
+        for (Grant grant : longRunningGrants) {
+            grant.vector().runs().forEach(run -> workers.set(run.firstWorker(), run.getEndWorker()));
+        }
+        var heartbeat = new WorkerMessage.CoordinatorHeartbeat(getCoordinatorId());
+        workers.stream()
+                .forEach(workerIndex -> effects.add(new CoordinatorEffect.SendToWorker(
+                        catalog.getWorker(workerIndex).getAddress(), heartbeat)));
+        longRunningGrants.addAll(recentGrants);
+        recentGrants.clear();
+    }
+
+    private List<CoordinatorEffect> drainEffects() {
+        List<CoordinatorEffect> drained = List.copyOf(effects);
+        effects.clear();
+        return drained;
+    }
+}

@@ -1,0 +1,159 @@
+package gangway.control.coordinator;
+
+import gangway.control.protocol.Command;
+import gangway.control.protocol.CommandBatch;
+import gangway.control.protocol.CoordinatorIdentity;
+import gangway.control.protocol.CoordinatorMessage;
+import gangway.control.protocol.Event;
+import gangway.control.protocol.ManagerMessage;
+import gangway.control.protocol.Timeouts;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The coordinator's end of its exactly-once channel. It renews the lease, follows the leader and resends commands. */
+final class ManagerChannel {
+    private static final long MANAGER_TIMEOUT_MILLIS = 4 * Timeouts.RENEWAL_INTERVAL_MILLIS;
+
+    private record Contact(String name, long heardAtMillis) {}
+
+    private final CoordinatorIdentity identity;
+    private final List<String> managerAddresses;
+    private final Consumer<CoordinatorEffect> effects;
+    private final Map<String, Contact> contactsByAddress = new TreeMap<>();
+    private final Deque<Command> unacknowledgedCommands = new ArrayDeque<>();
+
+    private long clusterId;
+    private int coordinatorId;
+    private @Nullable String leaderAddress;
+    private long leaderTerm = -1;
+    private long appliedCommandNumber;
+    private long receivedEventNumber;
+    private boolean hasEventGap;
+    private long nextRenewalAtMillis = Long.MIN_VALUE;
+    private long resendAtMillis = Long.MAX_VALUE;
+
+    ManagerChannel(CoordinatorIdentity identity, List<String> managerAddresses, Consumer<CoordinatorEffect> effects) {
+        this.identity = identity;
+        this.managerAddresses = List.copyOf(managerAddresses);
+        this.effects = effects;
+    }
+
+    int getCoordinatorId() {
+        return coordinatorId;
+    }
+
+    void sendCommand(Command command) {
+        unacknowledgedCommands.add(command);
+        sendBatch(appliedCommandNumber + unacknowledgedCommands.size(), List.of(command));
+    }
+
+    void sendToLeader(ManagerMessage message) {
+        if (leaderAddress != null) {
+            effects.accept(new CoordinatorEffect.SendToManager(leaderAddress, message));
+        }
+    }
+
+    /** Discards the channel's contents, because the managers have discarded their end. */
+    void resetChannel() {
+        unacknowledgedCommands.clear();
+        appliedCommandNumber = 0;
+        receivedEventNumber = 0;
+    }
+
+    /** Returns the events of {@code batch} that are next in order. */
+    List<Event> receiveBatch(String sender, CoordinatorMessage.EventBatch batch, long nowMillis) {
+        clusterId = batch.clusterId();
+        coordinatorId = batch.coordinatorId();
+        while (appliedCommandNumber < batch.appliedCommandNumber()) {
+            unacknowledgedCommands.remove();
+            appliedCommandNumber++;
+            resendAtMillis = Long.MAX_VALUE;
+        }
+        if (batch.term() > leaderTerm) {
+            leaderTerm = batch.term();
+            leaderAddress = sender;
+            resendCommands();
+        }
+        long duplicateCount = receivedEventNumber + 1 - batch.firstEventNumber();
+        if (duplicateCount < 0) {
+            if (!hasEventGap) {
+                hasEventGap = true;
+                sendRenewal(nowMillis);
+            }
+            return List.of();
+        }
+        if (duplicateCount >= batch.events().size()) {
+            return List.of();
+        }
+        List<Event> events =
+                batch.events().subList((int) duplicateCount, batch.events().size());
+        receivedEventNumber += events.size();
+        hasEventGap = false;
+        return events;
+    }
+
+    void onRenewalReply(String sender, String managerName, long nowMillis) {
+        contactsByAddress.put(sender, new Contact(managerName, nowMillis));
+    }
+
+    void onTick(long nowMillis) {
+        if (nowMillis >= nextRenewalAtMillis || coordinatorId == 0) {
+            sendRenewal(nowMillis);
+        }
+        // The timeout starts at the first tick after the latest acknowledgement, so that no other call needs a clock.
+        if (nowMillis >= resendAtMillis) {
+            resendCommands();
+        } else if (!unacknowledgedCommands.isEmpty()) {
+            resendAtMillis = Math.min(resendAtMillis, nowMillis + Timeouts.RESEND_TIMEOUT_MILLIS);
+        }
+    }
+
+    List<ManagerStatus> listManagers(long nowMillis) {
+        List<ManagerStatus> managers = new ArrayList<>();
+        contactsByAddress.forEach((address, contact) -> {
+            boolean isAlive = nowMillis - contact.heardAtMillis() < MANAGER_TIMEOUT_MILLIS;
+            managers.add(new ManagerStatus(contact.name(), address, isAlive, isAlive && address.equals(leaderAddress)));
+        });
+        managerAddresses.stream()
+                .filter(address -> !contactsByAddress.containsKey(address))
+                .limit(Math.max(0, managerAddresses.size() - contactsByAddress.size()))
+                .forEach(address -> managers.add(new ManagerStatus(address, address, false, false)));
+        return managers;
+    }
+
+    private void sendRenewal(long nowMillis) {
+        nextRenewalAtMillis = nowMillis + Timeouts.RENEWAL_INTERVAL_MILLIS;
+        var renewal = new ManagerMessage.Renewal(identity, clusterId, coordinatorId, receivedEventNumber, hasEventGap);
+        for (String address : managerAddresses) {
+            effects.accept(new CoordinatorEffect.SendToManager(address, renewal));
+        }
+    }
+
+    private void resendCommands() {
+        resendAtMillis = Long.MAX_VALUE;
+        long firstCommandNumber = appliedCommandNumber + 1;
+        Iterator<Command> remaining = unacknowledgedCommands.iterator();
+        while (remaining.hasNext()) {
+            List<Command> commands = new ArrayList<>();
+            long byteCount = 0;
+            while (remaining.hasNext() && byteCount < CommandBatch.TARGET_BYTES) {
+                commands.add(remaining.next());
+                byteCount += CommandBatch.estimateBytes(commands.getLast());
+            }
+            sendBatch(firstCommandNumber, commands);
+            firstCommandNumber += commands.size();
+        }
+    }
+
+    private void sendBatch(long firstCommandNumber, List<Command> commands) {
+        sendToLeader(
+                new CommandBatch(coordinatorId, identity.bootId(), firstCommandNumber, commands, receivedEventNumber));
+    }
+}

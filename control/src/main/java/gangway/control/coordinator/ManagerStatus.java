@@ -1,0 +1,8 @@
+package gangway.control.coordinator;
+
+/**
+ * A manager, as one coordinator sees it.
+ *
+ * @param name the manager's name, or its address if it has never replied
+ */
+public record ManagerStatus(String name, String address, boolean isAlive, boolean isLeader) {}

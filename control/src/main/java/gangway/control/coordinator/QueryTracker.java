@@ -1,0 +1,232 @@
+package gangway.control.coordinator;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import gangway.columnar.SqlError;
+import gangway.columnar.SqlState;
+import gangway.control.catalog.Catalog;
+import gangway.control.protocol.Command;
+import gangway.control.protocol.Outcome;
+import gangway.control.ticket.Grant;
+import gangway.control.ticket.QueryRequest;
+import gangway.control.ticket.QueueStatus;
+import gangway.plan.ResourceVector;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The life cycle of the queries whose tickets this coordinator owns. */
+final class QueryTracker {
+    private static final long PLAN_RETRY_INTERVAL_MILLIS = 500;
+    private static final SqlError LEASE_EXPIRED =
+            new SqlError(SqlState.SERIALIZATION_FAILURE, "the coordinator's lease expired before the query finished");
+
+    private static final class Query {
+        final long queryId;
+        /** Whether the ticket returns to this coordinator if it is still queued after a lease expiry. */
+        final boolean isAttachedRead;
+        /** The submission, until the manager has answered it. */
+        Command.@Nullable SubmitTicket submission;
+        /** A cancellation that waits for the ticket id. */
+        @Nullable
+        SqlError cancellation;
+
+        long ticketId;
+        /** The index of the grant that is held, or 0. */
+        long grantIndex;
+
+        Query(long queryId, boolean isAttachedRead) {
+            this.queryId = queryId;
+            this.isAttachedRead = isAttachedRead;
+        }
+    }
+
+    private final ManagerChannel channel;
+    private final Consumer<CoordinatorEffect> effects;
+    private final Map<Long, Query> queriesById = new LinkedHashMap<>();
+    private final Map<Long, Query> queriesByTicketId = new HashMap<>();
+    private final Set<Query> queriesAwaitingReplica = new LinkedHashSet<>();
+    private long nextPlanRetryAtMillis = Long.MIN_VALUE;
+
+    QueryTracker(ManagerChannel channel, Consumer<CoordinatorEffect> effects) {
+        this.channel = channel;
+        this.effects = effects;
+    }
+
+    int getQueryCount() {
+        return queriesById.size();
+    }
+
+    void submitQuery(long queryId, QueryRequest request, ResourceVector vector) {
+        Query query = new Query(queryId, !request.isDetached() && !request.isWrite());
+        checkArgument(queriesById.putIfAbsent(queryId, query) == null, "queryId %s is in use", queryId);
+        query.submission = new Command.SubmitTicket(queryId, request, vector);
+        channel.sendCommand(query.submission);
+    }
+
+    void updatePlan(long queryId, ResourceVector vector) {
+        Query query = queriesById.get(queryId);
+        if (query != null) {
+            channel.sendCommand(new Command.UpdatePlan(query.ticketId, vector));
+        }
+    }
+
+    void failPlan(long queryId, SqlError error) {
+        Query query = queriesById.get(queryId);
+        if (query == null || query.grantIndex != 0) {
+            return;
+        }
+        if (error.state() == SqlState.IO_ERROR) {
+            queriesAwaitingReplica.add(query);
+        } else {
+            channel.sendCommand(new Command.EndTicket(query.ticketId, error));
+            endQuery(query, new CoordinatorEffect.QueryEnded(queryId, error));
+        }
+    }
+
+    void releaseGrant(long queryId, Command.ReleaseGrant release) {
+        Query query = queriesById.get(queryId);
+        if (query == null || query.grantIndex != release.grantIndex()) {
+            return;
+        }
+        channel.sendCommand(release);
+        query.grantIndex = 0;
+        if (!(release.outcome() instanceof Outcome.Retry)) {
+            removeQuery(query);
+        }
+    }
+
+    void cancelQuery(long queryId, SqlError error) {
+        Query query = queriesById.get(queryId);
+        if (query == null) {
+            return;
+        }
+        if (query.submission != null) {
+            query.cancellation = error;
+        } else {
+            channel.sendCommand(new Command.EndTicket(query.ticketId, error));
+            removeQuery(query);
+        }
+    }
+
+    boolean holdsGrant(Grant grant) {
+        Query query = queriesByTicketId.get(grant.ticketId());
+        return query != null && query.grantIndex == grant.grantIndex();
+    }
+
+    void onAccepted(long queryId, long ticketId) {
+        Query query = requireNonNull(queriesById.get(queryId));
+        query.submission = null;
+        query.ticketId = ticketId;
+        queriesByTicketId.put(ticketId, query);
+        if (query.cancellation != null) {
+            cancelQuery(queryId, query.cancellation);
+        } else {
+            effects.accept(new CoordinatorEffect.TicketAccepted(queryId, ticketId));
+        }
+    }
+
+    void onJoined(long queryId, long ticketId) {
+        endQuery(requireNonNull(queriesById.get(queryId)), new CoordinatorEffect.TicketJoined(queryId, ticketId));
+    }
+
+    void onRefused(long queryId, SqlError error) {
+        endQuery(requireNonNull(queriesById.get(queryId)), new CoordinatorEffect.QueryEnded(queryId, error));
+    }
+
+    void onAdopted(long queryId, long ticketId, QueryRequest request) {
+        Query query = new Query(queryId, false);
+        query.ticketId = ticketId;
+        queriesById.put(queryId, query);
+        queriesByTicketId.put(ticketId, query);
+        effects.accept(new CoordinatorEffect.TicketAdopted(queryId, ticketId, request));
+        effects.accept(new CoordinatorEffect.PlanRequired(queryId));
+    }
+
+    void onQueued(long ticketId, QueueStatus status) {
+        applyToOwned(
+                ticketId, query -> effects.accept(new CoordinatorEffect.TicketQueued(query.queryId, ticketId, status)));
+    }
+
+    void onPlanRequired(long ticketId) {
+        applyToOwned(ticketId, query -> effects.accept(new CoordinatorEffect.PlanRequired(query.queryId)));
+    }
+
+    void onGranted(Grant grant, Catalog catalog) {
+        applyToOwned(grant.ticketId(), query -> {
+            query.grantIndex = grant.grantIndex();
+            queriesAwaitingReplica.remove(query);
+            effects.accept(new CoordinatorEffect.TicketGranted(query.queryId, grant, catalog));
+        });
+    }
+
+    void onRevoked(long ticketId, SqlError error) {
+        applyToOwned(ticketId, query -> endQuery(query, new CoordinatorEffect.QueryEnded(query.queryId, error)));
+    }
+
+    /** Ends the queries that can't return, and starts a new lease. */
+    void onLeaseExpired() {
+        channel.sendCommand(new Command.ResumeLease());
+        for (Query query : List.copyOf(queriesById.values())) {
+            if (query.submission != null) {
+                // Its answer would have preceded this event, so it follows the expiry in the log and is ignored.
+                channel.sendCommand(query.submission);
+            } else if (query.grantIndex != 0 || !query.isAttachedRead) {
+                endQuery(query, new CoordinatorEffect.QueryEnded(query.queryId, LEASE_EXPIRED));
+            }
+        }
+    }
+
+    void onLeaseStarted(List<Long> returnedTicketIds) {
+        Set<Long> returned = new HashSet<>(returnedTicketIds);
+        for (Query query : List.copyOf(queriesById.values())) {
+            if (returned.contains(query.ticketId)) {
+                effects.accept(new CoordinatorEffect.PlanRequired(query.queryId));
+            } else if (query.submission == null) {
+                endQuery(query, new CoordinatorEffect.TicketJoined(query.queryId, query.ticketId));
+            }
+        }
+    }
+
+    void onChannelReset() {
+        for (Query query : List.copyOf(queriesById.values())) {
+            endQuery(query, new CoordinatorEffect.QueryEnded(query.queryId, LEASE_EXPIRED));
+        }
+    }
+
+    void onTick(long nowMillis) {
+        if (nowMillis >= nextPlanRetryAtMillis) {
+            nextPlanRetryAtMillis = nowMillis + PLAN_RETRY_INTERVAL_MILLIS;
+            queriesAwaitingReplica.forEach(query -> effects.accept(new CoordinatorEffect.PlanRequired(query.queryId)));
+            queriesAwaitingReplica.clear();
+        }
+    }
+
+    /** An event for any other ticket has crossed the command that ends the ticket. */
+    private void applyToOwned(long ticketId, Consumer<Query> action) {
+        Query query = queriesByTicketId.get(ticketId);
+        if (query != null) {
+            action.accept(query);
+        }
+    }
+
+    private void endQuery(Query query, CoordinatorEffect effect) {
+        removeQuery(query);
+        if (query.cancellation == null) {
+            effects.accept(effect);
+        }
+    }
+
+    private void removeQuery(Query query) {
+        queriesById.remove(query.queryId);
+        queriesByTicketId.remove(query.ticketId);
+        queriesAwaitingReplica.remove(query);
+    }
+}

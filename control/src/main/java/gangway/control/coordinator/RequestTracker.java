@@ -1,0 +1,87 @@
+package gangway.control.coordinator;
+
+import gangway.columnar.SqlError;
+import gangway.columnar.SqlState;
+import gangway.control.protocol.Command;
+import gangway.control.protocol.CoordinatorMessage;
+import gangway.control.protocol.Event;
+import gangway.control.protocol.ManagerMessage;
+import gangway.control.protocol.ReadRequest;
+import gangway.control.protocol.Timeouts;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** The commits, barriers and reads that await their replies. A read is a barrier followed by a plain request. */
+final class RequestTracker {
+    private static final SqlError OUTCOME_UNKNOWN = new SqlError(
+            SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+            "the managers discarded this coordinator's registration before it received the outcome of the commit");
+
+    private record SentRead(ManagerMessage.Read message, long resendAtMillis) {}
+
+    private final long bootId;
+    private final ManagerChannel channel;
+    private final Consumer<CoordinatorEffect> effects;
+    private final Map<Long, Command> pendingCommands = new LinkedHashMap<>();
+    private final Map<Long, ReadRequest> readsAwaitingBarrier = new HashMap<>();
+    private final Map<Long, SentRead> sentReads = new LinkedHashMap<>();
+
+    RequestTracker(long bootId, ManagerChannel channel, Consumer<CoordinatorEffect> effects) {
+        this.bootId = bootId;
+        this.channel = channel;
+        this.effects = effects;
+    }
+
+    void sendRequest(long requestId, Command command) {
+        pendingCommands.put(requestId, command);
+        channel.sendCommand(command);
+    }
+
+    void startRead(long requestId, ReadRequest request) {
+        readsAwaitingBarrier.put(requestId, request);
+        sendRequest(requestId, new Command.Barrier(requestId));
+    }
+
+    void onCompleted(Event.RequestCompleted event, long nowMillis) {
+        long requestId = event.requestId();
+        pendingCommands.remove(requestId);
+        ReadRequest read = readsAwaitingBarrier.remove(requestId);
+        if (read == null) {
+            effects.accept(new CoordinatorEffect.RequestCompleted(requestId, event.error()));
+        } else {
+            sentReads.put(
+                    requestId,
+                    sendRead(new ManagerMessage.Read(bootId, requestId, event.stateIndex(), read), nowMillis));
+        }
+    }
+
+    void onReadReply(CoordinatorMessage.ReadReply reply) {
+        if (reply.bootId() == bootId && sentReads.remove(reply.requestId()) != null) {
+            effects.accept(new CoordinatorEffect.ReadCompleted(reply.requestId(), reply.result()));
+        }
+    }
+
+    void onChannelReset() {
+        for (Command command : List.copyOf(pendingCommands.values())) {
+            if (command instanceof Command.CommitTransaction commit) {
+                pendingCommands.remove(commit.requestId());
+                effects.accept(new CoordinatorEffect.RequestCompleted(commit.requestId(), OUTCOME_UNKNOWN));
+            } else {
+                channel.sendCommand(command);
+            }
+        }
+    }
+
+    void onTick(long nowMillis) {
+        sentReads.replaceAll(
+                (_, read) -> nowMillis >= read.resendAtMillis() ? sendRead(read.message(), nowMillis) : read);
+    }
+
+    private SentRead sendRead(ManagerMessage.Read message, long nowMillis) {
+        channel.sendToLeader(message);
+        return new SentRead(message, nowMillis + Timeouts.RESEND_TIMEOUT_MILLIS);
+    }
+}

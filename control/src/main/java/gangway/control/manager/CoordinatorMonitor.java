@@ -1,0 +1,140 @@
+package gangway.control.manager;
+
+import gangway.control.protocol.CommandBatch;
+import gangway.control.protocol.CoordinatorIdentity;
+import gangway.control.protocol.CoordinatorMessage;
+import gangway.control.protocol.Event;
+import gangway.control.protocol.LogRecord;
+import gangway.control.protocol.ManagerMessage;
+import gangway.control.protocol.Timeouts;
+import gangway.control.state.CoordinatorRecord;
+import gangway.control.state.CoordinatorRegistry;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Tracks renewals on every manager. On the leader, it also delivers events and proposes expiries. */
+final class CoordinatorMonitor {
+    private static final int MAX_EVENTS_PER_MESSAGE = 256;
+
+    /** One coordinator's progress. Times are on the {@link SilenceClock}. */
+    private static final class Progress {
+        long leaseIndex;
+        long heardAtMillis;
+        long sentEventNumber;
+        /** The event that the coordinator has to acknowledge within a lease: the start deadline of grants. */
+        long awaitedEventNumber;
+
+        long awaitedSinceMillis;
+    }
+
+    private final ManagerContext context;
+    private final Map<Integer, Progress> progressById = new HashMap<>();
+
+    CoordinatorMonitor(ManagerContext context) {
+        this.context = context;
+    }
+
+    /** Announces the leader, with every unacknowledged event. */
+    void onLeadershipGained(long timeMillis) {
+        for (CoordinatorRecord coordinator : context.state.getCoordinators().listCoordinators()) {
+            Progress progress = getProgress(coordinator, timeMillis);
+            progress.sentEventNumber = 0;
+            progress.awaitedSinceMillis = timeMillis;
+            if (coordinator.hasLease()) {
+                sendEvents(coordinator, timeMillis);
+            }
+        }
+    }
+
+    void onRenewal(ManagerMessage.Renewal renewal, long timeMillis) {
+        if (context.isForeign(renewal.clusterId())) {
+            return;
+        }
+        CoordinatorRecord coordinator =
+                context.state.getCoordinators().findByBootId(renewal.identity().bootId());
+        if (coordinator == null) {
+            if (context.isLeader()) {
+                context.proposals.add(new LogRecord.RegisterCoordinator(renewal.identity()));
+            }
+            return;
+        }
+        Progress progress = getProgress(coordinator, timeMillis);
+        progress.heardAtMillis = timeMillis;
+        if (!context.isLeader()) {
+            return;
+        }
+        long receivedEventNumber =
+                renewal.coordinatorId() == coordinator.getCoordinatorId() ? renewal.receivedEventNumber() : 0;
+        if (receivedEventNumber > coordinator.getLastEventNumber()) {
+            return; // A newer leader exists.
+        }
+        boolean isOverdue = receivedEventNumber < progress.awaitedEventNumber;
+        if (isOverdue || renewal.hasEventGap()) {
+            progress.sentEventNumber = receivedEventNumber;
+        }
+        if (!isOverdue) {
+            progress.awaitedEventNumber = coordinator.getLastEventNumber();
+            progress.awaitedSinceMillis = timeMillis;
+        }
+        if (receivedEventNumber > coordinator.getAcknowledgedEventNumber()) {
+            context.proposals.add(new CommandBatch(
+                    coordinator.getCoordinatorId(), renewal.identity().bootId(), 0, List.of(), receivedEventNumber));
+        }
+        sendEvents(coordinator, timeMillis);
+    }
+
+    /** Sends the events that this leader has not sent yet, or an empty batch. */
+    void sendEvents(CoordinatorRecord coordinator, long timeMillis) {
+        Progress progress = getProgress(coordinator, timeMillis);
+        progress.sentEventNumber = Math.max(progress.sentEventNumber, coordinator.getAcknowledgedEventNumber());
+        CoordinatorIdentity identity = coordinator.getIdentity();
+        do {
+            long firstEventNumber = progress.sentEventNumber + 1;
+            List<Event> events = coordinator.listEvents(firstEventNumber, MAX_EVENTS_PER_MESSAGE);
+            progress.sentEventNumber += events.size();
+            var batch = new CoordinatorMessage.EventBatch(
+                    context.leaderTerm,
+                    context.state.getClusterId(),
+                    identity.bootId(),
+                    coordinator.getCoordinatorId(),
+                    coordinator.getAppliedCommandNumber(),
+                    firstEventNumber,
+                    events);
+            context.messages.add(new OutboundMessage.ToCoordinator(identity.address(), batch));
+        } while (progress.sentEventNumber < coordinator.getLastEventNumber());
+    }
+
+    void checkLeases(long timeMillis) {
+        CoordinatorRegistry coordinators = context.state.getCoordinators();
+        if (progressById.size() > coordinators.listCoordinators().size()) {
+            progressById.keySet().removeIf(coordinatorId -> coordinators.findById(coordinatorId) == null);
+        }
+        for (CoordinatorRecord coordinator : coordinators.listCoordinators()) {
+            Progress progress = getProgress(coordinator, timeMillis);
+            long silenceMillis = timeMillis - Math.min(progress.heardAtMillis, progress.awaitedSinceMillis);
+            if (context.isLeader() && coordinator.hasLease() && silenceMillis >= Timeouts.LEASE_DURATION_MILLIS) {
+                context.proposals.add(
+                        new LogRecord.ExpireLease(coordinator.getCoordinatorId(), coordinator.getLeaseIndex()));
+            }
+        }
+    }
+
+    private Progress getProgress(CoordinatorRecord coordinator, long timeMillis) {
+        Progress progress = progressById.get(coordinator.getCoordinatorId());
+        if (progress == null) {
+            progress = new Progress();
+            progress.heardAtMillis = timeMillis;
+            progressById.put(coordinator.getCoordinatorId(), progress);
+        }
+        if (progress.leaseIndex != coordinator.getLeaseIndex()) {
+            progress.leaseIndex = coordinator.getLeaseIndex();
+            progress.awaitedSinceMillis = timeMillis;
+            // A resumed lease lasts until its first renewals are due. The coordinator may have died since it asked.
+            long graceMillis = 3 * Timeouts.RENEWAL_INTERVAL_MILLIS;
+            progress.heardAtMillis =
+                    Math.max(progress.heardAtMillis, timeMillis - Timeouts.LEASE_DURATION_MILLIS + graceMillis);
+        }
+        return progress;
+    }
+}

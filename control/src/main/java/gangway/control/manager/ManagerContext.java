@@ -1,0 +1,29 @@
+package gangway.control.manager;
+
+import gangway.control.protocol.LogRecord;
+import gangway.control.state.ClusterStateMachine;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+
+/** What the parts of one {@link ManagerController} share. */
+final class ManagerContext {
+    static final long NOT_LEADER = -1;
+
+    final SilenceClock silenceClock = new SilenceClock();
+    final Deque<LogRecord> proposals = new ArrayDeque<>();
+    final List<OutboundMessage> messages = new ArrayList<>();
+
+    ClusterStateMachine state = new ClusterStateMachine();
+    long leaderTerm = NOT_LEADER;
+
+    boolean isLeader() {
+        return leaderTerm != NOT_LEADER;
+    }
+
+    /** Returns whether a node with {@code clusterId} has registered with a different cluster. */
+    boolean isForeign(long clusterId) {
+        return clusterId != 0 && clusterId != state.getClusterId();
+    }
+}

@@ -1,0 +1,146 @@
+package gangway.control.manager;
+
+import gangway.control.protocol.CommandBatch;
+import gangway.control.protocol.CoordinatorMessage;
+import gangway.control.protocol.LogEntry;
+import gangway.control.protocol.LogRecord;
+import gangway.control.protocol.ManagerMessage;
+import gangway.control.state.ClusterSnapshot;
+import gangway.control.state.ClusterStateMachine;
+import gangway.control.state.CoordinatorRecord;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that a manager decides. The host supplies the network and a consensus log.
+ *
+ * <p>Not thread-safe. Methods return the messages that the host must send, in order. {@code nowMillis} is any monotonic
+ * clock. After every call, a leader's host calls {@link #pollEntry} if its log can take another entry.
+ */
+public final class ManagerController {
+    private static final long LIVENESS_CHECK_INTERVAL_MILLIS = 200;
+    private static final int RECORD_BYTES = 64;
+
+    private final CoordinatorMessage.RenewalReply renewalReply;
+    private final ManagerContext context = new ManagerContext();
+    private final CoordinatorMonitor coordinatorMonitor = new CoordinatorMonitor(context);
+    private final WorkerMonitor workerMonitor = new WorkerMonitor(context);
+
+    /** Cluster time minus local time. Followers track it too, so cluster time continues through an election. */
+    private long clusterTimeOffsetMillis = Long.MIN_VALUE;
+
+    private long nextLivenessCheckAtMillis = Long.MIN_VALUE;
+    private boolean isTimerEntryDue;
+
+    public ManagerController(String name) {
+        renewalReply = new CoordinatorMessage.RenewalReply(name);
+    }
+
+    /** Reports that this manager leads {@code term} and has applied every entry of earlier terms. Terms increase. */
+    public List<OutboundMessage> onLeadershipGained(long term, long nowMillis) {
+        context.leaderTerm = term;
+        context.proposals.clear();
+        synchronizeClusterTime(nowMillis);
+        coordinatorMonitor.onLeadershipGained(context.silenceClock.getTimeMillis(nowMillis));
+        return drainMessages();
+    }
+
+    public void onLeadershipLost() {
+        context.leaderTerm = ManagerContext.NOT_LEADER;
+        context.proposals.clear();
+    }
+
+    public List<OutboundMessage> onMessage(String sender, ManagerMessage message, long nowMillis) {
+        context.silenceClock.onMessage(nowMillis);
+        long timeMillis = context.silenceClock.getTimeMillis(nowMillis);
+        switch (message) {
+            case CommandBatch batch -> {
+                if (context.isLeader()) {
+                    context.proposals.add(batch);
+                }
+            }
+            case ManagerMessage.Renewal renewal -> {
+                context.messages.add(new OutboundMessage.ToCoordinator(sender, renewalReply));
+                coordinatorMonitor.onRenewal(renewal, timeMillis);
+            }
+            case ManagerMessage.Read read -> {
+                if (context.state.getStateIndex() >= read.minStateIndex()) {
+                    var reply = new CoordinatorMessage.ReadReply(
+                            read.bootId(), read.requestId(), context.state.readState(read.request()));
+                    context.messages.add(new OutboundMessage.ToCoordinator(sender, reply));
+                }
+            }
+            case ManagerMessage.Heartbeat heartbeat -> workerMonitor.onHeartbeat(heartbeat, timeMillis);
+            case ManagerMessage.StorageReport report -> workerMonitor.onStorageReport(report);
+        }
+        return drainMessages();
+    }
+
+    public void onConnectionLost(String address) {
+        workerMonitor.onConnectionLost(address);
+    }
+
+    public void onTick(long nowMillis) {
+        if (nowMillis >= nextLivenessCheckAtMillis) {
+            nextLivenessCheckAtMillis = nowMillis + LIVENESS_CHECK_INTERVAL_MILLIS;
+            long timeMillis = context.silenceClock.getTimeMillis(nowMillis);
+            coordinatorMonitor.checkLeases(timeMillis);
+            workerMonitor.checkWorkers(timeMillis);
+        }
+        isTimerEntryDue =
+                context.isLeader() && nowMillis + clusterTimeOffsetMillis >= context.state.getNextEntryAtMillis();
+    }
+
+    /**
+     * Returns the next entry to append to the log, or null. The host appends entries in this order, and only in the
+     * current term: an expiry that a deposed leader decided must not be committed by its successor. It may drop one.
+     */
+    public @Nullable LogEntry pollEntry(long nowMillis, long wallTimeMillis) {
+        if (!context.isLeader() || (context.proposals.isEmpty() && !isTimerEntryDue)) {
+            return null;
+        }
+        isTimerEntryDue = false;
+        List<LogRecord> records = new ArrayList<>();
+        long byteCount = 0;
+        while (!context.proposals.isEmpty() && byteCount < CommandBatch.TARGET_BYTES) {
+            records.add(context.proposals.remove());
+            byteCount += RECORD_BYTES + (records.getLast() instanceof CommandBatch batch ? batch.estimateBytes() : 0);
+        }
+        return new LogEntry(nowMillis + clusterTimeOffsetMillis, wallTimeMillis, records);
+    }
+
+    /** Applies a committed entry. Every manager applies every entry, in log order. */
+    public List<OutboundMessage> applyEntry(LogEntry entry, long nowMillis) {
+        List<CoordinatorRecord> notifiedCoordinators = context.state.applyEntry(entry);
+        synchronizeClusterTime(nowMillis);
+        if (context.isLeader()) {
+            long timeMillis = context.silenceClock.getTimeMillis(nowMillis);
+            notifiedCoordinators.forEach(coordinator -> coordinatorMonitor.sendEvents(coordinator, timeMillis));
+        }
+        return drainMessages();
+    }
+
+    /** Returns the replicated state, which the caller must only read. {@link #restoreSnapshot} replaces it. */
+    public ClusterStateMachine getState() {
+        return context.state;
+    }
+
+    public ClusterSnapshot createSnapshot() {
+        return context.state.createSnapshot();
+    }
+
+    public void restoreSnapshot(ClusterSnapshot snapshot) {
+        context.state = new ClusterStateMachine(snapshot);
+    }
+
+    private void synchronizeClusterTime(long nowMillis) {
+        clusterTimeOffsetMillis = Math.max(clusterTimeOffsetMillis, context.state.getClusterTimeMillis() - nowMillis);
+    }
+
+    private List<OutboundMessage> drainMessages() {
+        List<OutboundMessage> drained = List.copyOf(context.messages);
+        context.messages.clear();
+        return drained;
+    }
+}

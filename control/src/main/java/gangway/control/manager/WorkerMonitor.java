@@ -1,0 +1,192 @@
+package gangway.control.manager;
+
+import gangway.control.catalog.Catalog;
+import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.RepairPlanner;
+import gangway.control.catalog.Team;
+import gangway.control.catalog.Worker;
+import gangway.control.catalog.WorkerIdentity;
+import gangway.control.protocol.LogRecord;
+import gangway.control.protocol.ManagerMessage;
+import gangway.control.protocol.Timeouts;
+import gangway.control.protocol.WorkerMessage;
+import gangway.control.state.ClusterStateMachine;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Tracks heartbeats on every manager. On the leader, it also answers them and proposes liveness changes and repairs. */
+final class WorkerMonitor {
+    /** The silence after which a worker's replicas are rebuilt elsewhere. It is longer than a restart takes. */
+    private static final long REPLACEMENT_TIMEOUT_MILLIS = 60_000;
+
+    private static final long REPAIR_INTERVAL_MILLIS = 1_000;
+
+    private final ManagerContext context;
+    /** By worker index, on the {@link SilenceClock}. */
+    private final List<Long> heardAtMillis = new ArrayList<>();
+
+    private @Nullable ManifestIndex manifestIndex;
+    private long manifestIndexExpiryMillis;
+    private long nextRepairAtMillis;
+    /** A state index that includes the latest round of repairs, or {@code Long.MAX_VALUE} until the next check. */
+    private long lastRoundIndex;
+    /** The inputs for which the repair planner last found nothing to do. */
+    private long balancedCatalogVersion = -1;
+
+    private BitSet balancedLostWorkers = new BitSet();
+
+    WorkerMonitor(ManagerContext context) {
+        this.context = context;
+    }
+
+    void onHeartbeat(ManagerMessage.Heartbeat heartbeat, long timeMillis) {
+        WorkerIdentity identity = heartbeat.identity();
+        Worker worker = context.state.findWorker(identity.name());
+        boolean isRegistered = worker != null && worker.isBoot(identity.bootId());
+        if (worker != null && isRegistered) {
+            trackNewWorkers(timeMillis);
+            heardAtMillis.set(worker.index(), timeMillis);
+        }
+        if (!context.isLeader()) {
+            return;
+        }
+        String refusal = findRefusal(heartbeat, isRegistered ? worker : null);
+        if (refusal != null) {
+            sendMessage(identity, new WorkerMessage.RegistrationRefusal(identity.bootId(), refusal));
+        } else if (worker != null && isRegistered) {
+            if (!worker.isAlive()) {
+                proposeChanges(
+                        List.of(new CatalogChange.SetWorkerAlive(worker.index(), worker.registrationIndex(), true)));
+            }
+            sendReply(heartbeat, worker, timeMillis);
+        } else if (worker == null || !worker.isAlive() || worker.getAddress().equals(identity.address())) {
+            // A boot on another address waits for the registered one to time out, so two processes never alternate.
+            context.proposals.add(new LogRecord.RegisterWorker(identity));
+            if (worker != null) {
+                trackNewWorkers(timeMillis);
+                heardAtMillis.set(worker.index(), timeMillis);
+            }
+        }
+    }
+
+    void onStorageReport(ManagerMessage.StorageReport message) {
+        List<Worker> workers = context.state.getCatalog().workers();
+        int workerIndex = message.report().workerIndex();
+        if (workerIndex < workers.size() && workers.get(workerIndex).isBoot(message.bootId())) {
+            proposeChanges(List.of(message.report()));
+        }
+    }
+
+    /** A killed process closes its connections, which is seconds faster than a timeout. A heartbeat reverts a mistake. */
+    void onConnectionLost(String address) {
+        markDead(worker -> worker.getAddress().equals(address));
+    }
+
+    void checkWorkers(long timeMillis) {
+        trackNewWorkers(timeMillis);
+        if (!context.isLeader()) {
+            return;
+        }
+        markDead(worker -> timeMillis - heardAtMillis.get(worker.index()) >= Timeouts.WORKER_TIMEOUT_MILLIS);
+        if (timeMillis >= nextRepairAtMillis) {
+            nextRepairAtMillis = timeMillis + REPAIR_INTERVAL_MILLIS;
+            proposeRepairs(timeMillis);
+        }
+    }
+
+    private @Nullable String findRefusal(ManagerMessage.Heartbeat heartbeat, @Nullable Worker registration) {
+        if (registration != null) {
+            return registration.membership() == Worker.Membership.DROPPED
+                    ? "worker \"%s\" was removed by DROP NODE".formatted(registration.getName())
+                    : null;
+        }
+        if (context.isForeign(heartbeat.clusterId())) {
+            return "the data directory belongs to cluster %s, but the managers serve cluster %s"
+                    .formatted(heartbeat.clusterId(), context.state.getClusterId());
+        }
+        int threadCapacity = heartbeat.identity().threadCapacity();
+        Team team = context.state.getCatalog().findTeamAboveCapacity(threadCapacity);
+        return team == null
+                ? null
+                : "the worker has %s threads, but thread_limit is %s for team \"%s\""
+                        .formatted(threadCapacity, team.settings().threadLimit(), team.name());
+    }
+
+    private void sendReply(ManagerMessage.Heartbeat heartbeat, Worker worker, long timeMillis) {
+        ClusterStateMachine state = context.state;
+        boolean needsLiveGrants =
+                heartbeat.requestsLiveGrants() || state.getFence(worker.index()) > heartbeat.rejectIndex();
+        if (manifestIndex == null || timeMillis >= manifestIndexExpiryMillis) {
+            manifestIndex = new ManifestIndex(state, manifestIndex);
+            manifestIndexExpiryMillis = timeMillis + Timeouts.HEARTBEAT_INTERVAL_MILLIS / 2;
+        }
+        // An earlier boot may have acted on any manifest up to this boot's registration.
+        boolean needsManifest = (heartbeat.requestsManifest() || manifestIndex.hasMissingFiles(worker.index()))
+                && manifestIndex.getStateIndex() >= worker.registrationIndex();
+        sendMessage(
+                worker.identity(),
+                new WorkerMessage.HeartbeatReply(
+                        heartbeat.identity().bootId(),
+                        state.getClusterId(),
+                        worker.index(),
+                        worker.registrationIndex(),
+                        needsLiveGrants ? state.listLiveGrants(worker.index()) : null,
+                        needsManifest
+                                ? manifestIndex.createManifest(worker.index(), state.listLiveGrants(worker.index()))
+                                : null));
+    }
+
+    private void markDead(Predicate<Worker> isDead) {
+        List<CatalogChange> changes = new ArrayList<>();
+        for (Worker worker : context.state.getCatalog().workers()) {
+            if (worker.isAlive() && isDead.test(worker)) {
+                changes.add(new CatalogChange.SetWorkerAlive(worker.index(), worker.registrationIndex(), false));
+            }
+        }
+        proposeChanges(changes);
+    }
+
+    private void proposeRepairs(long timeMillis) {
+        Catalog catalog = context.state.getCatalog();
+        BitSet lostWorkers = new BitSet();
+        for (Worker worker : catalog.workers()) {
+            lostWorkers.set(
+                    worker.index(),
+                    !worker.isAlive() && timeMillis - heardAtMillis.get(worker.index()) >= REPLACEMENT_TIMEOUT_MILLIS);
+        }
+        if (catalog.version() == balancedCatalogVersion && lostWorkers.equals(balancedLostWorkers)) {
+            return;
+        }
+        // A write commits if it has missed one move of a shard, so a round waits for the writes that span the last.
+        lastRoundIndex = Math.min(lastRoundIndex, context.state.getStateIndex());
+        boolean movesLiveReplicas =
+                context.state.listOpenWriteIds().stream().allMatch(writeId -> writeId > lastRoundIndex);
+        List<CatalogChange> changes = RepairPlanner.planRepairs(catalog, lostWorkers, movesLiveReplicas);
+        if (!changes.isEmpty()) {
+            lastRoundIndex = Long.MAX_VALUE;
+        } else if (movesLiveReplicas) {
+            balancedCatalogVersion = catalog.version();
+            balancedLostWorkers = lostWorkers;
+        }
+        proposeChanges(changes);
+    }
+
+    private void trackNewWorkers(long timeMillis) {
+        while (heardAtMillis.size() < context.state.getCatalog().workers().size()) {
+            heardAtMillis.add(timeMillis);
+        }
+    }
+
+    private void proposeChanges(List<CatalogChange> changes) {
+        if (context.isLeader() && !changes.isEmpty()) {
+            context.proposals.add(new LogRecord.ChangeCatalog(changes));
+        }
+    }
+
+    private void sendMessage(WorkerIdentity identity, WorkerMessage message) {
+        context.messages.add(new OutboundMessage.ToWorker(identity.address(), message));
+    }
+}

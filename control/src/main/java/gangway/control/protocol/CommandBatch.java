@@ -1,0 +1,52 @@
+package gangway.control.protocol;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Consecutive commands of one coordinator. The leader copies this message into the log.
+ *
+ * @param firstCommandNumber the number of the first command; a coordinator counts from 1
+ * @param receivedEventNumber acknowledges the events up to this number
+ */
+public record CommandBatch(
+        int coordinatorId, long bootId, long firstCommandNumber, List<Command> commands, long receivedEventNumber)
+        implements ManagerMessage, LogRecord {
+
+    /** The estimated size at which a message or a log entry takes no further command. */
+    public static final long TARGET_BYTES = 512 << 10;
+
+    private static final int COMMAND_BYTES = 128;
+    private static final int CHANGE_BYTES = 16 << 10;
+    private static final int VALUE_BYTES = 16;
+
+    public long estimateBytes() {
+        long byteCount = 0;
+        for (Command command : commands) {
+            byteCount += estimateBytes(command);
+        }
+        return byteCount;
+    }
+
+    /** Returns the approximate encoded size of {@code command}. */
+    public static long estimateBytes(Command command) {
+        return COMMAND_BYTES
+                + switch (command) {
+                    case Command.SubmitTicket submit ->
+                        submit.request().sql().length()
+                                + estimateValueBytes(submit.request().parameterValues());
+                    case Command.CommitTransaction commit ->
+                        (long) CHANGE_BYTES * commit.changes().size();
+                    default -> 0;
+                };
+    }
+
+    private static long estimateValueBytes(@Nullable Object value) {
+        return switch (value) {
+            case String text -> text.length();
+            case List<?> elements ->
+                elements.stream().mapToLong(CommandBatch::estimateValueBytes).sum();
+            case null, default -> VALUE_BYTES;
+        };
+    }
+}

@@ -1,0 +1,26 @@
+package gangway.control.protocol;
+
+import java.util.List;
+
+/** A message from a manager to a coordinator. */
+public sealed interface CoordinatorMessage {
+    /**
+     * Consecutive events, possibly none, from the leader of {@code term}.
+     *
+     * @param appliedCommandNumber acknowledges the commands up to this number
+     */
+    record EventBatch(
+            long term,
+            long clusterId,
+            long bootId,
+            int coordinatorId,
+            long appliedCommandNumber,
+            long firstEventNumber,
+            List<Event> events)
+            implements CoordinatorMessage {}
+
+    /** Every manager's reply to a renewal. */
+    record RenewalReply(String managerName) implements CoordinatorMessage {}
+
+    record ReadReply(long bootId, long requestId, ReadResult result) implements CoordinatorMessage {}
+}

@@ -1,0 +1,11 @@
+package gangway.control.protocol;
+
+import java.util.List;
+
+/**
+ * One entry of the replicated log.
+ *
+ * @param clusterTimeMillis a monotonic time for deadlines and aging, which stops while all managers are down
+ * @param wallTimeMillis the leader's time since the Unix epoch, which is only displayed
+ */
+public record LogEntry(long clusterTimeMillis, long wallTimeMillis, List<LogRecord> records) {}

@@ -1,0 +1,45 @@
+package gangway.control.protocol;
+
+import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.WorkerIdentity;
+
+/** A message to a manager. A {@code clusterId} is 0 until the sender has first registered. */
+public sealed interface ManagerMessage
+        permits CommandBatch,
+                ManagerMessage.Renewal,
+                ManagerMessage.Read,
+                ManagerMessage.Heartbeat,
+                ManagerMessage.StorageReport {
+
+    /**
+     * Registers a coordinator or renews its lease.
+     *
+     * @param hasEventGap whether events arrived out of order, so that the leader should send them again
+     */
+    record Renewal(
+            CoordinatorIdentity identity,
+            long clusterId,
+            int coordinatorId,
+            long receivedEventNumber,
+            boolean hasEventGap)
+            implements ManagerMessage {}
+
+    /** A read, which a manager answers only if its state has reached {@code minStateIndex}. */
+    record Read(long bootId, long requestId, long minStateIndex, ReadRequest request) implements ManagerMessage {}
+
+    /**
+     * Registers a worker or shows that it is alive.
+     *
+     * @param rejectIndex the index of the newest list of live grants that the worker has
+     */
+    record Heartbeat(
+            WorkerIdentity identity,
+            long clusterId,
+            long rejectIndex,
+            boolean requestsLiveGrants,
+            boolean requestsManifest)
+            implements ManagerMessage {}
+
+    /** The differences between a worker's disk and a {@link StorageManifest}. */
+    record StorageReport(long bootId, CatalogChange.ReportFiles report) implements ManagerMessage {}
+}

@@ -1,0 +1,25 @@
+package gangway.control.protocol;
+
+import gangway.control.catalog.Team;
+import gangway.control.ticket.Ticket;
+import gangway.plan.ResourceVector;
+import java.util.List;
+
+/** The result of a {@link ReadRequest}. */
+public sealed interface ReadResult {
+    /** Tickets, and the {@code nextCursor} of {@link ReadRequest.ListFinishedTickets}, which is 0 after the last page. */
+    record Tickets(List<Ticket> tickets, long nextCursor) implements ReadResult {}
+
+    record Reservations(List<Reservation> reservations) implements ReadResult {}
+
+    record Teams(List<TeamStatus> teams) implements ReadResult {}
+
+    /** The latest boot of each coordinator name. */
+    record Coordinators(List<CoordinatorStatus> coordinators) implements ReadResult {}
+
+    record Reservation(long ticketId, long grantIndex, String team, ResourceVector vector) {}
+
+    record TeamStatus(Team team, int queuedCount, int runningCount) {}
+
+    record CoordinatorStatus(int coordinatorId, CoordinatorIdentity identity, boolean hasLease) {}
+}

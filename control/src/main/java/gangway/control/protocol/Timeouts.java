@@ -1,0 +1,25 @@
+package gangway.control.protocol;
+
+/** The protocol's intervals. They determine how fast the cluster recovers; no safety property depends on them. */
+public final class Timeouts {
+    /** How often a host calls its controller's {@code onTick}. */
+    public static final long TICK_INTERVAL_MILLIS = 100;
+
+    public static final long RENEWAL_INTERVAL_MILLIS = 500;
+
+    /** The silence that expires a lease. The rest of the promised 10 s covers an election and a heartbeat. */
+    public static final long LEASE_DURATION_MILLIS = 6_000;
+
+    public static final long HEARTBEAT_INTERVAL_MILLIS = 1_000;
+
+    /** The silence after which plans avoid a worker. */
+    public static final long WORKER_TIMEOUT_MILLIS = 4_500;
+
+    /** How long a queued ticket may lack a valid plan before it fails. */
+    public static final long PLAN_TIMEOUT_MILLIS = 15_000;
+
+    /** How long a coordinator waits for an acknowledgement or a reply before it sends again. */
+    public static final long RESEND_TIMEOUT_MILLIS = 1_000;
+
+    private Timeouts() {}
+}

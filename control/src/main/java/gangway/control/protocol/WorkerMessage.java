@@ -1,0 +1,26 @@
+package gangway.control.protocol;
+
+import org.jspecify.annotations.Nullable;
+
+/** A control message to a worker. */
+public sealed interface WorkerMessage {
+    /**
+     * The leader's reply to the heartbeat of a registered boot.
+     *
+     * @param liveGrants present if requested, or if the worker's fence is above its {@code rejectIndex}
+     * @param manifest present if requested, or if the worker has files to copy
+     */
+    record HeartbeatReply(
+            long bootId,
+            long clusterId,
+            int workerIndex,
+            long registrationIndex,
+            @Nullable LiveGrants liveGrants,
+            @Nullable StorageManifest manifest)
+            implements WorkerMessage {}
+
+    record RegistrationRefusal(long bootId, String reason) implements WorkerMessage {}
+
+    /** Shows that a coordinator with long-running grants on this worker is alive. */
+    record CoordinatorHeartbeat(int coordinatorId) implements WorkerMessage {}
+}

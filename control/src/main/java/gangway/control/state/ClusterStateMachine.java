@@ -1,0 +1,355 @@
+package gangway.control.state;
+
+import gangway.columnar.SqlError;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.control.admission.AdmissionScheduler;
+import gangway.control.catalog.Catalog;
+import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.Worker;
+import gangway.control.catalog.WorkerIdentity;
+import gangway.control.protocol.Command;
+import gangway.control.protocol.CommandBatch;
+import gangway.control.protocol.CoordinatorIdentity;
+import gangway.control.protocol.Event;
+import gangway.control.protocol.LiveGrants;
+import gangway.control.protocol.LogEntry;
+import gangway.control.protocol.LogRecord;
+import gangway.control.protocol.ReadRequest;
+import gangway.control.protocol.ReadResult;
+import gangway.control.ticket.Ticket;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies the replicated log. Its output is the events in the coordinators' outboxes, which are replicated too, so
+ * every manager can deliver them. Not thread-safe.
+ */
+public final class ClusterStateMachine {
+    private static final ClusterSnapshot INITIAL_SNAPSHOT = new ClusterSnapshot(
+            0,
+            0,
+            0,
+            Catalog.INITIAL,
+            List.of(),
+            new CoordinatorRegistry.Snapshot(0, List.of()),
+            new AdmissionScheduler.Snapshot(Map.of(), 0, 0),
+            new TicketRegistry.Snapshot(0, 0, List.of(), new TicketHistory.Snapshot(0, List.of())),
+            List.of());
+
+    /** While a deadline is pending, cluster time is logged this often, so that a restart loses little of it. */
+    private static final long TIME_CHECKPOINT_INTERVAL_MILLIS = 10_000;
+
+    private final LogPosition position = new LogPosition();
+    private final AdmissionScheduler scheduler = new AdmissionScheduler();
+    private final Map<String, Worker> workersByName = new HashMap<>();
+    private final CoordinatorRegistry coordinators;
+    private final TicketRegistry tickets;
+    private final List<DeferredReply> deferredReplies;
+
+    private long clusterId;
+    private Catalog catalog;
+
+    public ClusterStateMachine() {
+        this(INITIAL_SNAPSHOT);
+    }
+
+    public ClusterStateMachine(ClusterSnapshot snapshot) {
+        clusterId = snapshot.clusterId();
+        position.stateIndex = snapshot.stateIndex();
+        position.clusterTimeMillis = snapshot.clusterTimeMillis();
+        catalog = snapshot.catalog();
+        deferredReplies = new ArrayList<>(snapshot.deferredReplies());
+        coordinators = new CoordinatorRegistry(snapshot.coordinators());
+        scheduler.setTeams(catalog.teams());
+        catalog.workers()
+                .forEach(worker -> addToLedger(worker, snapshot.fences().get(worker.index())));
+        tickets = new TicketRegistry(position, scheduler, coordinators, snapshot);
+        tickets.revalidatePlans(catalog.workers());
+    }
+
+    /** Applies a committed entry, and returns the coordinators that got events. */
+    public List<CoordinatorRecord> applyEntry(LogEntry entry) {
+        if (clusterId == 0) {
+            clusterId = entry.wallTimeMillis();
+        }
+        position.clusterTimeMillis = Math.max(position.clusterTimeMillis, entry.clusterTimeMillis());
+        position.wallTimeMillis = entry.wallTimeMillis();
+        coordinators.removeObsoleteCoordinators(position.clusterTimeMillis);
+        for (LogRecord logRecord : entry.records()) {
+            position.stateIndex++;
+            applyRecord(logRecord);
+        }
+        position.stateIndex++;
+        tickets.enforceDeadlines();
+        sendDeferredReplies();
+        tickets.admitTickets(catalog);
+        return coordinators.drainNotifiedCoordinators();
+    }
+
+    /** Returns the wall time of the first entry, which distinguishes clusters; 0 before it. */
+    public long getClusterId() {
+        return clusterId;
+    }
+
+    public long getStateIndex() {
+        return position.stateIndex;
+    }
+
+    public long getClusterTimeMillis() {
+        return position.clusterTimeMillis;
+    }
+
+    /** Returns the cluster time at which an entry without records is due, or {@code Long.MAX_VALUE}. */
+    public long getNextEntryAtMillis() {
+        long dueMillis = Math.min(tickets.getNextDeadlineMillis(), scheduler.getNextPassAtMillis());
+        return dueMillis == Long.MAX_VALUE
+                ? dueMillis
+                : Math.min(dueMillis, position.clusterTimeMillis + TIME_CHECKPOINT_INTERVAL_MILLIS);
+    }
+
+    public Catalog getCatalog() {
+        return catalog;
+    }
+
+    public CoordinatorRegistry getCoordinators() {
+        return coordinators;
+    }
+
+    public @Nullable Worker findWorker(String name) {
+        Worker registration = workersByName.get(name);
+        return registration == null ? null : catalog.getWorker(registration.index());
+    }
+
+    public long getFence(int workerIndex) {
+        return scheduler.getLedger().getFence(workerIndex);
+    }
+
+    public LiveGrants listLiveGrants(int workerIndex) {
+        return new LiveGrants(position.stateIndex, scheduler.getLedger().listGrantIndexes(workerIndex));
+    }
+
+    public List<Long> listOpenWriteIds() {
+        return tickets.listOpenWriteIds();
+    }
+
+    public ReadResult readState(ReadRequest request) {
+        return switch (request) {
+            case ReadRequest.GetTicket(long ticketId) -> {
+                Ticket ticket = tickets.findStatus(ticketId, catalog);
+                yield new ReadResult.Tickets(ticket == null ? List.of() : List.of(ticket), 0);
+            }
+            case ReadRequest.ListUnfinishedTickets() -> tickets.listUnfinished(catalog);
+            case ReadRequest.ListFinishedTickets(long cursor) -> tickets.listFinished(cursor);
+            case ReadRequest.ListReservations() ->
+                new ReadResult.Reservations(scheduler.getLedger().listReservations());
+            case ReadRequest.ListTeams() ->
+                new ReadResult.Teams(catalog.teams().keySet().stream()
+                        .map(scheduler::getTeamStatus)
+                        .toList());
+            case ReadRequest.ListCoordinators() -> {
+                Map<String, ReadResult.CoordinatorStatus> latestBoots = new TreeMap<>();
+                for (CoordinatorRecord boot : coordinators.listCoordinators()) {
+                    var status = new ReadResult.CoordinatorStatus(
+                            boot.getCoordinatorId(), boot.getIdentity(), boot.hasLease());
+                    latestBoots.merge(
+                            boot.getIdentity().name(),
+                            status,
+                            (older, newer) -> older.hasLease() && !newer.hasLease() ? older : newer);
+                }
+                yield new ReadResult.Coordinators(List.copyOf(latestBoots.values()));
+            }
+        };
+    }
+
+    public ClusterSnapshot createSnapshot() {
+        List<Long> fences = catalog.workers().stream()
+                .map(worker -> getFence(worker.index()))
+                .toList();
+        return new ClusterSnapshot(
+                clusterId,
+                position.stateIndex,
+                position.clusterTimeMillis,
+                catalog,
+                fences,
+                coordinators.createSnapshot(),
+                scheduler.createSnapshot(),
+                tickets.createSnapshot(),
+                List.copyOf(deferredReplies));
+    }
+
+    private void applyRecord(LogRecord logRecord) {
+        switch (logRecord) {
+            case CommandBatch batch -> {
+                CoordinatorRecord coordinator = coordinators.findByBootId(batch.bootId());
+                if (coordinator != null && coordinator.getCoordinatorId() == batch.coordinatorId()) {
+                    coordinator.receiveBatch(batch).forEach(command -> applyCommand(coordinator, command));
+                }
+            }
+            case LogRecord.RegisterCoordinator(CoordinatorIdentity identity) -> registerCoordinator(identity);
+            case LogRecord.ExpireLease(int coordinatorId, long leaseIndex) -> {
+                CoordinatorRecord coordinator = coordinators.findById(coordinatorId);
+                if (coordinator != null && coordinator.getLeaseIndex() == leaseIndex) {
+                    expireLease(coordinator);
+                }
+            }
+            case LogRecord.RegisterWorker(WorkerIdentity identity) -> registerWorker(identity);
+            case LogRecord.ChangeCatalog(List<CatalogChange> changes) ->
+                publishCatalog(catalog.applyChanges(changes), changes);
+        }
+    }
+
+    private void applyCommand(CoordinatorRecord coordinator, Command command) {
+        int coordinatorId = coordinator.getCoordinatorId();
+        switch (command) {
+            case Command.SubmitTicket submit -> {
+                if (coordinator.hasLease()) {
+                    tickets.submitTicket(coordinator, submit, catalog);
+                }
+            }
+            case Command.UpdatePlan update -> tickets.updatePlan(coordinatorId, update);
+            case Command.ReleaseGrant release -> tickets.releaseGrant(release);
+            case Command.EndTicket(long ticketId, SqlError error) -> tickets.endTicket(ticketId, error);
+            case Command.CommitTransaction commit -> commitTransaction(coordinatorId, commit);
+            case Command.AbortWrites(List<Long> writeIds, SqlError error) -> tickets.closeWrites(writeIds, error);
+            case Command.Barrier(long requestId) -> sendReply(coordinatorId, requestId, null);
+            case Command.ResumeLease() -> startLease(coordinator);
+        }
+    }
+
+    private void registerCoordinator(CoordinatorIdentity identity) {
+        if (coordinators.findByBootId(identity.bootId()) != null) {
+            return;
+        }
+        // Two processes can't listen on one address, so an earlier boot there has exited.
+        for (CoordinatorRecord holder : coordinators.listLeaseHolders()) {
+            if (holder.getIdentity().address().equals(identity.address())) {
+                expireLease(holder);
+            }
+        }
+        startLease(coordinators.registerCoordinator(identity));
+    }
+
+    private void startLease(CoordinatorRecord coordinator) {
+        coordinator.startLease(position.stateIndex);
+        tickets.startLease(coordinator, catalog);
+    }
+
+    private void expireLease(CoordinatorRecord coordinator) {
+        coordinator.expireLease(position.clusterTimeMillis);
+        coordinators.sendEvent(coordinator.getCoordinatorId(), new Event.LeaseExpired());
+        tickets.revokeLease(coordinator.getCoordinatorId());
+    }
+
+    private void registerWorker(WorkerIdentity identity) {
+        Worker previous = findWorker(identity.name());
+        if ((previous != null && previous.isBoot(identity.bootId()))
+                || catalog.findTeamAboveCapacity(identity.threadCapacity()) != null) {
+            return;
+        }
+        Worker worker = new Worker(
+                previous == null ? catalog.workers().size() : previous.index(),
+                identity,
+                position.stateIndex,
+                true,
+                previous != null && previous.membership() == Worker.Membership.DRAINING
+                        ? Worker.Membership.DRAINING
+                        : Worker.Membership.ACTIVE);
+        // The fence keeps a superseded boot, which gets no more lists, from starting any later grant.
+        addToLedger(worker, position.stateIndex);
+        List<CatalogChange> changes = List.of(new CatalogChange.RegisterWorker(worker));
+        publishCatalog(catalog.applyChanges(changes), changes);
+    }
+
+    private void addToLedger(Worker worker, long fence) {
+        workersByName.put(worker.getName(), worker);
+        scheduler.getLedger().setCapacity(worker.index(), worker.identity().threadCapacity());
+        scheduler.getLedger().raiseFence(worker.index(), fence);
+    }
+
+    private void commitTransaction(int coordinatorId, Command.CommitTransaction commit) {
+        Catalog newCatalog;
+        try {
+            newCatalog = validateTransaction(commit);
+        } catch (SqlException exception) {
+            tickets.closeWrites(commit.writeIds(), exception.getError());
+            sendReply(coordinatorId, commit.requestId(), exception.getError());
+            return;
+        }
+        tickets.closeWrites(commit.writeIds(), null);
+        publishCatalog(newCatalog, commit.changes());
+        List<String> teamsAboveLimit = new ArrayList<>();
+        for (CatalogChange change : commit.changes()) {
+            if (change instanceof CatalogChange.AlterTeam alter
+                    && alter.options().threadLimit() != null
+                    && !scheduler.isWithinLimit(alter.name())) {
+                teamsAboveLimit.add(alter.name());
+            }
+        }
+        if (teamsAboveLimit.isEmpty()) {
+            sendReply(coordinatorId, commit.requestId(), null);
+        } else {
+            deferredReplies.add(new DeferredReply(coordinatorId, commit.requestId(), teamsAboveLimit));
+        }
+    }
+
+    private Catalog validateTransaction(Command.CommitTransaction commit) {
+        if (!commit.writeIds().stream().allMatch(tickets::canCommitWrite)) {
+            throw new SqlException(TicketErrors.INTENT_CLOSED);
+        }
+        Set<Long> writeIds = new HashSet<>(commit.writeIds());
+        for (CatalogChange change : commit.changes()) {
+            if (change instanceof CatalogChange.AppendWrite write && !writeIds.contains(write.writeId())) {
+                throw new SqlException(
+                        SqlState.INTERNAL_ERROR,
+                        "writeId %s is not among the commit's writeIds %s"
+                                .formatted(write.writeId(), commit.writeIds()));
+            }
+            if (change instanceof CatalogChange.DropTeam(String name) && tickets.hasTickets(name)) {
+                throw new SqlException(
+                        SqlState.OBJECT_IN_USE,
+                        "team \"%s\" has unfinished tickets".formatted(name),
+                        "Cancel them with CANCEL TICKETS.");
+            }
+        }
+        return catalog.applyChanges(commit.changes());
+    }
+
+    private void publishCatalog(Catalog newCatalog, List<CatalogChange> changes) {
+        if (changes.isEmpty()) {
+            return;
+        }
+        boolean hasNewTeams = !newCatalog.teams().equals(catalog.teams());
+        boolean hasNewWorkers = !newCatalog.workers().equals(catalog.workers());
+        catalog = newCatalog;
+        Event event = new Event.CatalogChanged(changes);
+        coordinators.listLeaseHolders().forEach(holder -> coordinators.sendEvent(holder.getCoordinatorId(), event));
+        if (hasNewTeams) {
+            scheduler.setTeams(catalog.teams());
+        }
+        if (hasNewTeams || hasNewWorkers) {
+            tickets.revalidatePlans(catalog.workers());
+        }
+    }
+
+    private void sendDeferredReplies() {
+        for (Iterator<DeferredReply> replies = deferredReplies.iterator(); replies.hasNext(); ) {
+            DeferredReply reply = replies.next();
+            if (reply.teams().stream().allMatch(scheduler::isWithinLimit)) {
+                replies.remove();
+                sendReply(reply.coordinatorId(), reply.requestId(), null);
+            }
+        }
+    }
+
+    private void sendReply(int coordinatorId, long requestId, @Nullable SqlError error) {
+        coordinators.sendEvent(coordinatorId, new Event.RequestCompleted(requestId, position.stateIndex, error));
+    }
+}

@@ -1,0 +1,13 @@
+/**
+ * The managers' replicated state. The entry point is {@link ClusterStateMachine}.
+ *
+ * <p>All state is derived from the log. Replicas must produce identical results, so this package uses no clock, I/O or
+ * hash-order iteration, and no command of a correct node makes it throw.
+ *
+ * <p>The <em>state index</em> counts the log's records and grants. It orders grants, releases, registrations and
+ * reads, and is independent of the consensus library's own log index.
+ */
+@NullMarked
+package gangway.control.state;
+
+import org.jspecify.annotations.NullMarked;

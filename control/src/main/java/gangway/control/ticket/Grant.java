@@ -1,0 +1,44 @@
+package gangway.control.ticket;
+
+import gangway.plan.ResourceVector;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The reservation of a whole resource vector for one attempt of a ticket.
+ *
+ * @param grantIndex the grant's index in the log's order. It identifies the attempt, and is the write id of a write.
+ * @param threadLimit the team's limit when the grant was made
+ * @param fences the fence of each worker of {@code vector}, in ascending worker order
+ */
+public record Grant(
+        long grantIndex,
+        long ticketId,
+        int attempt,
+        int coordinatorId,
+        String team,
+        int threadLimit,
+        double teamWeight,
+        ResourceVector vector,
+        long[] fences) {
+
+    /** Returns each worker's part of this grant, in ascending worker order. */
+    public List<WorkerGrant> splitByWorker() {
+        List<WorkerGrant> parts = new ArrayList<>(fences.length);
+        for (ResourceVector.Run run : vector.runs()) {
+            for (int workerIndex = run.firstWorker(); workerIndex < run.getEndWorker(); workerIndex++) {
+                parts.add(new WorkerGrant(
+                        grantIndex,
+                        ticketId,
+                        coordinatorId,
+                        team,
+                        threadLimit,
+                        teamWeight,
+                        workerIndex,
+                        run.threadCount(),
+                        fences[parts.size()]));
+            }
+        }
+        return parts;
+    }
+}

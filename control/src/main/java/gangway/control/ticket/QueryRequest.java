@@ -1,0 +1,29 @@
+package gangway.control.ticket;
+
+import gangway.columnar.DataType;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that any coordinator needs to plan and run a statement.
+ *
+ * @param backendPid the process id of the client's connection, or 0 if there is none
+ * @param requestId the client's idempotency key, unique per {@code userName}
+ * @param parameterValues boxed SQL values
+ * @param settings the session settings that differ from their defaults
+ * @param isWrite whether each grant opens a write intent, so that the ticket succeeds only by a commit
+ * @param isDetached whether the statement needs no client connection, as with HTTP
+ */
+public record QueryRequest(
+        String team,
+        String userName,
+        String applicationName,
+        int backendPid,
+        @Nullable String requestId,
+        String sql,
+        List<DataType> parameterTypes,
+        List<@Nullable Object> parameterValues,
+        Map<String, String> settings,
+        boolean isWrite,
+        boolean isDetached) {}

@@ -1,0 +1,167 @@
+package gangway.control.worker;
+
+import gangway.columnar.SqlError;
+import gangway.columnar.SqlState;
+import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.WorkerIdentity;
+import gangway.control.protocol.ManagerMessage;
+import gangway.control.protocol.StorageManifest;
+import gangway.control.protocol.Timeouts;
+import gangway.control.protocol.WorkerMessage;
+import gangway.control.ticket.WorkerGrant;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A worker's side of the control protocol: registration, heartbeats, fence syncs and the local ledger.
+ *
+ * <p>Not thread-safe. Each method returns the effects that the host must perform, in order. {@code nowMillis} is any
+ * monotonic clock.
+ */
+public final class WorkerController {
+    private static final long SYNC_INTERVAL_MILLIS = 3_000;
+    private static final long MANIFEST_INTERVAL_MILLIS = 10_000;
+    private static final long URGENT_HEARTBEAT_INTERVAL_MILLIS = 200;
+    private static final SqlError CANCELLED =
+            new SqlError(SqlState.QUERY_CANCELED, "the coordinator cancelled the query");
+
+    private final WorkerIdentity identity;
+    private final List<String> managerAddresses;
+    private final List<WorkerEffect> effects = new ArrayList<>();
+    private final WorkerLedger ledger;
+
+    private long clusterId;
+    private long nextHeartbeatAtMillis = Long.MIN_VALUE;
+    private long nextUrgentHeartbeatAtMillis = Long.MIN_VALUE;
+    private long nextSyncAtMillis = Long.MIN_VALUE;
+    private long nextManifestAtMillis = Long.MIN_VALUE;
+    private long requestedFence;
+    private long manifestIndex;
+    private boolean isReconciling;
+
+    /** Creates the controller of one boot. {@code storedClusterId} is 0 if the data directory is new. */
+    public WorkerController(WorkerIdentity identity, long storedClusterId, List<String> managerAddresses) {
+        this.identity = identity;
+        this.managerAddresses = List.copyOf(managerAddresses);
+        clusterId = storedClusterId;
+        ledger = new WorkerLedger(identity.threadCapacity(), effects::add);
+    }
+
+    /**
+     * Handles a coordinator's start message. {@code StartGrant} or {@code RejectGrant} follows, from this call or a
+     * later one. A duplicate of a waiting or running grant has no effect.
+     */
+    public List<WorkerEffect> requestStart(WorkerGrant grant, long nowMillis) {
+        ledger.requestStart(grant, nowMillis);
+        if (grant.fence() > Math.max(requestedFence, ledger.getRejectIndex())) {
+            requestedFence = grant.fence();
+            sendHeartbeat(nowMillis);
+        }
+        return drainEffects();
+    }
+
+    /** Handles a coordinator's cancel message, which may precede the start. {@code ConfirmGrant} follows. */
+    public List<WorkerEffect> cancelGrant(long grantIndex) {
+        ledger.cancelGrant(grantIndex, CANCELLED);
+        return drainEffects();
+    }
+
+    /** Frees the threads of a started grant. All of them must have exited. */
+    public List<WorkerEffect> onGrantExited(long grantIndex) {
+        ledger.onGrantExited(grantIndex);
+        return drainEffects();
+    }
+
+    public List<WorkerEffect> onMessage(WorkerMessage message, long nowMillis) {
+        switch (message) {
+            case WorkerMessage.HeartbeatReply reply -> {
+                if (reply.bootId() == identity.bootId()) {
+                    onHeartbeatReply(reply, nowMillis);
+                }
+            }
+            case WorkerMessage.RegistrationRefusal(long bootId, String reason) -> {
+                if (bootId == identity.bootId()) {
+                    effects.add(new WorkerEffect.RegistrationRefused(reason));
+                }
+            }
+            case WorkerMessage.CoordinatorHeartbeat(int coordinatorId) ->
+                ledger.onCoordinatorHeard(coordinatorId, nowMillis);
+        }
+        return drainEffects();
+    }
+
+    public List<WorkerEffect> onTick(long nowMillis) {
+        boolean isUrgent = ledger.getRegistrationIndex() == 0 || ledger.getAwaitedFence() > ledger.getRejectIndex();
+        if (nowMillis >= (isUrgent ? nextUrgentHeartbeatAtMillis : nextHeartbeatAtMillis)) {
+            ledger.cancelGrantsOfSilentCoordinators(nowMillis);
+            sendHeartbeat(nowMillis);
+        }
+        return drainEffects();
+    }
+
+    /** Ends a {@code ReconcileStorage}. {@code report} is null if the reconciliation failed. */
+    public List<WorkerEffect> onStorageReconciled(CatalogChange.@Nullable ReportFiles report) {
+        isReconciling = false;
+        if (report != null
+                && !(report.storedFiles().isEmpty() && report.lostFiles().isEmpty())) {
+            sendToManagers(new ManagerMessage.StorageReport(identity.bootId(), report));
+        }
+        return drainEffects();
+    }
+
+    /** Requests a manifest with the next heartbeat. The host calls this after it has deleted a corrupt file. */
+    public void requestReconciliation() {
+        nextManifestAtMillis = Long.MIN_VALUE;
+    }
+
+    public int getTombstoneCount() {
+        return ledger.getTombstoneCount();
+    }
+
+    /** Returns how many starts the local limit check has refused. Any value above 0 is a defect. */
+    public long getViolationCount() {
+        return ledger.getViolationCount();
+    }
+
+    private void onHeartbeatReply(WorkerMessage.HeartbeatReply reply, long nowMillis) {
+        if (reply.registrationIndex() > ledger.getRegistrationIndex()) {
+            clusterId = reply.clusterId();
+            effects.add(new WorkerEffect.Registered(reply.workerIndex(), clusterId));
+            ledger.applyRegistration(reply.workerIndex(), reply.registrationIndex());
+        }
+        if (reply.liveGrants() != null) {
+            ledger.applyLiveGrants(reply.liveGrants());
+            nextSyncAtMillis = nowMillis + SYNC_INTERVAL_MILLIS;
+        }
+        StorageManifest manifest = reply.manifest();
+        // An older manifest could omit a file that this worker has since reported as stored.
+        if (manifest != null && !isReconciling && manifest.stateIndex() >= manifestIndex) {
+            manifestIndex = manifest.stateIndex();
+            isReconciling = true;
+            nextManifestAtMillis = nowMillis + MANIFEST_INTERVAL_MILLIS;
+            effects.add(new WorkerEffect.ReconcileStorage(manifest));
+        }
+    }
+
+    private void sendHeartbeat(long nowMillis) {
+        nextHeartbeatAtMillis = nowMillis + Timeouts.HEARTBEAT_INTERVAL_MILLIS;
+        nextUrgentHeartbeatAtMillis = nowMillis + URGENT_HEARTBEAT_INTERVAL_MILLIS;
+        boolean requestsLiveGrants = nowMillis >= nextSyncAtMillis && ledger.getTombstoneCount() > 0;
+        boolean requestsManifest = nowMillis >= nextManifestAtMillis && !isReconciling;
+        sendToManagers(new ManagerMessage.Heartbeat(
+                identity, clusterId, ledger.getRejectIndex(), requestsLiveGrants, requestsManifest));
+    }
+
+    private void sendToManagers(ManagerMessage message) {
+        for (String address : managerAddresses) {
+            effects.add(new WorkerEffect.Send(address, message));
+        }
+    }
+
+    private List<WorkerEffect> drainEffects() {
+        List<WorkerEffect> drained = List.copyOf(effects);
+        effects.clear();
+        return drained;
+    }
+}

@@ -1,0 +1,35 @@
+package gangway.control.worker;
+
+import gangway.columnar.SqlError;
+import gangway.control.protocol.ManagerMessage;
+import gangway.control.protocol.StorageManifest;
+import gangway.control.ticket.WorkerGrant;
+
+/** An action that the host of a {@link WorkerController} performs. */
+public sealed interface WorkerEffect {
+    record Send(String address, ManagerMessage message) implements WorkerEffect {}
+
+    /** The host stores {@code clusterId} durably, and passes it to the controller on every later boot. */
+    record Registered(int workerIndex, long clusterId) implements WorkerEffect {}
+
+    /** The host reports {@code reason} and exits. */
+    record RegistrationRefused(String reason) implements WorkerEffect {}
+
+    /** The threads are reserved. The host runs the tasks, and calls {@code onGrantExited} when all have exited. */
+    record StartGrant(WorkerGrant grant) implements WorkerEffect {}
+
+    /** A requested start will never happen. A {@link ConfirmGrant} follows. */
+    record RejectGrant(long grantIndex, SqlError error) implements WorkerEffect {}
+
+    /** The host cancels the tasks of a started grant. It is emitted at most once per grant. */
+    record StopGrant(long grantIndex, SqlError error) implements WorkerEffect {}
+
+    /** The grant has no threads here and never will. The host tells the coordinator. */
+    record ConfirmGrant(long grantIndex) implements WorkerEffect {}
+
+    /**
+     * The host runs {@link StorageReconciler#reconcileFiles} in the background and then calls {@code
+     * onStorageReconciled}. No further one is emitted until then.
+     */
+    record ReconcileStorage(StorageManifest manifest) implements WorkerEffect {}
+}
