@@ -115,6 +115,11 @@ public final class WorkerController {
         nextManifestAtMillis = Long.MIN_VALUE;
     }
 
+    /** Returns whether the grant has been confirmed or released, so that late data for it can be dropped. */
+    public boolean isFinished(long grantIndex) {
+        return ledger.isFinished(grantIndex);
+    }
+
     public int getTombstoneCount() {
         return ledger.getTombstoneCount();
     }

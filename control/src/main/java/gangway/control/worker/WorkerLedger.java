@@ -74,7 +74,7 @@ final class WorkerLedger {
         // From here on the list itself rejects these grants, and so does every newer list.
         tombstones.removeIf(list::isReleased);
         for (Entry entry : heldGrants.values()) {
-            if (isInvalid(entry.grant)) {
+            if (isInvalid(entry.grant.grantIndex())) {
                 stopGrant(entry, RELEASED);
             }
         }
@@ -147,6 +147,10 @@ final class WorkerLedger {
         return fence;
     }
 
+    boolean isFinished(long grantIndex) {
+        return isInvalid(grantIndex) || tombstones.contains(grantIndex);
+    }
+
     int getTombstoneCount() {
         return tombstones.size();
     }
@@ -156,14 +160,14 @@ final class WorkerLedger {
     }
 
     private void advanceStartIndex() {
-        if (heldGrants.values().stream().noneMatch(entry -> isInvalid(entry.grant))) {
+        if (heldGrants.values().stream().noneMatch(entry -> isInvalid(entry.grant.grantIndex()))) {
             startIndex = liveGrants.stateIndex();
         }
         waitingGrants.values().removeIf(this::tryResolveStart);
     }
 
-    private boolean isInvalid(WorkerGrant grant) {
-        return grant.grantIndex() < registrationIndex || liveGrants.isReleased(grant.grantIndex());
+    private boolean isInvalid(long grantIndex) {
+        return grantIndex < registrationIndex || liveGrants.isReleased(grantIndex);
     }
 
     /** Starts or rejects the grant, or returns false if it has to wait. */
@@ -172,7 +176,7 @@ final class WorkerLedger {
             return false;
         }
         WorkerGrant grant = entry.grant;
-        if (isInvalid(grant) || tombstones.contains(grant.grantIndex()) || grant.workerIndex() != workerIndex) {
+        if (isFinished(grant.grantIndex()) || grant.workerIndex() != workerIndex) {
             rejectGrant(grant.grantIndex(), RELEASED);
             return true;
         }
