@@ -1,0 +1,36 @@
+package gangway.manager;
+
+import gangway.rpc.node.NodeConfig;
+import gangway.rpc.node.StartupException;
+import gangway.transport.NodeAddress;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * The managers' addresses, sorted so that a member's index does not depend on the order of {@code --managers}.
+ *
+ * @param self the index of this manager
+ */
+record ManagerGroup(List<NodeAddress> addresses, int self) {
+    static ManagerGroup fromConfig(NodeConfig config) {
+        List<NodeAddress> addresses = sortAddresses(config.managers());
+        NodeAddress ownAddress = new NodeAddress(config.advertisedHost(), config.port());
+        if (!addresses.contains(ownAddress)) {
+            throw new StartupException("--managers %s does not contain this manager's --advertise and --port, %s"
+                    .formatted(addresses, ownAddress));
+        }
+        return new ManagerGroup(addresses, addresses.indexOf(ownAddress));
+    }
+
+    /** Returns the form in which a data directory records its group. */
+    static List<String> formatMembers(List<NodeAddress> addresses) {
+        return sortAddresses(addresses).stream().map(NodeAddress::toString).toList();
+    }
+
+    private static List<NodeAddress> sortAddresses(List<NodeAddress> addresses) {
+        return addresses.stream()
+                .distinct()
+                .sorted(Comparator.comparing(NodeAddress::toString))
+                .toList();
+    }
+}
