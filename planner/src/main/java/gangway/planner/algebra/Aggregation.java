@@ -37,4 +37,12 @@ public record Aggregation(
     boolean isCount() {
         return function == AggregateFunction.COUNT || function == AggregateFunction.REGR_COUNT;
     }
+
+    /** Returns this call with the input order {@code keys}, or unchanged if its result does not depend on the order. */
+    public Aggregation withOrder(List<OrderKey> keys) {
+        boolean isOrderSensitive = function == AggregateFunction.STRING_AGG
+                || function == AggregateFunction.ARRAY_AGG
+                || function.isOrderedSet();
+        return isOrderSensitive ? new Aggregation(function, arguments, isDistinct, filter, keys, type) : this;
+    }
 }

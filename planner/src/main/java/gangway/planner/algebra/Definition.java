@@ -17,7 +17,7 @@ public record Definition<T>(ColumnReference column, T value) {
         return definitions.stream().map(Definition::column).toList();
     }
 
-    static <T> List<Definition<T>> mapValues(List<Definition<T>> definitions, UnaryOperator<T> mapper) {
+    public static <T> List<Definition<T>> mapValues(List<Definition<T>> definitions, UnaryOperator<T> mapper) {
         return definitions.stream()
                 .map(definition -> new Definition<T>(definition.column(), mapper.apply(definition.value())))
                 .toList();

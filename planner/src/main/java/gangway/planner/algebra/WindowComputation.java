@@ -2,6 +2,7 @@ package gangway.planner.algebra;
 
 import gangway.columnar.DataType;
 import gangway.expression.Expression;
+import gangway.expression.WindowFunction;
 import gangway.plan.node.WindowFrame;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -18,5 +19,20 @@ public record WindowComputation(
 
     private static WindowFrame.Bound mapBound(WindowFrame.Bound bound, UnaryOperator<Expression> mapper) {
         return new WindowFrame.Bound(bound.kind(), QueryNodes.mapOptional(bound.offset(), mapper));
+    }
+
+    /** Returns whether the result depends on which rows are equal in the window's order, so that no sort key may be added. */
+    boolean usesPeers() {
+        boolean frameUsesPeers = frame.mode() != WindowFrame.Mode.ROWS
+                || frame.exclusion() == WindowFrame.Exclusion.GROUP
+                || frame.exclusion() == WindowFrame.Exclusion.TIES;
+        if (!(function instanceof WindowFunction builtin)) {
+            return frameUsesPeers;
+        }
+        return switch (builtin) {
+            case ROW_NUMBER, NTILE, LAG, LEAD -> false;
+            case RANK, DENSE_RANK, PERCENT_RANK, CUME_DIST -> true;
+            case FIRST_VALUE, LAST_VALUE, NTH_VALUE -> frameUsesPeers;
+        };
     }
 }

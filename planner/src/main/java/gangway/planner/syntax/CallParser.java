@@ -2,6 +2,9 @@ package gangway.planner.syntax;
 
 import com.google.common.base.Ascii;
 import gangway.columnar.SqlState;
+import gangway.plan.node.WindowFrame.BoundKind;
+import gangway.plan.node.WindowFrame.Exclusion;
+import gangway.plan.node.WindowFrame.Mode;
 import gangway.planner.syntax.SqlExpression.FunctionCall;
 import gangway.planner.syntax.SqlExpression.Literal;
 import gangway.planner.syntax.SqlExpression.LiteralKind;
@@ -9,10 +12,7 @@ import gangway.planner.syntax.SqlExpression.NamedArgument;
 import gangway.planner.syntax.SqlExpression.Star;
 import gangway.planner.syntax.Token.Kind;
 import gangway.planner.syntax.WindowSpecification.Bound;
-import gangway.planner.syntax.WindowSpecification.BoundKind;
-import gangway.planner.syntax.WindowSpecification.Exclusion;
 import gangway.planner.syntax.WindowSpecification.Frame;
-import gangway.planner.syntax.WindowSpecification.Unit;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -154,7 +154,7 @@ final class CallParser {
     }
 
     private Frame parseFrame() {
-        Unit unit = Unit.valueOf(Ascii.toUpperCase(tokens.expectAny("rows", "range", "groups")));
+        Mode mode = Mode.valueOf(Ascii.toUpperCase(tokens.expectAny("rows", "range", "groups")));
         boolean hasEnd = tokens.accept("between");
         int position = tokens.getPosition();
         Bound start = parseBound();
@@ -169,7 +169,7 @@ final class CallParser {
             String message = "frame cannot start at %s and end at %s".formatted(start.kind(), end.kind());
             throw SqlText.createError(SqlState.WINDOWING_ERROR, message.replace('_', ' '), position);
         }
-        return new Frame(unit, start, end, parseExclusion());
+        return new Frame(mode, start, end, parseExclusion());
     }
 
     private Bound parseBound() {

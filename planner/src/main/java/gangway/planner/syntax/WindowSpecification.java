@@ -1,5 +1,8 @@
 package gangway.planner.syntax;
 
+import gangway.plan.node.WindowFrame.BoundKind;
+import gangway.plan.node.WindowFrame.Exclusion;
+import gangway.plan.node.WindowFrame.Mode;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,29 +20,7 @@ public record WindowSpecification(
         @Nullable Frame frame,
         int position) {
 
-    public record Frame(Unit unit, Bound start, Bound end, Exclusion exclusion) {}
+    public record Frame(Mode mode, Bound start, Bound end, Exclusion exclusion) {}
 
     public record Bound(BoundKind kind, @Nullable SqlExpression offset) {}
-
-    public enum Unit {
-        ROWS,
-        RANGE,
-        GROUPS
-    }
-
-    /** In frame order. */
-    public enum BoundKind {
-        UNBOUNDED_PRECEDING,
-        PRECEDING,
-        CURRENT_ROW,
-        FOLLOWING,
-        UNBOUNDED_FOLLOWING
-    }
-
-    public enum Exclusion {
-        NO_OTHERS,
-        CURRENT_ROW,
-        GROUP,
-        TIES
-    }
 }

@@ -1,0 +1,296 @@
+package gangway.planner.algebra;
+
+import static gangway.planner.algebra.QueryNodes.concatenate;
+
+import com.google.common.collect.Maps;
+import gangway.expression.ComparisonOperator;
+import gangway.expression.Expression;
+import gangway.expression.Expression.Coalesce;
+import gangway.expression.Expression.ColumnReference;
+import gangway.expression.Expression.Comparison;
+import gangway.expression.Expression.Constant;
+import gangway.expression.Expressions;
+import gangway.planner.algebra.QueryNode.Aggregate;
+import gangway.planner.algebra.QueryNode.Expand;
+import gangway.planner.algebra.QueryNode.Extend;
+import gangway.planner.algebra.QueryNode.Filter;
+import gangway.planner.algebra.QueryNode.Generate;
+import gangway.planner.algebra.QueryNode.Join;
+import gangway.planner.algebra.QueryNode.Mark;
+import gangway.planner.algebra.QueryNode.Rows;
+import gangway.planner.algebra.QueryNode.Scan;
+import gangway.planner.algebra.QueryNode.Sort;
+import gangway.planner.algebra.QueryNode.Union;
+import gangway.planner.algebra.QueryNode.Window;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rewrites a query that uses the columns of an outer query into one that does not, and predicates that join the two.
+ *
+ * <p>It pulls correlated predicates upward for as long as it can, which reads no table twice. Only where an operator
+ * needs the outer values themselves does it join in their domain, the set of distinct outer values, as in Neumann and
+ * Kemper's general unnesting.
+ */
+final class Decorrelator {
+    /**
+     * For each outer row, the original query equals {@code node} filtered by {@code predicates}.
+     *
+     * @param bindings empty, or for each outer column a column of {@code node} that the predicates equate with it
+     */
+    record Result(QueryNode node, List<Expression> predicates, Map<ColumnReference, ColumnReference> bindings) {
+        static Result ofBound(QueryNode node, Map<ColumnReference, ColumnReference> bindings) {
+            List<Expression> predicates = new ArrayList<>();
+            bindings.forEach(
+                    (outer, inner) -> predicates.add(new Comparison(ComparisonOperator.NOT_DISTINCT, inner, outer)));
+            return new Result(node, predicates, bindings);
+        }
+
+        Result withNode(QueryNode replacement) {
+            return new Result(replacement, predicates, bindings);
+        }
+
+        Expression substituteBindings(Expression expression) {
+            return QueryNodes.substituteColumns(expression, bindings);
+        }
+
+        Expression combineWith(Expression condition) {
+            return Expressions.combineConjuncts(concatenate(predicates, Expressions.splitConjuncts(condition)));
+        }
+    }
+
+    private final ColumnAllocator allocator;
+    private final DependentJoins joins;
+
+    private final BitSet outerIds;
+    private final List<ColumnReference> outerColumns;
+    private QueryNode outer;
+
+    Decorrelator(ColumnAllocator allocator, QueryNode outer, QueryNode query) {
+        BitSet ids = QueryNodes.getFreeIds(query);
+        ids.and(QueryNodes.getOutputIds(outer));
+        this.allocator = allocator;
+        this.joins = new DependentJoins(allocator);
+        this.outer = outer;
+        this.outerIds = ids;
+        this.outerColumns = QueryNodes.getOutputColumns(outer).stream()
+                .filter(column -> ids.get(column.index()))
+                .toList();
+    }
+
+    /** Returns the outer query to join with. Call it after rewriting, which may have made it repeatable. */
+    QueryNode getOuter() {
+        return outer;
+    }
+
+    Result rewriteNode(QueryNode node) {
+        if (!isCorrelated(node)) {
+            return new Result(node, List.of(), Map.of());
+        }
+        return switch (node) {
+            case Scan _ -> throw new IllegalStateException("a scan has no correlated references");
+            case Rows _ -> evaluateForDomain(node);
+            case Aggregate aggregate -> aggregate.keys().isEmpty() ? evaluateForDomain(node) : rewriteGroups(aggregate);
+            case Filter filter -> addCondition(rewriteNode(filter.input()), filter.condition());
+            case Extend extend -> rewriteRowOperator(extend);
+            case Generate generate -> rewriteRowOperator(generate);
+            case Expand expand -> rewriteRowOperator(expand);
+            case Window window -> rewriteWindow(window);
+            case Sort sort -> rewriteNode(sort.isLimited() ? RankFilters.convertLimit(allocator, sort) : sort.input());
+            case Join join when join.kind() == Join.Kind.INNER -> rewriteInnerJoin(join);
+            case Join join when join.kind() == Join.Kind.FULL -> rewriteFullJoin(join);
+            case Join join -> {
+                Result left = rewritePreservedInput(join, join.left(), join.right());
+                yield left.withNode(joins.createJoin(
+                        join.kind(),
+                        left.node(),
+                        QueryNodes.mapAllExpressions(join.right(), left::substituteBindings),
+                        left.substituteBindings(join.condition())));
+            }
+            case Mark mark -> {
+                Result left = rewritePreservedInput(mark, mark.left(), mark.right());
+                yield left.withNode(joins.createMark(new Mark(
+                        left.node(),
+                        QueryNodes.mapAllExpressions(mark.right(), left::substituteBindings),
+                        left.substituteBindings(mark.condition()),
+                        QueryNodes.mapOptional(mark.membershipTest(), left::substituteBindings),
+                        mark.mark())));
+            }
+            case Union union -> rewriteUnion(union);
+        };
+    }
+
+    /** Rewrites an aggregate. If it has no keys, the result lacks the row for an empty input. */
+    Result rewriteGroups(Aggregate aggregate) {
+        Result input = rewritePartitionedInput(aggregate);
+        Map<Expression, ColumnReference> addedKeys = new LinkedHashMap<>();
+        Function<Expression, ColumnReference> keyColumns =
+                value -> addedKeys.computeIfAbsent(value, _ -> allocator.createColumn(value.type()));
+        List<Expression> predicates = new ArrayList<>();
+        for (Expression predicate : input.predicates()) {
+            Comparison key = findKeyComparison(predicate);
+            predicates.add(
+                    key == null
+                            ? predicate
+                            : new Comparison(key.operator(), keyColumns.apply(key.left()), key.right()));
+        }
+        Map<ColumnReference, ColumnReference> bindings = new LinkedHashMap<>();
+        input.bindings().forEach((outerColumn, column) -> bindings.put(outerColumn, keyColumns.apply(column)));
+        QueryNode grouped = new Aggregate(
+                input.node(), concatenate(aggregate.keys(), Definition.fromMap(addedKeys)), aggregate.aggregates());
+        return new Result(
+                QueryNodes.mapNode(grouped, UnaryOperator.identity(), input::substituteBindings), predicates, bindings);
+    }
+
+    private Result rewriteWindow(Window window) {
+        Result input = rewritePartitionedInput(window);
+        List<Expression> partitionBy = new ArrayList<>(window.partitionBy());
+        for (Expression predicate : input.predicates()) {
+            Comparison key = findKeyComparison(predicate);
+            if (key != null) {
+                partitionBy.add(key.left());
+            }
+        }
+        return applyOperator(new Window(input.node(), partitionBy, window.orderBy(), window.functions()), input);
+    }
+
+    /** Rewrites the input of {@code node} so that its predicates select one whole partition, or nothing. */
+    private Result rewritePartitionedInput(QueryNode.Unary node) {
+        Result input = rewriteNode(node.input());
+        boolean selectsPartition = input.predicates().stream()
+                .allMatch(predicate -> usesOnlyOuter(predicate) || findKeyComparison(predicate) != null);
+        return selectsPartition && !usesOuter(node) ? input : bindOuterColumns(input);
+    }
+
+    /** Returns {@code predicate} in the form {@code inner = outer}, or null if it has no such form. */
+    private @Nullable Comparison findKeyComparison(Expression predicate) {
+        if (usesOnlyOuter(predicate)
+                || !(predicate instanceof Comparison(ComparisonOperator operator, Expression left, Expression right))
+                || (operator != ComparisonOperator.EQUAL && operator != ComparisonOperator.NOT_DISTINCT)) {
+            return null;
+        }
+        Comparison key =
+                usesOuter(left) ? new Comparison(operator, right, left) : new Comparison(operator, left, right);
+        return !usesOuter(key.left()) && usesOnlyOuter(key.right()) ? key : null;
+    }
+
+    private Result rewriteRowOperator(QueryNode.Unary node) {
+        Result input = rewriteNode(node.input());
+        return applyOperator(node, usesOuter(node) ? bindOuterColumns(input) : input);
+    }
+
+    private static Result applyOperator(QueryNode.Unary node, Result input) {
+        return input.withNode(QueryNodes.mapNode(node, _ -> input.node(), input::substituteBindings));
+    }
+
+    private Result addCondition(Result input, Expression condition) {
+        List<Expression> local = new ArrayList<>();
+        List<Expression> predicates = new ArrayList<>(input.predicates());
+        for (Expression conjunct : Predicates.factorConjuncts(condition)) {
+            (usesOuter(conjunct) ? predicates : local).add(conjunct);
+        }
+        return new Result(QueryNodes.addFilter(input.node(), local), predicates, input.bindings());
+    }
+
+    private Result rewriteInnerJoin(Join join) {
+        Result left = rewriteNode(join.left());
+        Result right = rewriteNode(join.right());
+        Result product = new Result(
+                new Join(Join.Kind.INNER, left.node(), right.node(), Constant.TRUE),
+                concatenate(left.predicates(), right.predicates()),
+                left.bindings().isEmpty() ? right.bindings() : left.bindings());
+        return addCondition(product, join.condition());
+    }
+
+    private Result rewritePreservedInput(QueryNode join, QueryNode left, QueryNode right) {
+        Result result = rewriteNode(left);
+        return usesOuter(join) || isCorrelated(right) ? bindOuterColumns(result) : result;
+    }
+
+    private Result rewriteFullJoin(Join join) {
+        Result left = bindOuterColumns(rewriteNode(join.left()));
+        Result right = bindOuterColumns(rewriteNode(join.right()));
+        List<Expression> conjuncts = Expressions.splitConjuncts(left.substituteBindings(join.condition()));
+        List<Definition<Expression>> merged = new ArrayList<>();
+        Map<ColumnReference, ColumnReference> bindings = createBindings();
+        bindings.forEach((outerColumn, column) -> {
+            Expression leftValue = left.substituteBindings(outerColumn);
+            Expression rightValue = right.substituteBindings(outerColumn);
+            conjuncts.add(new Comparison(ComparisonOperator.NOT_DISTINCT, leftValue, rightValue));
+            merged.add(new Definition<>(column, new Coalesce(List.of(leftValue, rightValue), column.type())));
+        });
+        return Result.ofBound(
+                new Extend(
+                        new Join(Join.Kind.FULL, left.node(), right.node(), Expressions.combineConjuncts(conjuncts)),
+                        merged),
+                bindings);
+    }
+
+    private Result rewriteUnion(Union union) {
+        List<QueryNode> inputs = new ArrayList<>();
+        List<List<Expression>> rows = new ArrayList<>();
+        for (int index = 0; index < union.inputs().size(); index++) {
+            Result input = bindOuterColumns(rewriteNode(union.inputs().get(index)));
+            inputs.add(input.node());
+            rows.add(Stream.concat(union.rows().get(index).stream(), outerColumns.stream())
+                    .map(input::substituteBindings)
+                    .toList());
+        }
+        Map<ColumnReference, ColumnReference> bindings = createBindings();
+        return Result.ofBound(new Union(inputs, concatenate(union.columns(), bindings.values()), rows), bindings);
+    }
+
+    /** Returns an equivalent result that has bindings, and no predicates but theirs. */
+    private Result bindOuterColumns(Result result) {
+        Result bound = Result.ofBound(result.node(), result.bindings());
+        if (result.bindings().isEmpty()) {
+            Result domain = createDomain();
+            bound = domain.withNode(joins.joinLateral(domain.node(), result.node()));
+        }
+        List<Expression> remaining = new ArrayList<>(result.predicates());
+        remaining.removeAll(bound.predicates());
+        remaining.replaceAll(bound::substituteBindings);
+        return bound.withNode(QueryNodes.addFilter(bound.node(), remaining));
+    }
+
+    private Result evaluateForDomain(QueryNode node) {
+        Result domain = createDomain();
+        return domain.withNode(
+                joins.joinLateral(domain.node(), QueryNodes.mapAllExpressions(node, domain::substituteBindings)));
+    }
+
+    private Result createDomain() {
+        outer = RepeatableQueries.breakTies(outer, List.copyOf(outerColumns));
+        Map<ColumnReference, ColumnReference> bindings = createBindings();
+        List<Definition<Expression>> keys =
+                Definition.fromMap(new LinkedHashMap<Expression, ColumnReference>(bindings));
+        return Result.ofBound(new Aggregate(DomainSources.findSource(outer, outerIds), keys, List.of()), bindings);
+    }
+
+    private Map<ColumnReference, ColumnReference> createBindings() {
+        return Maps.toMap(outerColumns, column -> allocator.createColumn(column.type()));
+    }
+
+    private boolean isCorrelated(QueryNode tree) {
+        return QueryNodes.getFreeIds(tree).intersects(outerIds);
+    }
+
+    private boolean usesOuter(QueryNode node) {
+        return QueryNodes.getUsedIds(node).intersects(outerIds);
+    }
+
+    private boolean usesOuter(Expression expression) {
+        return Expressions.getColumnIndexes(expression).intersects(outerIds);
+    }
+
+    private boolean usesOnlyOuter(Expression expression) {
+        return Predicates.usesOnly(expression, outerIds);
+    }
+}

@@ -1,0 +1,68 @@
+package gangway.planner.algebra;
+
+import gangway.expression.Expression;
+import gangway.expression.Expression.ColumnReference;
+import gangway.expression.Expressions;
+import gangway.planner.algebra.QueryNode.Sort;
+import gangway.planner.algebra.QueryNode.Window;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/**
+ * Makes a query give the same rows in each of its evaluations. A plan is a tree, so a query that is used twice runs
+ * twice, and a limit or {@code row_number} could otherwise choose differently among tied rows each time.
+ */
+public final class RepeatableQueries {
+    private final BitSet usedIds = new BitSet();
+
+    private RepeatableQueries() {}
+
+    /** Extends each order that affects the result by all columns that {@code tree} or {@code outputs} use. */
+    public static QueryNode breakTies(QueryNode tree, List<Expression> outputs) {
+        RepeatableQueries rewriter = new RepeatableQueries();
+        outputs.forEach(output -> rewriter.usedIds.or(Expressions.getColumnIndexes(output)));
+        QueryNodes.listNodes(tree).forEach(node -> rewriter.usedIds.or(QueryNodes.getUsedIds(node)));
+        return rewriter.rewriteNode(tree);
+    }
+
+    private QueryNode rewriteNode(QueryNode original) {
+        QueryNode node = QueryNodes.mapNode(original, this::rewriteNode, UnaryOperator.identity());
+        return switch (node) {
+            case Sort sort
+            when sort.isLimited() ->
+                new Sort(sort.input(), extendOrder(sort.keys(), sort.input()), sort.offset(), sort.limit());
+            case Window window -> rewriteWindow(window);
+            default -> node;
+        };
+    }
+
+    private QueryNode rewriteWindow(Window window) {
+        QueryNode result = window.input();
+        for (boolean usesPeers : List.of(true, false)) {
+            List<Definition<WindowComputation>> functions = window.functions().stream()
+                    .filter(function -> function.value().usesPeers() == usesPeers)
+                    .toList();
+            if (!functions.isEmpty()) {
+                result = new Window(
+                        result,
+                        window.partitionBy(),
+                        usesPeers ? window.orderBy() : extendOrder(window.orderBy(), window.input()),
+                        functions);
+            }
+        }
+        return result;
+    }
+
+    private List<OrderKey> extendOrder(List<OrderKey> keys, QueryNode input) {
+        List<OrderKey> extended = new ArrayList<>(keys);
+        for (ColumnReference column : QueryNodes.getOutputColumns(input)) {
+            if (usedIds.get(column.index())
+                    && keys.stream().noneMatch(key -> key.expression().equals(column))) {
+                extended.add(new OrderKey(column, false, false));
+            }
+        }
+        return extended;
+    }
+}

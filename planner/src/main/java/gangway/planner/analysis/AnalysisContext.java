@@ -1,0 +1,111 @@
+package gangway.planner.analysis;
+
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.expression.Expression;
+import gangway.expression.Expressions;
+import gangway.plan.catalog.QualifiedName;
+import gangway.plan.catalog.Relation;
+import gangway.planner.OutputColumn;
+import gangway.planner.algebra.ColumnAllocator;
+import gangway.planner.algebra.Definition;
+import gangway.planner.algebra.DependentJoins;
+import gangway.planner.algebra.QueryNodes;
+import gangway.planner.algebra.Subquery;
+import gangway.planner.syntax.QueryBody;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The mutable state of the analysis of one statement. */
+final class AnalysisContext {
+    /** Views and {@code WITH} items are expanded at each reference, so short text can stand for a huge statement. */
+    private static final int MAX_EXPRESSION_COUNT = 5_000_000;
+
+    private static final int MAX_QUERY_COUNT = 10_000;
+    private static final int MAX_QUERY_DEPTH = 200;
+
+    final ColumnAllocator allocator = new ColumnAllocator();
+    final DependentJoins joins = new DependentJoins(allocator);
+    /** The body whose select list is the result of the statement, if that is a query. */
+    final @Nullable QueryBody resultBody;
+
+    final Function<QualifiedName, @Nullable Relation> relations;
+    final ParameterCollector parameters;
+    final Set<Relation> readRelations = new LinkedHashSet<>();
+    /** By the id of each of their result columns. */
+    final Map<Integer, Subquery> subqueries = new HashMap<>();
+    /** The columns that are read directly from a stored table. */
+    final Map<Expression, OutputColumn> storedColumns = new HashMap<>();
+    /** The fields of each column that stands for the composite result of a function. */
+    final Map<Expression, List<Field>> compositeFields = new HashMap<>();
+
+    final CommonTables commonTables = new CommonTables();
+
+    private int expressionCount;
+    private int queryCount;
+    private int queryDepth;
+
+    AnalysisContext(
+            @Nullable QueryBody resultBody,
+            Function<QualifiedName, @Nullable Relation> relations,
+            ParameterCollector parameters) {
+        this.resultBody = resultBody;
+        this.relations = relations;
+        this.parameters = parameters;
+    }
+
+    void countExpression() {
+        checkLimit(++expressionCount, MAX_EXPRESSION_COUNT, "expressions");
+    }
+
+    /** Runs the analysis of one query body within the limits on their number and nesting. */
+    QueryResult analyzeNested(Supplier<QueryResult> analysis) {
+        checkLimit(++queryCount, MAX_QUERY_COUNT, "queries");
+        checkLimit(++queryDepth, MAX_QUERY_DEPTH, "levels of nested queries");
+        QueryResult result = analysis.get();
+        queryDepth--;
+        return result;
+    }
+
+    /** Returns an expression that can be used several times in a row and has the same value each time. */
+    Expression shareIfVolatile(Expression value) {
+        // Nested sharing multiplies the size of the tree, so each use counts toward the limit.
+        Expressions.visitNodes(value, _ -> countExpression());
+        if (!QueryNodes.isVolatile(value)) {
+            return value;
+        }
+        Definition<Expression> definition = allocator.defineColumn(value);
+        subqueries.put(definition.column().index(), new Subquery.SharedValue(definition));
+        return definition.column();
+    }
+
+    boolean containsSubquery(Expression expression) {
+        return !subqueries.isEmpty()
+                && Expressions.getColumnIndexes(expression).stream().anyMatch(subqueries::containsKey);
+    }
+
+    private static void checkLimit(int count, int limit, String unit) {
+        if (count > limit) {
+            throw new SqlException(
+                    SqlState.STATEMENT_TOO_COMPLEX,
+                    "statement has more than %s %s after expanding views and WITH items".formatted(limit, unit));
+        }
+    }
+
+    /** Runs {@code analysis}, and gives {@code position} to an error that has none. */
+    static <T> T locateErrors(int position, Supplier<T> analysis) {
+        try {
+            return analysis.get();
+        } catch (SqlException exception) {
+            throw exception.getError().position() == 0
+                    ? new SqlException(exception.getError().withPosition(position), exception)
+                    : exception;
+        }
+    }
+}

@@ -1,0 +1,109 @@
+package gangway.planner.analysis;
+
+import gangway.columnar.DataType;
+import gangway.expression.Expression;
+import gangway.plan.catalog.ColumnDefinition;
+import gangway.plan.catalog.RelationResolver;
+import gangway.planner.OutputColumn;
+import gangway.planner.algebra.QueryNode;
+import gangway.planner.algebra.QueryNodes;
+import gangway.planner.syntax.DataStatement.Delete;
+import gangway.planner.syntax.DataStatement.Insert;
+import gangway.planner.syntax.DataStatement.Update;
+import gangway.planner.syntax.NormalizedStatement;
+import gangway.planner.syntax.Query;
+import gangway.planner.syntax.QueryBody;
+import gangway.planner.syntax.Statement;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The entry point of analysis. */
+public final class Analyzer {
+    private Analyzer() {}
+
+    /**
+     * Analyzes a query, {@code INSERT}, {@code UPDATE} or {@code DELETE}.
+     *
+     * @param normalized the normalized form of the same text, to turn its literals into parameters; or null to keep them
+     *     as constants
+     * @param parameterTypes the declared types of the leading parameters; {@code UNKNOWN} requests inference
+     */
+    public static AnalyzedStatement analyzeStatement(
+            Statement statement,
+            @Nullable NormalizedStatement normalized,
+            List<DataType> parameterTypes,
+            RelationResolver relations,
+            List<String> searchPath) {
+        QueryBody resultBody = statement instanceof Query query ? query.body() : null;
+        AnalysisContext context = new AnalysisContext(
+                resultBody, relations::findRelation, new ParameterCollector(parameterTypes, normalized));
+        Scope root = Scope.createRoot(searchPath, false);
+        if (statement instanceof Query query) {
+            QueryResult result = new QueryAnalyzer(context).analyzeTypedQuery(query, root);
+            List<OutputColumn> columns = result.fields().stream()
+                    .map(field -> describeColumn(context, field))
+                    .toList();
+            return completeAnalysis(context, result.node(), Field.getValues(result.fields()), columns, null);
+        }
+        CommonTables tables = context.commonTables;
+        WriteAnalyzer.Result result = switch (statement) {
+            case Insert insert ->
+                tables.analyzeWith(
+                        insert.commonTables(),
+                        root,
+                        scope -> new WriteAnalyzer(context, scope, insert.table()).analyzeInsert(insert));
+            case Update update ->
+                tables.analyzeWith(
+                        update.commonTables(),
+                        root,
+                        scope ->
+                                new WriteAnalyzer(context, scope, update.table().name()).analyzeUpdate(update));
+            case Delete delete ->
+                tables.analyzeWith(
+                        delete.commonTables(),
+                        root,
+                        scope ->
+                                new WriteAnalyzer(context, scope, delete.table().name()).analyzeDelete(delete));
+            default -> throw new IllegalArgumentException("statement is not a query or write: " + statement.getClass());
+        };
+        return completeAnalysis(context, result.node(), result.outputs(), List.of(), result.write());
+    }
+
+    /** Returns the default value of {@code column} as an expression of its type, which is NULL if it has none. */
+    public static Expression analyzeDefault(ColumnDefinition column) {
+        return WriteAnalyzer.analyzeDefault(
+                new AnalysisContext(null, _ -> null, new ParameterCollector(List.of(), null)), column);
+    }
+
+    private static OutputColumn describeColumn(AnalysisContext context, Field field) {
+        OutputColumn stored = context.storedColumns.get(field.value());
+        return new OutputColumn(
+                field.name(),
+                field.value().type(),
+                stored == null ? 0 : stored.tableId(),
+                stored == null ? 0 : stored.columnId());
+    }
+
+    private static AnalyzedStatement completeAnalysis(
+            AnalysisContext context,
+            QueryNode tree,
+            List<Expression> outputs,
+            List<OutputColumn> columns,
+            AnalyzedStatement.@Nullable Write write) {
+        ParameterCollector parameters = context.parameters;
+        outputs.forEach(parameters::recordInferredTypes);
+        QueryNodes.listNodes(tree)
+                .forEach(node -> QueryNodes.getExpressions(node).forEach(parameters::recordInferredTypes));
+        QueryNode finalTree = QueryNodes.mapAllExpressions(tree, parameters::renumberParameters);
+        List<Expression> finalOutputs =
+                outputs.stream().map(parameters::renumberParameters).toList();
+        return new AnalyzedStatement(
+                finalTree,
+                finalOutputs,
+                columns,
+                parameters.getClientTypes(),
+                parameters.getLiteralBindings(),
+                List.copyOf(context.readRelations),
+                write);
+    }
+}

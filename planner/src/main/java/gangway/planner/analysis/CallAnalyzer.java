@@ -1,0 +1,222 @@
+package gangway.planner.analysis;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import gangway.columnar.DataType;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.expression.AggregateFunction;
+import gangway.expression.Expression;
+import gangway.expression.Expression.ColumnReference;
+import gangway.expression.Expressions;
+import gangway.expression.function.FunctionKind;
+import gangway.expression.function.FunctionRegistry;
+import gangway.expression.function.ResolvedCall;
+import gangway.expression.function.SpecialForms;
+import gangway.planner.algebra.Aggregation;
+import gangway.planner.algebra.OrderKey;
+import gangway.planner.algebra.QueryNodes;
+import gangway.planner.syntax.SqlExpression;
+import gangway.planner.syntax.SqlExpression.FunctionCall;
+import gangway.planner.syntax.SqlExpression.NamedArgument;
+import gangway.planner.syntax.SqlExpression.Star;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+
+/** Resolves function calls. A call that an operator must compute becomes a column of {@link DeferredCalls}. */
+final class CallAnalyzer {
+    private static final List<String> MAKE_INTERVAL_PARAMETERS =
+            List.of("years", "months", "weeks", "days", "hours", "mins", "secs");
+    private static final int MAX_GROUPING_ARGUMENT_COUNT = 31;
+
+    private final AnalysisContext context;
+    private final Scope scope;
+    private final ExpressionAnalyzer expressions;
+
+    CallAnalyzer(AnalysisContext context, Scope scope) {
+        this.context = context;
+        this.scope = scope;
+        this.expressions = new ExpressionAnalyzer(context, scope);
+    }
+
+    /** Returns the name in the registry. A schema other than a system schema stays in it, so that lookup fails. */
+    static String getFunctionName(FunctionCall call) {
+        String schema = call.name().getQualifier();
+        return "pg_catalog".equals(schema) || "information_schema".equals(schema)
+                ? call.name().getName()
+                : call.name().toString();
+    }
+
+    Expression analyzeCall(FunctionCall call) {
+        String name = getFunctionName(call);
+        FunctionKind kind = FunctionRegistry.findKind(name).orElse(FunctionKind.SCALAR);
+        if (call.window() != null) {
+            scope.clause().checkAllowed(FunctionKind.WINDOW);
+            return new WindowAnalyzer(context, scope.withClause(Clause.WINDOW)).analyzeCall(call, kind, call.window());
+        }
+        if (kind == FunctionKind.AGGREGATE) {
+            return analyzeAggregate(name, call);
+        }
+        if (kind == FunctionKind.WINDOW) {
+            throw call.isWithinGroup()
+                    ? SqlException.createUnsupported("the hypothetical-set aggregate " + name)
+                    : new SqlException(
+                            SqlState.WRONG_OBJECT_TYPE, "window function " + name + " requires an OVER clause");
+        }
+        Expression result = analyzeFunction(name, call);
+        if (call.isDistinct() || call.filter() != null || !call.orderBy().isEmpty()) {
+            throw new SqlException(
+                    SqlState.WRONG_OBJECT_TYPE,
+                    "DISTINCT, ORDER BY or FILTER specified, but " + name + " is not an aggregate function");
+        }
+        return kind == FunctionKind.SET_RETURNING ? deferSetReturningCall(result) : result;
+    }
+
+    /** Analyzes the arguments of an aggregate, where {@code *} stands for none. */
+    List<Expression> analyzeAggregateArguments(FunctionCall call) {
+        if (call.arguments().isEmpty()
+                && !call.isWithinGroup()
+                && call.name().getName().equals("count")) {
+            throw new SqlException(
+                    SqlState.WRONG_OBJECT_TYPE, "count(*) must be used to call a parameterless aggregate function");
+        }
+        boolean isStar = call.arguments().size() == 1
+                && call.arguments().getFirst() instanceof Star star
+                && star.qualifier().isEmpty();
+        return isStar ? List.of() : expressions.analyzeExpressions(call.arguments());
+    }
+
+    private Expression analyzeFunction(String name, FunctionCall call) {
+        List<Expression> arguments = name.equals("make_interval")
+                ? analyzeIntervalFields(call.arguments())
+                : expressions.analyzeExpressions(call.arguments());
+        return switch (name) {
+            case "coalesce" -> {
+                checkArgumentCount(name, !arguments.isEmpty());
+                Expression result = SpecialForms.createCoalesce(arguments);
+                scope.calls().rejectCalls(result, "COALESCE", FunctionKind.SET_RETURNING);
+                yield result;
+            }
+            case "nullif" -> {
+                checkArgumentCount(name, arguments.size() == 2);
+                yield SpecialForms.createNullIf(context.shareIfVolatile(arguments.getFirst()), arguments.getLast());
+            }
+            case "grouping" -> {
+                checkArgumentCount(name, !arguments.isEmpty() && arguments.size() <= MAX_GROUPING_ARGUMENT_COUNT);
+                yield findAggregatingScope(arguments)
+                        .calls()
+                        .groupings
+                        .computeIfAbsent(arguments, _ -> context.allocator.createColumn(DataType.INTEGER));
+            }
+            case "_pg_expandarray" -> {
+                checkArgumentCount(name, arguments.size() == 1);
+                yield expandArray(arguments.getFirst());
+            }
+            default -> FunctionRegistry.resolveFunction(name, arguments);
+        };
+    }
+
+    private static void checkArgumentCount(String name, boolean isValid) {
+        if (!isValid) {
+            throw new SqlException(SqlState.SYNTAX_ERROR, "wrong number of arguments for " + name);
+        }
+    }
+
+    /** Returns all arguments of {@code make_interval}, which may be named and default to 0. */
+    private List<Expression> analyzeIntervalFields(List<SqlExpression> arguments) {
+        List<Expression> fields =
+                new ArrayList<>(Collections.nCopies(MAKE_INTERVAL_PARAMETERS.size(), Literals.createInteger(0)));
+        BitSet assigned = new BitSet();
+        for (int index = 0; index < arguments.size(); index++) {
+            SqlExpression argument = arguments.get(index);
+            int fieldIndex =
+                    argument instanceof NamedArgument named ? MAKE_INTERVAL_PARAMETERS.indexOf(named.name()) : index;
+            if (fieldIndex < 0 || fieldIndex >= fields.size() || assigned.get(fieldIndex)) {
+                throw new SqlException(
+                        SqlState.UNDEFINED_FUNCTION,
+                        "make_interval takes each of " + MAKE_INTERVAL_PARAMETERS + " at most once");
+            }
+            assigned.set(fieldIndex);
+            fields.set(
+                    fieldIndex,
+                    expressions.analyzeExpression(argument instanceof NamedArgument named ? named.value() : argument));
+        }
+        return fields;
+    }
+
+    /** Returns the record of each element {@code x} and its subscript {@code n}. */
+    private Expression expandArray(Expression array) {
+        Expression element = deferSetReturningCall(FunctionRegistry.resolveFunction("unnest", List.of(array)));
+        Expression subscript = deferSetReturningCall(createSubscripts(array));
+        context.compositeFields.put(element, List.of(new Field("x", element), new Field("n", subscript)));
+        return element;
+    }
+
+    static Expression createSubscripts(Expression array) {
+        return FunctionRegistry.resolveFunction("generate_subscripts", List.of(array, Literals.createInteger(1)));
+    }
+
+    private Expression deferSetReturningCall(Expression call) {
+        scope.clause().checkAllowed(FunctionKind.SET_RETURNING);
+        context.parameters.recordInferredTypes(call);
+        return scope.calls().setReturningCalls.computeIfAbsent(call, _ -> context.allocator.createColumn(call.type()));
+    }
+
+    private Expression analyzeAggregate(String name, FunctionCall call) {
+        List<Expression> arguments = analyzeAggregateArguments(call);
+        List<OrderKey> orderBy = expressions.analyzeSortItems(call.orderBy());
+        List<Expression> sortValues = orderBy.stream().map(OrderKey::expression).toList();
+        ResolvedCall<AggregateFunction> resolved = FunctionRegistry.resolveAggregate(
+                name, call.isWithinGroup() ? QueryNodes.concatenate(sortValues, arguments) : arguments);
+        if (resolved.function().isOrderedSet() != call.isWithinGroup()) {
+            throw new SqlException(
+                    SqlState.WRONG_OBJECT_TYPE,
+                    "WITHIN GROUP is %s for aggregate %s"
+                            .formatted(call.isWithinGroup() ? "not allowed" : "required", name));
+        }
+        if (call.isDistinct()
+                && !QueryNodes.concatenate(arguments, resolved.arguments()).containsAll(sortValues)) {
+            throw new SqlException(
+                    SqlState.INVALID_COLUMN_REFERENCE,
+                    "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
+        }
+        Aggregation aggregation = new Aggregation(
+                        resolved.function(),
+                        resolved.arguments(),
+                        call.isDistinct(),
+                        expressions.analyzeCondition("FILTER", call.filter()),
+                        List.of(),
+                        resolved.type())
+                .withOrder(
+                        call.isWithinGroup()
+                                ? OrderKey.mapExpressions(
+                                        orderBy, _ -> resolved.arguments().getFirst())
+                                : orderBy);
+        List<Expression> operands =
+                ImmutableList.copyOf(Iterables.concat(resolved.arguments(), sortValues, List.of(aggregation.filter())));
+        operands.forEach(context.parameters::recordInferredTypes);
+        return findAggregatingScope(operands)
+                .calls()
+                .aggregates
+                .computeIfAbsent(aggregation, _ -> context.allocator.createColumn(resolved.type()));
+    }
+
+    /** Returns the scope of the query that computes an aggregate: the innermost one whose columns it uses. */
+    private Scope findAggregatingScope(List<Expression> operands) {
+        Scope found = scope.findScope(candidate -> operands.stream()
+                .anyMatch(operand -> context.containsSubquery(operand)
+                        || Expressions.containsNode(
+                                operand,
+                                node -> node instanceof ColumnReference
+                                        && candidate.namespace().findColumnName(node) != null)));
+        Scope owner = found == null ? scope : found;
+        for (Expression operand : operands) {
+            scope.calls().rejectCalls(operand, "aggregate function calls", FunctionKind.values());
+            owner.calls().rejectCalls(operand, "aggregate function calls", FunctionKind.values());
+        }
+        owner.clause().checkAllowed(FunctionKind.AGGREGATE);
+        return owner;
+    }
+}

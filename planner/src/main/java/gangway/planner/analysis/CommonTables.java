@@ -1,0 +1,89 @@
+package gangway.planner.analysis;
+
+import static java.util.Objects.requireNonNull;
+
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.planner.algebra.QueryNode;
+import gangway.planner.algebra.QueryNodes;
+import gangway.planner.algebra.RepeatableQueries;
+import gangway.planner.syntax.Query.CommonTable;
+import gangway.planner.syntax.SqlText;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Expands the {@code WITH} items of one statement. Each reference gets its own copy of the item's query. */
+final class CommonTables {
+    /** What is known about one item while its clause is being analyzed. */
+    private static final class Usage {
+        int referenceCount;
+        boolean isBeingExpanded;
+        boolean dependsOnTies;
+        boolean mustBreakTies;
+    }
+
+    private final IdentityHashMap<CommonTable, Usage> usages = new IdentityHashMap<>();
+
+    /** Runs {@code analysis} in a scope that has {@code tables}. It may run twice. */
+    <T> T analyzeWith(List<CommonTable> tables, Scope outerScope, Function<Scope, T> analysis) {
+        Scope scope = outerScope;
+        Set<String> names = new HashSet<>();
+        for (CommonTable table : tables) {
+            if (!names.add(table.name())) {
+                throw SqlText.createError(
+                        SqlState.DUPLICATE_ALIAS,
+                        "WITH query name \"" + table.name() + "\" specified more than once",
+                        table.position());
+            }
+            getUsage(table).referenceCount = 0;
+            scope = scope.addCommonTable(table);
+        }
+        T result = analysis.apply(scope);
+        boolean mustRepeat = false;
+        for (CommonTable table : tables) {
+            Usage usage = getUsage(table);
+            if (usage.referenceCount > 1 && usage.dependsOnTies && !usage.mustBreakTies) {
+                usage.mustBreakTies = true;
+                mustRepeat = true;
+            }
+        }
+        return mustRepeat ? analyzeWith(tables, outerScope, analysis) : result;
+    }
+
+    /** Returns the query of the visible item called {@code name}, or null if there is none. */
+    @Nullable
+    QueryResult expandReference(AnalysisContext context, String name, Scope scope) {
+        Scope owner = scope.findScope(candidate -> candidate.commonTable() != null
+                && candidate.commonTable().name().equals(name));
+        if (owner == null) {
+            return null;
+        }
+        CommonTable table = requireNonNull(owner.commonTable());
+        Usage usage = getUsage(table);
+        if (usage.isBeingExpanded) {
+            throw SqlException.createUnsupported("the recursive WITH query \"" + name + "\"");
+        }
+        usage.isBeingExpanded = true;
+        QueryResult result = new QueryAnalyzer(context)
+                .analyzeTypedQuery(table.query(), table.isRecursive() ? owner : requireNonNull(owner.parent()));
+        usage.isBeingExpanded = false;
+        if (++usage.referenceCount > 1 && QueryNodes.isVolatile(result.node())) {
+            throw SqlException.createUnsupported(
+                    "a second reference to WITH query \"" + name + "\", which calls a volatile function,");
+        }
+        QueryNode repeatable = RepeatableQueries.breakTies(result.node(), Field.getValues(result.fields()));
+        usage.dependsOnTies = !repeatable.equals(result.node());
+        return new QueryResult(
+                usage.mustBreakTies ? repeatable : result.node(),
+                Field.renameFields(result.fields(), table.columnNames(), name),
+                result.ordering());
+    }
+
+    private Usage getUsage(CommonTable table) {
+        return usages.computeIfAbsent(table, _ -> new Usage());
+    }
+}

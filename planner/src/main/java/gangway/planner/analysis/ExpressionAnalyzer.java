@@ -1,0 +1,283 @@
+package gangway.planner.analysis;
+
+import gangway.columnar.DataType;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.expression.ComparisonOperator;
+import gangway.expression.Expression;
+import gangway.expression.Expression.And;
+import gangway.expression.Expression.Case;
+import gangway.expression.Expression.Coalesce;
+import gangway.expression.Expression.Comparison;
+import gangway.expression.Expression.Constant;
+import gangway.expression.Expression.IsNull;
+import gangway.expression.Expression.Not;
+import gangway.expression.Expression.Or;
+import gangway.expression.Expression.Parameter;
+import gangway.expression.Expressions;
+import gangway.expression.function.CoercionContext;
+import gangway.expression.function.FunctionKind;
+import gangway.expression.function.FunctionRegistry;
+import gangway.expression.function.SpecialForms;
+import gangway.expression.function.TypeCoercion;
+import gangway.planner.algebra.OrderKey;
+import gangway.planner.syntax.NumberLiterals;
+import gangway.planner.syntax.SortItem;
+import gangway.planner.syntax.SqlExpression;
+import gangway.planner.syntax.SqlExpression.ArraySubquery;
+import gangway.planner.syntax.SqlExpression.ArrayValue;
+import gangway.planner.syntax.SqlExpression.BooleanTest;
+import gangway.planner.syntax.SqlExpression.CaseExpression;
+import gangway.planner.syntax.SqlExpression.Collate;
+import gangway.planner.syntax.SqlExpression.ColumnName;
+import gangway.planner.syntax.SqlExpression.Conjunction;
+import gangway.planner.syntax.SqlExpression.DefaultValue;
+import gangway.planner.syntax.SqlExpression.Disjunction;
+import gangway.planner.syntax.SqlExpression.DistinctTest;
+import gangway.planner.syntax.SqlExpression.Exists;
+import gangway.planner.syntax.SqlExpression.FieldSelection;
+import gangway.planner.syntax.SqlExpression.FunctionCall;
+import gangway.planner.syntax.SqlExpression.InValues;
+import gangway.planner.syntax.SqlExpression.Literal;
+import gangway.planner.syntax.SqlExpression.LiteralKind;
+import gangway.planner.syntax.SqlExpression.NamedArgument;
+import gangway.planner.syntax.SqlExpression.Negation;
+import gangway.planner.syntax.SqlExpression.NullTest;
+import gangway.planner.syntax.SqlExpression.OperatorCall;
+import gangway.planner.syntax.SqlExpression.ParameterReference;
+import gangway.planner.syntax.SqlExpression.QualifiedInterval;
+import gangway.planner.syntax.SqlExpression.QuantifiedArray;
+import gangway.planner.syntax.SqlExpression.QuantifiedSubquery;
+import gangway.planner.syntax.SqlExpression.RowValue;
+import gangway.planner.syntax.SqlExpression.ScalarSubquery;
+import gangway.planner.syntax.SqlExpression.Star;
+import gangway.planner.syntax.SqlExpression.Subscript;
+import gangway.planner.syntax.SqlExpression.TypeCast;
+import gangway.planner.syntax.SqlExpression.WhenClause;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Resolves the scalar expressions of one scope. */
+final class ExpressionAnalyzer {
+    private static final Set<String> CODE_POINT_COLLATIONS = Set.of("default", "C", "POSIX", "ucs_basic", "pg_c_utf8");
+
+    private final AnalysisContext context;
+    private final Scope scope;
+
+    ExpressionAnalyzer(AnalysisContext context, Scope scope) {
+        this.context = context;
+        this.scope = scope;
+    }
+
+    Expression analyzeExpression(SqlExpression expression) {
+        context.countExpression();
+        Expression result = AnalysisContext.locateErrors(expression.position(), () -> resolveExpression(expression));
+        context.parameters.recordInferredTypes(result);
+        return result;
+    }
+
+    List<Expression> analyzeExpressions(List<SqlExpression> expressions) {
+        List<Expression> results = new ArrayList<>(expressions.size());
+        for (SqlExpression expression : expressions) {
+            results.add(analyzeExpression(expression));
+        }
+        return results;
+    }
+
+    /** Analyzes the boolean argument of {@code construct}, which is TRUE if it is absent. */
+    Expression analyzeCondition(String construct, @Nullable SqlExpression condition) {
+        return condition == null
+                ? Constant.TRUE
+                : AnalysisContext.locateErrors(
+                        condition.position(),
+                        () -> SpecialForms.requireBoolean(construct, analyzeExpression(condition)));
+    }
+
+    /** Returns the fields of a row constructor, or any other expression as the only field. */
+    List<Expression> analyzeRow(SqlExpression expression) {
+        return analyzeExpressions(expression instanceof RowValue row ? row.fields() : List.of(expression));
+    }
+
+    List<OrderKey> analyzeSortItems(List<SortItem> items) {
+        return items.stream()
+                .map(item -> new OrderKey(
+                        Literals.resolveUnknown(analyzeExpression(item.expression())),
+                        item.isDescending(),
+                        item.isNullsFirst()))
+                .toList();
+    }
+
+    private Expression resolveExpression(SqlExpression expression) {
+        return switch (expression) {
+            case Literal literal -> resolveLiteral(literal);
+            case QualifiedInterval interval -> Literals.convertInterval(interval);
+            case ParameterReference parameter -> resolveParameter(parameter.number());
+            case ColumnName column -> scope.resolveColumn(column.parts());
+            case OperatorCall call -> resolveOperator(call.symbol(), call.operands());
+            case Conjunction conjunction -> new And(analyzeConditions("AND", conjunction.operands()));
+            case Disjunction disjunction -> new Or(analyzeConditions("OR", disjunction.operands()));
+            case Negation negation -> negateCondition(analyzeCondition("NOT", negation.operand()));
+            case NullTest test ->
+                Expressions.combineConjuncts(analyzeRow(test.operand()).stream()
+                        .<Expression>map(field -> test.isNegated() ? new Not(new IsNull(field)) : new IsNull(field))
+                        .toList());
+            case BooleanTest test -> resolveBooleanTest(test);
+            case DistinctTest test ->
+                resolveOperator(ComparisonOperator.DISTINCT.getSymbol(), List.of(test.left(), test.right()));
+            case InValues in -> resolveInValues(in);
+            case QuantifiedArray comparison ->
+                SpecialForms.createArrayComparison(
+                        comparison.symbol(),
+                        analyzeExpression(comparison.operand()),
+                        analyzeExpression(comparison.array()),
+                        comparison.isAll());
+            case QuantifiedSubquery comparison ->
+                new SubqueryAnalyzer(context, scope).analyzeQuantified(comparison, analyzeRow(comparison.operand()));
+            case Exists exists -> new SubqueryAnalyzer(context, scope).analyzeExists(exists.query());
+            case ScalarSubquery subquery ->
+                new SubqueryAnalyzer(context, scope)
+                        .analyzeSingleRow(subquery.query(), 1)
+                        .getFirst();
+            case ArraySubquery subquery -> new SubqueryAnalyzer(context, scope).analyzeArray(subquery.query());
+            case ArrayValue array -> SpecialForms.createArray(analyzeExpressions(array.elements()));
+            case Subscript subscript ->
+                FunctionRegistry.resolveFunction(
+                        "array_subscript",
+                        List.of(
+                                analyzeExpression(subscript.array()),
+                                TypeCoercion.coerce(
+                                        analyzeExpression(subscript.index()),
+                                        DataType.INTEGER,
+                                        CoercionContext.ASSIGNMENT)));
+            case FieldSelection selection -> resolveFieldSelection(selection);
+            case TypeCast cast -> new CastAnalyzer(this).analyzeCast(cast);
+            case Collate collate -> resolveCollate(collate);
+            case CaseExpression choice -> resolveCase(choice);
+            case FunctionCall call -> new CallAnalyzer(context, scope).analyzeCall(call);
+            case RowValue _, Star _ -> throw SqlException.createUnsupported("a row value outside a comparison");
+            case NamedArgument _ -> throw SqlException.createUnsupported("a named argument of this function");
+            case DefaultValue _ ->
+                throw new SqlException(SqlState.SYNTAX_ERROR, "DEFAULT is not allowed in this context");
+        };
+    }
+
+    /** Coerces the argument of {@code construct}, which must not use columns, to {@code type}. */
+    static Expression coerceConstantArgument(String construct, Expression argument, DataType type) {
+        if (!Expressions.getColumnIndexes(argument).isEmpty()) {
+            throw new SqlException(
+                    SqlState.INVALID_COLUMN_REFERENCE, "argument of " + construct + " must not contain variables");
+        }
+        if (!TypeCoercion.canCoerce(argument.type(), type, CoercionContext.ASSIGNMENT)) {
+            throw new SqlException(
+                    SqlState.DATATYPE_MISMATCH,
+                    "argument of %s must be type %s, not type %s".formatted(construct, type, argument.type()));
+        }
+        return TypeCoercion.coerce(argument, type, CoercionContext.ASSIGNMENT);
+    }
+
+    static Expression negateCondition(Expression condition) {
+        return switch (condition) {
+            case Not not -> not.operand();
+            case Comparison comparison ->
+                new Comparison(comparison.operator().negate(), comparison.left(), comparison.right());
+            default -> new Not(condition);
+        };
+    }
+
+    private List<Expression> analyzeConditions(String construct, List<SqlExpression> conditions) {
+        List<Expression> results = new ArrayList<>();
+        for (SqlExpression condition : conditions) {
+            results.add(analyzeCondition(construct, condition));
+        }
+        return results;
+    }
+
+    private Expression resolveLiteral(Literal literal) {
+        Constant constant = Literals.convertLiteral(literal);
+        Parameter parameter =
+                scope.isStoredText() ? null : context.parameters.parameterizeLiteral(literal, constant.type());
+        return parameter == null ? constant : parameter;
+    }
+
+    private Expression resolveParameter(int number) {
+        if (scope.isStoredText()) {
+            throw new SqlException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + number);
+        }
+        return context.parameters.getClientParameter(number);
+    }
+
+    private Expression resolveOperator(String symbol, List<SqlExpression> operands) {
+        if (operands.size() == 2) {
+            List<Expression> left = analyzeRow(operands.getFirst());
+            List<Expression> right = operands.getLast() instanceof ScalarSubquery subquery
+                    ? new SubqueryAnalyzer(context, scope).analyzeSingleRow(subquery.query(), left.size())
+                    : analyzeRow(operands.getLast());
+            return RowComparisons.compareRows(symbol, left, right);
+        }
+        if (symbol.equals("-")
+                && operands.getFirst() instanceof Literal literal
+                && literal.kind() == LiteralKind.NUMBER
+                && NumberLiterals.isTypeSignDependent(literal.text())) {
+            return Literals.convertNumber("-" + literal.text());
+        }
+        return FunctionRegistry.resolvePrefixOperator(symbol, analyzeExpression(operands.getFirst()));
+    }
+
+    private Expression resolveBooleanTest(BooleanTest test) {
+        Boolean value = test.value();
+        if (value == null) {
+            return new IsNull(analyzeCondition("IS UNKNOWN", test.operand()));
+        }
+        Expression operand = analyzeCondition(value ? "IS TRUE" : "IS FALSE", test.operand());
+        return new Coalesce(List.of(value ? operand : negateCondition(operand), Constant.FALSE), DataType.BOOLEAN);
+    }
+
+    private Expression resolveInValues(InValues in) {
+        List<Expression> operand = analyzeRow(in.operand());
+        if (!(in.operand() instanceof RowValue)) {
+            return SpecialForms.createInList(operand.getFirst(), analyzeExpressions(in.values()));
+        }
+        List<Expression> disjuncts = in.values().stream()
+                .map(value -> RowComparisons.compareRows("=", operand, analyzeRow(value)))
+                .toList();
+        return disjuncts.size() == 1 ? disjuncts.getFirst() : new Or(disjuncts);
+    }
+
+    private Expression resolveFieldSelection(FieldSelection selection) {
+        Expression operand = analyzeExpression(selection.operand());
+        List<Field> fields =
+                Field.selectByName(context.compositeFields.getOrDefault(operand, List.of()), selection.fieldName());
+        if (fields.isEmpty()) {
+            throw new SqlException(
+                    SqlState.WRONG_OBJECT_TYPE,
+                    "column notation .%s applied to a value that has no such field".formatted(selection.fieldName()));
+        }
+        return fields.getFirst().value();
+    }
+
+    private Expression resolveCollate(Collate collate) {
+        if (!CODE_POINT_COLLATIONS.contains(collate.collation())) {
+            throw SqlException.createUnsupported("collation \"" + collate.collation() + "\"");
+        }
+        return analyzeExpression(collate.operand());
+    }
+
+    private Expression resolveCase(CaseExpression choice) {
+        Expression operand = choice.operand() == null
+                ? null
+                : context.shareIfVolatile(Literals.resolveUnknown(analyzeExpression(choice.operand())));
+        List<Case.Branch> branches = new ArrayList<>();
+        for (WhenClause clause : choice.clauses()) {
+            Expression condition = operand == null
+                    ? analyzeCondition("CASE/WHEN", clause.condition())
+                    : FunctionRegistry.resolveOperator("=", operand, analyzeExpression(clause.condition()));
+            branches.add(new Case.Branch(condition, analyzeExpression(clause.result())));
+        }
+        Expression result = SpecialForms.createCase(
+                branches, choice.elseResult() == null ? null : analyzeExpression(choice.elseResult()));
+        scope.calls().rejectCalls(result, "CASE", FunctionKind.SET_RETURNING);
+        return result;
+    }
+}

@@ -1,0 +1,90 @@
+package gangway.planner.analysis;
+
+import gangway.expression.Expression.Constant;
+import gangway.planner.algebra.OrderKey;
+import gangway.planner.algebra.QueryNode;
+import gangway.planner.algebra.QueryNodes;
+import gangway.planner.syntax.FromItem;
+import gangway.planner.syntax.FromItem.Alias;
+import gangway.planner.syntax.FromItem.AliasedJoin;
+import gangway.planner.syntax.FromItem.DerivedTable;
+import gangway.planner.syntax.FromItem.JoinedTable;
+import gangway.planner.syntax.FromItem.TableFunction;
+import gangway.planner.syntax.FromItem.TableReference;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Analyzes the items of one {@code FROM} clause. */
+final class FromAnalyzer {
+    /**
+     * The rows of some items, and their names.
+     *
+     * @param ordering the order that a sorted subquery requests; {@code node} may not apply it
+     */
+    record Source(QueryNode node, Namespace namespace, List<OrderKey> ordering) {
+        static Source ofQuery(QueryResult query, @Nullable String schema, String name, @Nullable Alias alias) {
+            return new Source(
+                    query.getUnsortedNode(), Namespace.ofTable(schema, name, query.fields(), alias), query.ordering());
+        }
+    }
+
+    private final AnalysisContext context;
+    private final Scope outerScope;
+
+    FromAnalyzer(AnalysisContext context, Scope outerScope) {
+        this.context = context;
+        this.outerScope = outerScope;
+    }
+
+    Source analyzeFromList(List<FromItem> items) {
+        if (items.isEmpty()) {
+            return new Source(QueryNodes.createSingleRow(), Namespace.EMPTY, List.of());
+        }
+        return joinItems(analyzeItem(items.getFirst(), Namespace.EMPTY), items.subList(1, items.size()));
+    }
+
+    /** Returns the cross product of {@code first} and {@code items}. */
+    Source joinItems(Source first, List<FromItem> items) {
+        Source left = first;
+        for (FromItem item : items) {
+            Source right = analyzeItem(item, left.namespace());
+            left = new Source(
+                    context.joins.createJoin(QueryNode.Join.Kind.INNER, left.node(), right.node(), Constant.TRUE),
+                    left.namespace().combineWith(right.namespace()),
+                    List.of());
+        }
+        return left;
+    }
+
+    private Source analyzeItem(FromItem item, Namespace lateralNames) {
+        Scope lateralScope = outerScope.createChild(lateralNames, Clause.FROM);
+        return switch (item) {
+            case TableReference table ->
+                AnalysisContext.locateErrors(
+                        table.name().position(), () -> new TableAnalyzer(context, outerScope).analyzeReference(table));
+            case DerivedTable table ->
+                Source.ofQuery(
+                        new QueryAnalyzer(context)
+                                .analyzeTypedQuery(table.query(), table.isLateral() ? lateralScope : outerScope),
+                        null,
+                        "",
+                        table.alias());
+            case TableFunction function ->
+                AnalysisContext.locateErrors(
+                        function.call().position(),
+                        () -> new TableFunctionAnalyzer(context, lateralScope).analyzeFunction(function));
+            case AliasedJoin aliased -> {
+                Source join = analyzeItem(aliased.join(), lateralNames);
+                yield new Source(
+                        join.node(),
+                        Namespace.ofTable(null, "", join.namespace().fields(), aliased.alias()),
+                        List.of());
+            }
+            case JoinedTable join -> {
+                Source left = analyzeItem(join.left(), lateralNames);
+                Source right = analyzeItem(join.right(), lateralNames.combineWith(left.namespace()));
+                yield new JoinAnalyzer(context, outerScope).analyzeJoin(join, left, right);
+            }
+        };
+    }
+}

@@ -1,0 +1,159 @@
+package gangway.planner.analysis;
+
+import gangway.columnar.DataType;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.expression.Expression;
+import gangway.expression.Expression.Constant;
+import gangway.expression.Expressions;
+import gangway.expression.function.CoercionContext;
+import gangway.expression.function.FunctionRegistry;
+import gangway.expression.function.SpecialForms;
+import gangway.expression.function.TypeCoercion;
+import gangway.planner.algebra.DependentJoins;
+import gangway.planner.algebra.QueryNode;
+import gangway.planner.algebra.QueryNode.Join;
+import gangway.planner.algebra.QueryNodes;
+import gangway.planner.algebra.Subquery;
+import gangway.planner.analysis.FromAnalyzer.Source;
+import gangway.planner.syntax.FromItem.JoinKind;
+import gangway.planner.syntax.FromItem.JoinedTable;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/** Analyzes the condition and the result columns of an explicit join. */
+final class JoinAnalyzer {
+    private final AnalysisContext context;
+    private final Scope outerScope;
+
+    JoinAnalyzer(AnalysisContext context, Scope outerScope) {
+        this.context = context;
+        this.outerScope = outerScope;
+    }
+
+    Source analyzeJoin(JoinedTable join, Source left, Source right) {
+        if ((join.kind() == JoinKind.RIGHT || join.kind() == JoinKind.FULL)
+                && DependentJoins.isDependent(left.node(), right.node())) {
+            throw new SqlException(
+                    SqlState.INVALID_COLUMN_REFERENCE, "the JOIN type must be INNER or LEFT for a LATERAL reference");
+        }
+        Namespace names = left.namespace().combineWith(right.namespace());
+        if (join.condition() != null) {
+            Expression condition = new ExpressionAnalyzer(context, outerScope.createChild(names, Clause.JOIN_CONDITION))
+                    .analyzeCondition("JOIN/ON", join.condition());
+            return new Source(createJoin(join.kind(), left.node(), right.node(), condition), names, List.of());
+        }
+        List<Expression> equalities = new ArrayList<>();
+        List<Field> mergedFields = new ArrayList<>();
+        List<String> columnNames =
+                join.isNatural() ? findCommonNames(left.namespace(), right.namespace()) : join.usingColumns();
+        for (String name : columnNames) {
+            Expression leftValue = findUsingColumn(left, name, "left");
+            Expression rightValue = findUsingColumn(right, name, "right");
+            if (!Field.selectByName(mergedFields, name).isEmpty()) {
+                throw new SqlException(
+                        SqlState.DUPLICATE_COLUMN,
+                        "column name \"" + name + "\" appears more than once in USING clause");
+            }
+            mergedFields.add(new Field(name, mergeColumns(join.kind(), leftValue, rightValue)));
+            equalities.add(FunctionRegistry.resolveOperator("=", leftValue, rightValue));
+        }
+        NodeBuilder builder = new NodeBuilder(
+                context, createJoin(join.kind(), left.node(), right.node(), Expressions.combineConjuncts(equalities)));
+        List<Field> fields =
+                new ArrayList<>(Field.mapValues(mergedFields, builder.computeColumns(Field.getValues(mergedFields))));
+        names.fields().stream()
+                .filter(field -> !columnNames.contains(field.name()))
+                .forEach(fields::add);
+        return new Source(builder.getNode(), new Namespace(names.tables(), fields), List.of());
+    }
+
+    private static List<String> findCommonNames(Namespace left, Namespace right) {
+        return left.fields().stream()
+                .map(Field::name)
+                .filter(name -> !Field.selectByName(right.fields(), name).isEmpty())
+                .toList();
+    }
+
+    private static Expression findUsingColumn(Source source, String name, String side) {
+        List<Field> matches = Field.selectByName(source.namespace().fields(), name);
+        if (matches.isEmpty()) {
+            throw new SqlException(
+                    SqlState.UNDEFINED_COLUMN,
+                    "column \"%s\" specified in USING clause does not exist in %s table".formatted(name, side));
+        }
+        if (matches.size() > 1) {
+            throw new SqlException(
+                    SqlState.AMBIGUOUS_COLUMN,
+                    "common column name \"%s\" appears more than once in %s table".formatted(name, side));
+        }
+        return matches.getFirst().value();
+    }
+
+    private static Expression mergeColumns(JoinKind kind, Expression left, Expression right) {
+        DataType type = TypeCoercion.getCommonType("JOIN/USING", List.of(left.type(), right.type()));
+        return kind == JoinKind.FULL
+                ? SpecialForms.createCoalesce(List.of(left, right))
+                : TypeCoercion.coerce(kind == JoinKind.RIGHT ? right : left, type, CoercionContext.IMPLICIT);
+    }
+
+    private QueryNode createJoin(JoinKind kind, QueryNode left, QueryNode right, Expression condition) {
+        if (kind == JoinKind.INNER && context.containsSubquery(condition)) {
+            return addFilter(context.joins.createJoin(Join.Kind.INNER, left, right, Constant.TRUE), condition);
+        }
+        return switch (kind) {
+            case INNER -> context.joins.createJoin(Join.Kind.INNER, left, right, condition);
+            case LEFT -> createOuterJoin(Join.Kind.LEFT, left, right, condition);
+            case RIGHT -> createOuterJoin(Join.Kind.LEFT, right, left, condition);
+            case FULL -> createOuterJoin(Join.Kind.FULL, left, right, condition);
+        };
+    }
+
+    /** Joins each subquery of the condition to the input whose columns it uses. */
+    private QueryNode createOuterJoin(Join.Kind kind, QueryNode preserved, QueryNode padded, Expression condition) {
+        BitSet preservedSubqueries = new BitSet();
+        BitSet paddedSubqueries = new BitSet();
+        for (int id : Expressions.getColumnIndexes(condition).stream()
+                .filter(context.subqueries::containsKey)
+                .toArray()) {
+            BitSet usedIds = findUsedIds(id);
+            boolean usesPreserved = usedIds.intersects(QueryNodes.getOutputIds(preserved));
+            if (usesPreserved && usedIds.intersects(QueryNodes.getOutputIds(padded))) {
+                if (kind == Join.Kind.FULL) {
+                    throw SqlException.createUnsupported("a FULL JOIN condition with a subquery that uses both inputs");
+                }
+                return context.joins.createJoin(kind, preserved, addFilter(padded, condition), Constant.TRUE);
+            }
+            (usesPreserved ? preservedSubqueries : paddedSubqueries).set(id);
+        }
+        return context.joins.createJoin(
+                kind,
+                attachSubqueries(preserved, preservedSubqueries),
+                attachSubqueries(padded, paddedSubqueries),
+                condition);
+    }
+
+    /** Returns the columns on which a column depends, directly or through subqueries. */
+    private BitSet findUsedIds(int columnId) {
+        BitSet ids = new BitSet();
+        ids.set(columnId);
+        Subquery subquery = context.subqueries.get(columnId);
+        if (subquery != null) {
+            subquery.getFreeIds().stream().forEach(id -> ids.or(findUsedIds(id)));
+        }
+        return ids;
+    }
+
+    private QueryNode attachSubqueries(QueryNode input, BitSet columnIds) {
+        NodeBuilder builder = new NodeBuilder(context, input);
+        builder.attachSubqueries(columnIds);
+        return builder.getNode();
+    }
+
+    private QueryNode addFilter(QueryNode input, Expression condition) {
+        NodeBuilder builder = new NodeBuilder(context, input);
+        builder.addFilter(condition);
+        return builder.getNode();
+    }
+}

@@ -1,0 +1,64 @@
+package gangway.planner.analysis;
+
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.expression.Expression;
+import gangway.planner.algebra.QueryNodes;
+import gangway.planner.syntax.FromItem;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The names that some {@code FROM} items make visible.
+ *
+ * @param fields the columns that can be named without a table, in the order of {@code *}
+ */
+record Namespace(List<Table> tables, List<Field> fields) {
+    static final Namespace EMPTY = new Namespace(List.of(), List.of());
+
+    /** A table name or alias. {@code schema} is null for an alias. */
+    record Table(@Nullable String schema, String name, List<Field> fields) {
+        boolean matchesQualifier(List<String> qualifier) {
+            return name.equals(qualifier.getLast())
+                    && (qualifier.size() == 1
+                            || qualifier.get(qualifier.size() - 2).equals(schema));
+        }
+
+        private boolean conflictsWith(Table other) {
+            return name.equals(other.name) && (schema == null || other.schema == null || schema.equals(other.schema));
+        }
+    }
+
+    /** Returns the names of one item, which is called {@code name} unless it has an alias. */
+    static Namespace ofTable(@Nullable String schema, String name, List<Field> fields, FromItem.@Nullable Alias alias) {
+        Table table = alias == null
+                ? new Table(schema, name, fields)
+                : new Table(null, alias.name(), Field.renameFields(fields, alias.columnNames(), alias.name()));
+        return new Namespace(table.name.isEmpty() ? List.of() : List.of(table), table.fields);
+    }
+
+    Namespace combineWith(Namespace other) {
+        for (Table table : other.tables) {
+            if (tables.stream().anyMatch(table::conflictsWith)) {
+                throw new SqlException(
+                        SqlState.DUPLICATE_ALIAS, "table name \"" + table.name + "\" specified more than once");
+            }
+        }
+        return new Namespace(
+                QueryNodes.concatenate(tables, other.tables), QueryNodes.concatenate(fields, other.fields));
+    }
+
+    /** Returns the qualified name of the column, or null if it is not visible here. */
+    @Nullable
+    String findColumnName(Expression column) {
+        Stream<Field> qualified = tables.stream()
+                .flatMap(table ->
+                        table.fields.stream().map(field -> new Field(table.name + "." + field.name(), field.value())));
+        return Stream.concat(qualified, fields.stream())
+                .filter(field -> field.value().equals(column))
+                .map(Field::name)
+                .findFirst()
+                .orElse(null);
+    }
+}

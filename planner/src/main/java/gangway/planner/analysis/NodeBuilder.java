@@ -1,0 +1,127 @@
+package gangway.planner.analysis;
+
+import static java.util.Objects.requireNonNull;
+
+import gangway.expression.Expression;
+import gangway.expression.Expression.ColumnReference;
+import gangway.expression.Expression.Not;
+import gangway.expression.Expressions;
+import gangway.planner.algebra.Definition;
+import gangway.planner.algebra.QueryNode;
+import gangway.planner.algebra.QueryNodes;
+import gangway.planner.algebra.Subquery;
+import gangway.planner.algebra.SubqueryJoins;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Builds the operators of one query bottom-up, and joins each subquery where an expression first needs it. */
+final class NodeBuilder {
+    private final AnalysisContext context;
+    private final SubqueryJoins subqueryJoins;
+    private QueryNode node;
+    private @Nullable GroupedColumns groupedColumns;
+
+    NodeBuilder(AnalysisContext context, QueryNode node) {
+        this.context = context;
+        this.subqueryJoins = new SubqueryJoins(context.allocator);
+        this.node = node;
+    }
+
+    QueryNode getNode() {
+        return node;
+    }
+
+    /** Puts an operator on top of the tree. Its expressions must be prepared already. */
+    void addOperator(UnaryOperator<QueryNode> constructor) {
+        node = constructor.apply(node);
+    }
+
+    /** Makes later expressions refer to the group keys in place of the input of the aggregation. */
+    void setGroupedColumns(GroupedColumns columns) {
+        groupedColumns = columns;
+    }
+
+    /** Returns {@code expression} in terms of the columns of the tree, after joining the subqueries that it uses. */
+    Expression prepareExpression(Expression expression) {
+        Expression rewritten = rewriteExpression(expression);
+        attachSubqueries(Expressions.getColumnIndexes(rewritten));
+        return rewritten;
+    }
+
+    List<Expression> prepareExpressions(List<Expression> expressions) {
+        return expressions.stream().map(this::prepareExpression).toList();
+    }
+
+    /** Computes each distinct expression once, and returns the function from an expression to its column. */
+    UnaryOperator<Expression> computeColumns(List<Expression> expressions) {
+        List<Expression> prepared = prepareExpressions(expressions);
+        BitSet availableIds = QueryNodes.getOutputIds(node);
+        Map<Expression, ColumnReference> definitions = new LinkedHashMap<>();
+        Map<Expression, Expression> columns = new HashMap<>();
+        for (int index = 0; index < prepared.size(); index++) {
+            Expression value = prepared.get(index);
+            // A subquery's result gets a new id, so that no later reference joins the subquery again.
+            boolean isColumn = value instanceof ColumnReference column
+                    && availableIds.get(column.index())
+                    && !context.containsSubquery(value);
+            boolean needsColumn = !isColumn && !Literals.isUnknown(value);
+            columns.put(
+                    expressions.get(index),
+                    needsColumn
+                            ? definitions.computeIfAbsent(value, _ -> context.allocator.createColumn(value.type()))
+                            : value);
+        }
+        node = QueryNodes.addColumns(node, Definition.fromMap(definitions));
+        return expression -> requireNonNull(columns.get(expression));
+    }
+
+    /** Adds a filter. Conjuncts without subqueries come first, and {@code EXISTS} and {@code IN} become joins. */
+    void addFilter(Expression condition) {
+        List<Expression> conjuncts = Expressions.splitConjuncts(rewriteExpression(condition));
+        node = QueryNodes.addFilter(
+                node,
+                conjuncts.stream()
+                        .filter(conjunct -> !context.containsSubquery(conjunct))
+                        .toList());
+        conjuncts.stream().filter(context::containsSubquery).forEach(this::addSubqueryFilter);
+    }
+
+    private void addSubqueryFilter(Expression conjunct) {
+        Expression operand = conjunct instanceof Not not ? not.operand() : conjunct;
+        if (operand instanceof ColumnReference column
+                && context.subqueries.get(column.index()) instanceof Subquery.AnyRow subquery) {
+            Subquery.AnyRow prepared = (Subquery.AnyRow) prepareSubquery(subquery);
+            node = subqueryJoins.filterBySubquery(node, prepared, !(conjunct instanceof Not));
+        } else {
+            attachSubqueries(Expressions.getColumnIndexes(conjunct));
+            node = new QueryNode.Filter(node, conjunct);
+        }
+    }
+
+    /** Joins the subqueries whose results are among {@code columnIds}, unless the tree has them already. */
+    void attachSubqueries(BitSet columnIds) {
+        columnIds.stream().forEach(id -> {
+            Subquery subquery = context.subqueries.get(id);
+            if (subquery != null && !QueryNodes.getOutputIds(node).get(id)) {
+                Subquery prepared = prepareSubquery(subquery);
+                node = subqueryJoins.attachSubquery(node, prepared);
+            }
+        });
+    }
+
+    private Subquery prepareSubquery(Subquery subquery) {
+        Subquery rewritten =
+                groupedColumns == null ? subquery : subquery.mapExpressions(groupedColumns::rewriteOuterReferences);
+        attachSubqueries(rewritten.getFreeIds());
+        return rewritten;
+    }
+
+    private Expression rewriteExpression(Expression expression) {
+        return groupedColumns == null ? expression : groupedColumns.rewriteExpression(expression);
+    }
+}

@@ -1,0 +1,152 @@
+package gangway.planner.analysis;
+
+import gangway.columnar.DataType;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.expression.Expression;
+import gangway.expression.Expression.ColumnReference;
+import gangway.expression.Expression.Constant;
+import gangway.expression.Expressions;
+import gangway.planner.algebra.OrderKey;
+import gangway.planner.algebra.QueryNode;
+import gangway.planner.algebra.QueryNode.Rows;
+import gangway.planner.algebra.QueryNode.Sort;
+import gangway.planner.algebra.QueryNode.Union;
+import gangway.planner.algebra.QueryNodes;
+import gangway.planner.algebra.RankFilters;
+import gangway.planner.syntax.Query;
+import gangway.planner.syntax.QueryBody;
+import gangway.planner.syntax.SortItem;
+import gangway.planner.syntax.SqlExpression;
+import gangway.planner.syntax.SqlText;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Analyzes a query: its {@code WITH} items, its body, its order and its row limits. */
+final class QueryAnalyzer {
+    private final AnalysisContext context;
+
+    QueryAnalyzer(AnalysisContext context) {
+        this.context = context;
+    }
+
+    /** Analyzes a query, and makes each of its fields a column. An untyped literal becomes text. */
+    QueryResult analyzeTypedQuery(Query query, Scope outerScope) {
+        return resolveUnknownFields(analyzeQuery(query, outerScope));
+    }
+
+    QueryResult analyzeQuery(Query query, Scope outerScope) {
+        return context.commonTables.analyzeWith(query.commonTables(), outerScope, scope -> {
+            QueryResult body = analyzeBody(query.body(), query.orderBy(), scope);
+            ExpressionAnalyzer expressions =
+                    new ExpressionAnalyzer(context, scope.createChild(Namespace.EMPTY, Clause.LIMIT));
+            Expression offset = query.offset() == null ? null : expressions.analyzeExpression(query.offset());
+            Expression limit = switch (query.limit()) {
+                case null -> null;
+                // A literal limit stays a constant, because it decides between plans.
+                case SqlExpression.Literal literal -> Literals.convertLiteral(literal);
+                case SqlExpression other -> expressions.analyzeExpression(other);
+            };
+            Sort sort = new Sort(
+                    body.node(), body.ordering(), coerceRowCount("OFFSET", offset), coerceRowCount("LIMIT", limit));
+            if (sort.keys().isEmpty() && !sort.isLimited()) {
+                return body;
+            }
+            return new QueryResult(
+                    query.hasTies() ? RankFilters.applyLimitWithTies(context.allocator, sort) : sort,
+                    body.fields(),
+                    body.ordering());
+        });
+    }
+
+    /** Returns the rows of {@code body}, and the ordering that the caller must apply. */
+    QueryResult analyzeBody(QueryBody body, List<SortItem> orderBy, Scope scope) {
+        return context.analyzeNested(() -> switch (body) {
+            case QueryBody.Select select -> SelectAnalyzer.analyzeSelect(context, select, orderBy, scope);
+            case Query query -> resolveOrder(analyzeQuery(query, scope), orderBy, scope);
+            case QueryBody.ValuesList values -> resolveOrder(analyzeValues(values, scope), orderBy, scope);
+            case QueryBody.SetOperation operation ->
+                resolveOrder(new SetOperationAnalyzer(context).analyzeOperation(operation, scope), orderBy, scope);
+        });
+    }
+
+    private QueryResult resolveUnknownFields(QueryResult result) {
+        NodeBuilder builder = new NodeBuilder(context, result.node());
+        List<Field> fields = Field.mapValues(result.fields(), Literals::resolveUnknown);
+        UnaryOperator<Expression> columns = builder.computeColumns(Field.getValues(fields));
+        return new QueryResult(builder.getNode(), Field.mapValues(fields, columns), result.ordering());
+    }
+
+    /** Resolves an {@code ORDER BY} that can refer only to result columns. */
+    private QueryResult resolveOrder(QueryResult untyped, List<SortItem> orderBy, Scope scope) {
+        if (orderBy.isEmpty()) {
+            return untyped;
+        }
+        QueryResult result = resolveUnknownFields(untyped);
+        ExpressionAnalyzer expressions = new ExpressionAnalyzer(
+                context, scope.createChild(new Namespace(List.of(), result.fields()), Clause.ORDER_BY));
+        List<OrderKey> keys = new SelectList(result.fields()).resolveOrderBy(orderBy, expressions);
+        NodeBuilder builder = new NodeBuilder(context, result.node());
+        UnaryOperator<Expression> columns =
+                builder.computeColumns(keys.stream().map(OrderKey::expression).toList());
+        return new QueryResult(builder.getNode(), result.fields(), OrderKey.mapExpressions(keys, columns));
+    }
+
+    private static @Nullable Expression coerceRowCount(String clause, @Nullable Expression rowCount) {
+        if (rowCount == null) {
+            return null;
+        }
+        if (!Expressions.getColumnIndexes(rowCount).isEmpty()) {
+            throw SqlException.createUnsupported("a column or subquery in " + clause);
+        }
+        if (rowCount instanceof Constant(Long value, DataType type) && type.equals(DataType.INTEGER)) {
+            return new Constant(value, DataType.BIGINT);
+        }
+        return ExpressionAnalyzer.coerceConstantArgument(clause, rowCount, DataType.BIGINT);
+    }
+
+    private QueryResult analyzeValues(QueryBody.ValuesList values, Scope scope) {
+        checkRowLengths(values);
+        ExpressionAnalyzer expressions =
+                new ExpressionAnalyzer(context, scope.createChild(Namespace.EMPTY, Clause.VALUES));
+        return createRows(SetOperationAnalyzer.coerceToCommonTypes(
+                "VALUES",
+                values.rows().stream().map(expressions::analyzeExpressions).toList()));
+    }
+
+    static void checkRowLengths(QueryBody.ValuesList values) {
+        for (List<SqlExpression> row : values.rows()) {
+            SelectList.checkColumnCount(row.size());
+            if (row.size() != values.rows().getFirst().size()) {
+                throw SqlText.createError(
+                        SqlState.SYNTAX_ERROR,
+                        "VALUES lists must all be the same length",
+                        row.getFirst().position());
+            }
+        }
+    }
+
+    /** Returns a query with the given rows, whose columns have equal types and may contain subqueries. */
+    QueryResult createRows(List<List<Expression>> rows) {
+        List<ColumnReference> columns = rows.getFirst().stream()
+                .map(value -> context.allocator.createColumn(value.type()))
+                .toList();
+        List<Field> fields = IntStream.range(0, columns.size())
+                .mapToObj(index -> new Field("column" + (index + 1), columns.get(index)))
+                .toList();
+        if (rows.stream().flatMap(List::stream).noneMatch(context::containsSubquery)) {
+            return new QueryResult(new Rows(columns, rows), fields, List.of());
+        }
+        List<QueryNode> inputs = new ArrayList<>();
+        List<List<Expression>> preparedRows = new ArrayList<>();
+        for (List<Expression> row : rows) {
+            NodeBuilder builder = new NodeBuilder(context, QueryNodes.createSingleRow());
+            preparedRows.add(builder.prepareExpressions(row));
+            inputs.add(builder.getNode());
+        }
+        return new QueryResult(new Union(inputs, columns, preparedRows), fields, List.of());
+    }
+}

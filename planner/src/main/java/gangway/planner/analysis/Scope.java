@@ -1,0 +1,105 @@
+package gangway.planner.analysis;
+
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.expression.Expression;
+import gangway.planner.syntax.Query;
+import gangway.planner.syntax.WindowSpecification;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that a name can refer to at one point of a statement. Inner scopes hide outer ones.
+ *
+ * @param calls collects the aggregates and similar calls of the query to which {@code namespace} belongs
+ * @param commonTable the {@code WITH} item that this scope adds
+ * @param isStoredText whether the text comes from the catalog, as for a view or default, and not from the statement
+ */
+record Scope(
+        @Nullable Scope parent,
+        Namespace namespace,
+        Clause clause,
+        DeferredCalls calls,
+        Query.@Nullable CommonTable commonTable,
+        List<String> searchPath,
+        boolean isStoredText) {
+    static Scope createRoot(List<String> searchPath, boolean isStoredText) {
+        return new Scope(
+                null, Namespace.EMPTY, Clause.DEFAULT, new DeferredCalls(Map.of()), null, searchPath, isStoredText);
+    }
+
+    Scope createChild(Namespace names, Clause childClause) {
+        return createChild(names, childClause, Map.of());
+    }
+
+    Scope createChild(Namespace names, Clause childClause, Map<String, WindowSpecification> windows) {
+        return new Scope(this, names, childClause, new DeferredCalls(windows), null, searchPath, isStoredText);
+    }
+
+    Scope addCommonTable(Query.CommonTable table) {
+        return new Scope(this, Namespace.EMPTY, clause, calls, table, searchPath, isStoredText);
+    }
+
+    Scope withClause(Clause newClause) {
+        return new Scope(parent, namespace, newClause, calls, commonTable, searchPath, isStoredText);
+    }
+
+    /** Returns the innermost scope that satisfies {@code predicate}, or null. */
+    @Nullable
+    Scope findScope(Predicate<Scope> predicate) {
+        Scope scope = this;
+        while (scope != null && !predicate.test(scope)) {
+            scope = scope.parent;
+        }
+        return scope;
+    }
+
+    Expression resolveColumn(List<String> parts) {
+        String name = parts.getLast();
+        List<Field> fields;
+        if (parts.size() > 1) {
+            fields = resolveTable(parts.subList(0, parts.size() - 1)).fields();
+        } else {
+            Scope owner = findScope(
+                    scope -> !Field.selectByName(scope.namespace.fields(), name).isEmpty());
+            if (owner == null && !findTables(parts).isEmpty()) {
+                throw SqlException.createUnsupported("the whole-row reference \"" + name + "\"");
+            }
+            fields = owner == null ? List.of() : owner.namespace.fields();
+        }
+        List<Field> matches = Field.selectByName(fields, name);
+        if (matches.isEmpty()) {
+            throw new SqlException(
+                    SqlState.UNDEFINED_COLUMN,
+                    "column %s does not exist"
+                            .formatted(parts.size() > 1 ? String.join(".", parts) : '"' + name + '"'));
+        }
+        if (matches.size() > 1) {
+            throw new SqlException(SqlState.AMBIGUOUS_COLUMN, "column reference \"" + name + "\" is ambiguous");
+        }
+        return matches.getFirst().value();
+    }
+
+    Namespace.Table resolveTable(List<String> qualifier) {
+        List<Namespace.Table> matches = findTables(qualifier);
+        if (matches.isEmpty()) {
+            throw new SqlException(
+                    SqlState.UNDEFINED_TABLE, "missing FROM-clause entry for table \"" + qualifier.getLast() + "\"");
+        }
+        if (matches.size() > 1) {
+            throw new SqlException(
+                    SqlState.AMBIGUOUS_ALIAS, "table reference \"" + qualifier.getLast() + "\" is ambiguous");
+        }
+        return matches.getFirst();
+    }
+
+    private List<Namespace.Table> findTables(List<String> qualifier) {
+        Predicate<Namespace.Table> isMatch = table -> table.matchesQualifier(qualifier);
+        Scope owner = findScope(scope -> scope.namespace.tables().stream().anyMatch(isMatch));
+        return owner == null
+                ? List.of()
+                : owner.namespace.tables().stream().filter(isMatch).toList();
+    }
+}

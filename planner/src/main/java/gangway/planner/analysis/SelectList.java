@@ -1,0 +1,66 @@
+package gangway.planner.analysis;
+
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.expression.Expression;
+import gangway.planner.algebra.OrderKey;
+import gangway.planner.syntax.SortItem;
+import gangway.planner.syntax.SqlExpression;
+import gangway.planner.syntax.SqlExpression.ColumnName;
+import gangway.planner.syntax.SqlExpression.Literal;
+import gangway.planner.syntax.SqlText;
+import java.util.List;
+import java.util.Set;
+
+/** The result columns of a query, to which {@code ORDER BY}, {@code GROUP BY} and {@code DISTINCT ON} may refer. */
+record SelectList(List<Field> fields) {
+    private static final int MAX_COLUMN_COUNT = 1664;
+
+    static void checkColumnCount(int columnCount) {
+        if (columnCount > MAX_COLUMN_COUNT) {
+            throw new SqlException(
+                    SqlState.TOO_MANY_COLUMNS, "target lists can have at most " + MAX_COLUMN_COUNT + " entries");
+        }
+    }
+
+    /** Returns the result column that {@code item} gives by name or ordinal, or else analyzes it as an expression. */
+    Expression resolveItem(String clause, SqlExpression item, ExpressionAnalyzer expressions) {
+        if (item instanceof Literal literal) {
+            return resolveOrdinal(clause, literal);
+        }
+        if (item instanceof ColumnName column && column.parts().size() == 1) {
+            String name = column.parts().getFirst();
+            Set<Expression> matches = Set.copyOf(Field.getValues(Field.selectByName(fields, name)));
+            if (matches.size() > 1) {
+                throw SqlText.createError(
+                        SqlState.AMBIGUOUS_COLUMN, clause + " \"" + name + "\" is ambiguous", item.position());
+            }
+            if (matches.size() == 1) {
+                return matches.iterator().next();
+            }
+        }
+        return expressions.analyzeExpression(item);
+    }
+
+    List<OrderKey> resolveOrderBy(List<SortItem> items, ExpressionAnalyzer expressions) {
+        return items.stream()
+                .map(item -> new OrderKey(
+                        Literals.resolveUnknown(resolveItem("ORDER BY", item.expression(), expressions)),
+                        item.isDescending(),
+                        item.isNullsFirst()))
+                .toList();
+    }
+
+    private Expression resolveOrdinal(String clause, Literal literal) {
+        if (!(Literals.convertLiteral(literal).value() instanceof Long ordinal)) {
+            throw SqlText.createError(SqlState.SYNTAX_ERROR, "non-integer constant in " + clause, literal.position());
+        }
+        if (ordinal < 1 || ordinal > fields.size()) {
+            throw SqlText.createError(
+                    SqlState.INVALID_COLUMN_REFERENCE,
+                    clause + " position " + ordinal + " is not in select list",
+                    literal.position());
+        }
+        return fields.get(ordinal.intValue() - 1).value();
+    }
+}

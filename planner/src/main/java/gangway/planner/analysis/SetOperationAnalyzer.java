@@ -1,0 +1,111 @@
+package gangway.planner.analysis;
+
+import gangway.columnar.DataType;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.expression.ComparisonOperator;
+import gangway.expression.Expression;
+import gangway.expression.Expression.ColumnReference;
+import gangway.expression.Expression.Comparison;
+import gangway.expression.Expression.Constant;
+import gangway.expression.function.CoercionContext;
+import gangway.expression.function.FunctionRegistry;
+import gangway.expression.function.TypeCoercion;
+import gangway.planner.algebra.Aggregation;
+import gangway.planner.algebra.Definition;
+import gangway.planner.algebra.QueryNode;
+import gangway.planner.algebra.QueryNode.Filter;
+import gangway.planner.algebra.QueryNode.Generate;
+import gangway.planner.algebra.QueryNode.Union;
+import gangway.planner.algebra.QueryNodes;
+import gangway.planner.syntax.QueryBody;
+import gangway.planner.syntax.QueryBody.SetOperation;
+import gangway.planner.syntax.QueryBody.SetOperator;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Analyzes set operations. Each becomes a {@code UNION ALL}, followed by an aggregation that counts duplicates. */
+final class SetOperationAnalyzer {
+    private final AnalysisContext context;
+
+    SetOperationAnalyzer(AnalysisContext context) {
+        this.context = context;
+    }
+
+    QueryResult analyzeOperation(SetOperation operation, Scope scope) {
+        List<QueryResult> inputs = new ArrayList<>();
+        for (QueryBody input : operation.inputs()) {
+            inputs.add(new QueryAnalyzer(context).analyzeBody(input, List.of(), scope));
+            if (inputs.getLast().fields().size() != inputs.getFirst().fields().size()) {
+                throw new SqlException(
+                        SqlState.SYNTAX_ERROR,
+                        "each " + operation.operator() + " query must have the same number of columns");
+            }
+        }
+        List<List<Expression>> rows = coerceToCommonTypes(
+                operation.operator().name(),
+                inputs.stream().map(input -> Field.getValues(input.fields())).toList());
+        List<ColumnReference> columns = rows.getFirst().stream()
+                .map(value -> context.allocator.createColumn(value.type()))
+                .toList();
+        List<Field> fields = IntStream.range(0, columns.size())
+                .mapToObj(
+                        index -> new Field(inputs.getFirst().fields().get(index).name(), columns.get(index)))
+                .toList();
+        Union union =
+                new Union(inputs.stream().map(QueryResult::getUnsortedNode).toList(), columns, rows);
+        if (operation.operator() != SetOperator.UNION) {
+            return filterByCounts(operation, union, fields);
+        }
+        QueryResult result = new QueryResult(union, fields, List.of());
+        return operation.isAll() ? result : result.groupByFields(context.allocator, List.of());
+    }
+
+    static List<List<Expression>> coerceToCommonTypes(String construct, List<List<Expression>> rows) {
+        List<DataType> types = IntStream.range(0, rows.getFirst().size())
+                .mapToObj(index -> TypeCoercion.getCommonType(
+                        construct,
+                        rows.stream().map(row -> row.get(index).type()).toList()))
+                .toList();
+        return rows.stream()
+                .map(row -> IntStream.range(0, types.size())
+                        .mapToObj(index ->
+                                TypeCoercion.coerce(row.get(index), types.get(index), CoercionContext.IMPLICIT))
+                        .toList())
+                .toList();
+    }
+
+    private QueryResult filterByCounts(SetOperation operation, Union union, List<Field> fields) {
+        ColumnReference leftMarker = context.allocator.createColumn(DataType.BOOLEAN);
+        List<List<Expression>> markedRows = List.of(
+                QueryNodes.concatenate(union.rows().getFirst(), List.of(Constant.TRUE)),
+                QueryNodes.concatenate(union.rows().getLast(), List.of(new Constant(null, DataType.BOOLEAN))));
+        Union marked =
+                new Union(union.inputs(), QueryNodes.concatenate(union.columns(), List.of(leftMarker)), markedRows);
+        Definition<Aggregation> left = context.allocator.defineAggregate(Aggregation.ofCount(leftMarker));
+        Definition<Aggregation> total = context.allocator.defineAggregate(Aggregation.ofCount());
+        QueryResult groups =
+                new QueryResult(marked, fields, List.of()).groupByFields(context.allocator, List.of(left, total));
+
+        Expression rightCount = FunctionRegistry.resolveOperator("-", total.column(), left.column());
+        boolean isIntersection = operation.operator() == SetOperator.INTERSECT;
+        Expression copyCount = isIntersection
+                ? FunctionRegistry.resolveFunction("least", List.of(left.column(), rightCount))
+                : FunctionRegistry.resolveOperator("-", left.column(), rightCount);
+        QueryNode node;
+        if (operation.isAll()) {
+            Expression copies =
+                    FunctionRegistry.resolveFunction("generate_series", List.of(Literals.createInteger(1), copyCount));
+            node = new Generate(groups.node(), List.of(context.allocator.defineColumn(copies)));
+        } else {
+            Expression zero = Literals.createInteger(0);
+            node = new Filter(
+                    groups.node(),
+                    isIntersection
+                            ? new Comparison(ComparisonOperator.GREATER, copyCount, zero)
+                            : new Comparison(ComparisonOperator.EQUAL, rightCount, zero));
+        }
+        return new QueryResult(node, groups.fields(), List.of());
+    }
+}
