@@ -1,0 +1,204 @@
+package gangway.engine;
+
+import static java.util.Objects.requireNonNull;
+
+import gangway.columnar.BatchBuilder;
+import gangway.columnar.DataType;
+import gangway.columnar.SqlException;
+import gangway.engine.aggregate.AggregationLayout;
+import gangway.engine.aggregate.PartialAggregation;
+import gangway.engine.aggregate.SharedAggregation;
+import gangway.engine.context.BatchReader;
+import gangway.engine.context.BatchSource;
+import gangway.engine.context.TaskContext;
+import gangway.engine.join.HashJoin;
+import gangway.engine.memory.TaskResources;
+import gangway.engine.operator.AssignShardOperator;
+import gangway.engine.operator.FilterOperator;
+import gangway.engine.operator.LimitOperator;
+import gangway.engine.operator.OutputOperator;
+import gangway.engine.operator.ProjectOperator;
+import gangway.engine.operator.ProjectSetOperator;
+import gangway.engine.pipeline.OperatorFactory;
+import gangway.engine.pipeline.Pipeline;
+import gangway.engine.pipeline.RangeReader;
+import gangway.engine.pipeline.Step;
+import gangway.engine.sort.SharedSort;
+import gangway.engine.vector.Columns;
+import gangway.expression.Expression;
+import gangway.expression.Expressions;
+import gangway.expression.evaluation.Evaluator;
+import gangway.plan.Partitioning;
+import gangway.plan.node.JoinKey;
+import gangway.plan.node.PlanNode;
+import gangway.plan.node.SortKey;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Translates a plan tree into the steps of a task, in dependency order. */
+final class StepPlanner {
+    private final TaskContext context;
+    private final TaskResources resources;
+    private final List<Step> steps = new ArrayList<>();
+
+    private StepPlanner(TaskContext context, TaskResources resources) {
+        this.context = context;
+        this.resources = resources;
+    }
+
+    static List<Step> planSteps(PlanNode root, Partitioning output, TaskContext context, TaskResources resources) {
+        List<DataType> types = (root instanceof PlanNode.TableWrite write ? write.input() : root).getOutputTypes();
+        StepPlanner planner = new StepPlanner(context, resources);
+        planner.addNode(root, List.of(), driver -> new OutputOperator(types, output, driver.sink()));
+        return planner.steps;
+    }
+
+    /** Appends the steps that push the rows of {@code node} to {@code consumer}. */
+    private void addNode(PlanNode node, List<RuntimeFilter> filters, OperatorFactory consumer) {
+        switch (node) {
+            case PlanNode.TableScan scan -> addSource(() -> RuntimeFilter.applyFilters(filters, scan), consumer);
+            case PlanNode.VirtualScan _, PlanNode.ExchangeSource _, PlanNode.ClientInput _ ->
+                addSource(() -> node, consumer);
+            case PlanNode.ValuesList values -> addValues(values, consumer);
+            case PlanNode.Filter filter ->
+                addFilter(filter, Columns.createRange(0, filter.getOutputTypes().size()), filters, consumer);
+            case PlanNode.Project project -> addProject(project, filters, consumer);
+            case PlanNode.Expand expand ->
+                addNode(
+                        expand.input(),
+                        List.of(),
+                        driver -> new ProjectOperator(expand.projections(), driver, consumer.createOperator(driver)));
+            case PlanNode.ProjectSet projectSet ->
+                addNode(
+                        projectSet.input(),
+                        List.of(),
+                        driver -> new ProjectSetOperator(projectSet, driver, consumer.createOperator(driver)));
+            case PlanNode.Join join -> addJoin(join, filters, consumer);
+            case PlanNode.Aggregate aggregate -> addAggregate(aggregate, filters, consumer);
+            case PlanNode.UnionAll union -> union.inputs().forEach(input -> addNode(input, filters, consumer));
+            case PlanNode.Window _ -> throw SqlException.createUnsupported("a window function");
+            case PlanNode.Sort sort -> addSort(sort.input(), sort.keys(), SharedSort.NO_LIMIT, consumer);
+            case PlanNode.TopN topN -> addSort(topN.input(), topN.keys(), topN.rowCount(), consumer);
+            case PlanNode.Limit limit -> {
+                AtomicLong inputRowCount = new AtomicLong();
+                addNode(
+                        limit.input(),
+                        List.of(),
+                        driver -> new LimitOperator(limit, inputRowCount, consumer.createOperator(driver)));
+            }
+            case PlanNode.AssignShard assignShard ->
+                addNode(
+                        assignShard.input(),
+                        List.of(),
+                        driver -> new AssignShardOperator(assignShard, consumer.createOperator(driver)));
+            case PlanNode.TableWrite write -> addNode(write.input(), List.of(), consumer);
+        }
+    }
+
+    private void addSource(Supplier<PlanNode> leaf, OperatorFactory consumer) {
+        AtomicReference<BatchSource> openSource = new AtomicReference<>();
+        steps.add(_ -> {
+            BatchSource source = context.openSource(leaf.get());
+            openSource.set(source);
+            return driver -> Pipeline.runPipeline(source.openReader(driver.context()), consumer, driver);
+        });
+        steps.add(Step.createSerial(_ -> requireNonNull(openSource.get()).finishReading()));
+    }
+
+    private void addValues(PlanNode.ValuesList values, OperatorFactory consumer) {
+        steps.add(Step.createSerial(driver -> {
+            BatchReader reader = new RangeReader(values.rows().size(), (startIndex, count) -> {
+                BatchBuilder builder = new BatchBuilder(values.types());
+                for (List<Expression> expressions : values.rows().subList(startIndex, startIndex + count)) {
+                    List<@Nullable Object> row = new ArrayList<>();
+                    expressions.forEach(
+                            expression -> row.add(Evaluator.evaluateConstant(expression, driver.context())));
+                    builder.appendRow(row);
+                }
+                return builder.build();
+            });
+            Pipeline.runPipeline(reader, consumer, driver);
+        }));
+    }
+
+    private void addFilter(
+            PlanNode.Filter filter, int[] outputColumns, List<RuntimeFilter> inputFilters, OperatorFactory consumer) {
+        List<DataType> types = filter.getOutputTypes();
+        addNode(
+                filter.input(),
+                inputFilters,
+                driver -> new FilterOperator(
+                        filter.condition(), types, outputColumns, driver, consumer.createOperator(driver)));
+    }
+
+    private void addProject(PlanNode.Project project, List<RuntimeFilter> filters, OperatorFactory consumer) {
+        List<Expression> expressions = new ArrayList<>(project.expressions());
+        List<RuntimeFilter> inputFilters = RuntimeFilter.mapColumns(
+                filters,
+                column -> expressions.get(column) instanceof Expression.ColumnReference reference
+                        ? reference.index()
+                        : RuntimeFilter.NO_COLUMN);
+        OperatorFactory projection =
+                driver -> new ProjectOperator(List.of(expressions), driver, consumer.createOperator(driver));
+        if (project.input() instanceof PlanNode.Filter filter) {
+            // The filter copies only the columns that the projection reads.
+            BitSet usedColumns = new BitSet();
+            expressions.forEach(expression -> usedColumns.or(Expressions.getColumnIndexes(expression)));
+            int[] columns = usedColumns.stream().toArray();
+            expressions.replaceAll(
+                    expression -> Expressions.remapColumns(expression, column -> Arrays.binarySearch(columns, column)));
+            addFilter(filter, columns, inputFilters, projection);
+        } else {
+            addNode(project.input(), inputFilters, projection);
+        }
+    }
+
+    private void addJoin(PlanNode.Join node, List<RuntimeFilter> filters, OperatorFactory consumer) {
+        HashJoin join = new HashJoin(node, resources);
+        // A filter reaches a side only if the join never pads that side, so dropping its rows creates no output row.
+        List<RuntimeFilter> probeFilters = new ArrayList<>();
+        List<RuntimeFilter> buildFilters = new ArrayList<>();
+        for (RuntimeFilter filter : RuntimeFilter.mapColumns(filters, node.outputColumns()::get)) {
+            int buildColumn = filter.column() - node.probe().getOutputTypes().size();
+            if (buildColumn < 0 && !node.type().emitsUnmatchedBuildRows()) {
+                probeFilters.add(filter);
+            } else if (buildColumn >= 0 && !node.type().emitsUnmatchedProbeRows()) {
+                buildFilters.add(new RuntimeFilter(buildColumn, filter.domain()));
+            }
+        }
+        for (JoinKey key : node.keys()) {
+            probeFilters.add(new RuntimeFilter(key.probeColumn(), () -> join.computeProbeDomain(key)));
+        }
+        addNode(node.build(), buildFilters, join::createBuildCollector);
+        steps.add(Step.createSerial(join::finishBuild));
+        addNode(node.probe(), probeFilters, driver -> join.createProbe(consumer, driver));
+        steps.add(_ -> join.startRemainingOutput(consumer));
+        steps.add(Step.createSerial(_ -> join.releaseTable()));
+    }
+
+    private void addAggregate(PlanNode.Aggregate node, List<RuntimeFilter> filters, OperatorFactory consumer) {
+        List<Integer> groupColumns = node.groupColumns();
+        List<RuntimeFilter> inputFilters = RuntimeFilter.mapColumns(
+                filters, column -> column < groupColumns.size() ? groupColumns.get(column) : RuntimeFilter.NO_COLUMN);
+        AggregationLayout layout = new AggregationLayout(node);
+        if (node.step() == PlanNode.Aggregate.Step.PARTIAL) {
+            addNode(node.input(), inputFilters, driver -> new PartialAggregation(layout, driver, consumer));
+            return;
+        }
+        SharedAggregation aggregation = new SharedAggregation(layout, resources);
+        addNode(node.input(), inputFilters, aggregation::createCollector);
+        steps.add(driver -> aggregation.startOutput(consumer, driver));
+    }
+
+    private void addSort(PlanNode input, List<SortKey> keys, long rowLimit, OperatorFactory consumer) {
+        SharedSort sort = new SharedSort(input.getOutputTypes(), keys, rowLimit);
+        addNode(input, List.of(), sort::createCollector);
+        steps.add(Step.createSerial(driver -> sort.emitRows(consumer, driver)));
+    }
+}

@@ -1,0 +1,65 @@
+package gangway.engine;
+
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.engine.context.BatchSink;
+import gangway.engine.context.DriverContext;
+import gangway.engine.context.TaskContext;
+import gangway.engine.memory.TaskResources;
+import gangway.engine.pipeline.Driver;
+import gangway.engine.pipeline.StepSequence;
+import gangway.plan.Partitioning;
+import gangway.plan.node.PlanNode;
+
+/**
+ * One execution of a plan tree, by any number of drivers. Thread-safe.
+ *
+ * <p>No work is assigned to a particular driver. One driver is enough, and more may join at any time, so a host can add
+ * drivers only to a task that turns out to be long and only while cores are idle.
+ */
+public final class TaskExecution implements AutoCloseable {
+    private final TaskResources resources;
+    private final StepSequence steps;
+
+    /**
+     * Prepares the task without calling {@code context}.
+     *
+     * @param root a tree without parameters. For a {@code TableWrite}, the sink receives the node's input rows.
+     */
+    public TaskExecution(PlanNode root, Partitioning output, TaskContext context) {
+        resources = new TaskResources(context);
+        steps = new StepSequence(StepPlanner.planSteps(root, output, context, resources));
+    }
+
+    /**
+     * Works on the task in the calling thread. A normal return means that the whole task has succeeded: every row has
+     * been written to some driver's sink, and no sink or reader is used again. If one driver throws, the others throw
+     * the same exception at their next checkpoint; the host must wake those that are blocked in a reader or sink.
+     */
+    public void runDriver(DriverContext context, BatchSink sink) {
+        try {
+            steps.runSteps(new Driver(context, sink, resources, steps));
+        } catch (RuntimeException | Error cause) {
+            RuntimeException failure = switch (cause) {
+                case RuntimeException exception -> exception;
+                case OutOfMemoryError _ ->
+                    new SqlException(SqlState.OUT_OF_MEMORY, "out of memory: " + cause.getMessage(), cause);
+                case StackOverflowError _ ->
+                    new SqlException(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded", cause);
+                default -> new SqlException(SqlState.INTERNAL_ERROR, "driver failed: " + cause, cause);
+            };
+            steps.recordFailure(failure);
+            throw failure;
+        }
+    }
+
+    public long getSpilledBytes() {
+        return resources.getSpilledBytes();
+    }
+
+    /** Releases the task's memory and deletes its spill files. Call it when no driver is running. */
+    @Override
+    public void close() {
+        resources.close();
+    }
+}

@@ -1,0 +1,71 @@
+package gangway.engine.accumulator;
+
+import gangway.columnar.DataType;
+import gangway.columnar.SqlException;
+import gangway.columnar.TypeKind;
+import gangway.plan.node.AggregateCall;
+
+/** Chooses the accumulator of a call. {@code DISTINCT}, {@code FILTER} and {@code ORDER BY} are left to the caller. */
+public final class Accumulators {
+    private Accumulators() {}
+
+    /**
+     * Returns a {@link MergeableAccumulator} if the function has state types. An ordered-set function expects each
+     * group's non-null values in order, with their count as an extra, last argument.
+     */
+    public static Accumulator create(AggregateCall call) {
+        DataType type = call.resultType();
+        return switch (call.function()) {
+            case COUNT -> new CountAccumulator();
+            case SUM -> createSum(type);
+            case AVG ->
+                new AverageAccumulator(call, createSum(call.getStateTypes().getFirst()));
+            case MIN, ANY_VALUE, BOOL_AND -> createExtremum(type, false);
+            case MAX, BOOL_OR -> createExtremum(type, true);
+            case BIT_AND -> new FoldAccumulator(type, (left, right) -> (Long) left & (Long) right);
+            case BIT_OR -> new FoldAccumulator(type, (left, right) -> (Long) left | (Long) right);
+            case BIT_XOR -> new FoldAccumulator(type, (left, right) -> (Long) left ^ (Long) right);
+            case VAR_SAMP, VAR_POP, STDDEV_SAMP, STDDEV_POP ->
+                type.kind() == TypeKind.NUMERIC ? new NumericVarianceAccumulator(call) : new MomentsAccumulator(call);
+            case CORR,
+                    COVAR_POP,
+                    COVAR_SAMP,
+                    REGR_AVGX,
+                    REGR_AVGY,
+                    REGR_COUNT,
+                    REGR_INTERCEPT,
+                    REGR_R2,
+                    REGR_SLOPE,
+                    REGR_SXX,
+                    REGR_SXY,
+                    REGR_SYY -> new MomentsAccumulator(call);
+            case STRING_AGG -> new StringConcatenationAccumulator(type);
+            case ARRAY_AGG -> new ArrayAccumulator(type);
+            case PERCENTILE_CONT -> new PercentileAccumulator(type, true);
+            case PERCENTILE_DISC -> new PercentileAccumulator(type, false);
+            case MODE -> new ModeAccumulator(type);
+        };
+    }
+
+    private static MergeableAccumulator createSum(DataType type) {
+        return switch (type.getRepresentation()) {
+            case LONG -> new ExactSumAccumulator(type);
+            case NUMERIC ->
+                type.hasFixedScale() ? new ExactSumAccumulator(type) : ExactSumAccumulator.createBoxedSum(type);
+            case DOUBLE -> new FloatSumAccumulator(type);
+            case OBJECT -> throw SqlException.createUnsupported("sum of intervals");
+            case TEXT -> throw new IllegalArgumentException("sum cannot have type " + type);
+        };
+    }
+
+    private static MergeableAccumulator createExtremum(DataType type, boolean isMaximum) {
+        return switch (type.getRepresentation()) {
+            case LONG, DOUBLE -> new PrimitiveExtremumAccumulator(type, isMaximum);
+            case TEXT -> new TextExtremumAccumulator(type, isMaximum);
+            case NUMERIC, OBJECT ->
+                type.hasFixedScale()
+                        ? new PrimitiveExtremumAccumulator(type, isMaximum)
+                        : PrimitiveExtremumAccumulator.createBoxedExtremum(type, isMaximum);
+        };
+    }
+}

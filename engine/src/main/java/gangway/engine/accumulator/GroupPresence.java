@@ -1,0 +1,61 @@
+package gangway.engine.accumulator;
+
+import gangway.engine.vector.Scratch;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Records which groups have received a non-null value. It costs nothing per row while all of them have. */
+final class GroupPresence {
+    private boolean[] hasValue = {};
+    private boolean[] nullSlice = {};
+    private int groupCount;
+    private int firstEmptyGroup;
+
+    void growGroups(int newGroupCount) {
+        if (newGroupCount > hasValue.length) {
+            hasValue = Arrays.copyOf(hasValue, LongStates.computeCapacity(hasValue.length, newGroupCount));
+        }
+        groupCount = newGroupCount;
+    }
+
+    void markGroups(int[] groups, boolean @Nullable [] nulls, int rowCount) {
+        if (firstEmptyGroup == groupCount) {
+            return;
+        }
+        boolean[] flags = hasValue;
+        if (nulls == null) {
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                flags[groups[rowIndex]] = true;
+            }
+        } else {
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                flags[groups[rowIndex]] |= !nulls[rowIndex];
+            }
+        }
+        while (firstEmptyGroup < groupCount && flags[firstEmptyGroup]) {
+            firstEmptyGroup++;
+        }
+    }
+
+    /** Returns a reused array with a flag set for each group without a value, or null if there is none. */
+    boolean @Nullable [] getNulls(int startGroup, int count) {
+        if (startGroup + count <= firstEmptyGroup) {
+            return null;
+        }
+        nullSlice = Scratch.ensureLength(nullSlice, count);
+        for (int index = 0; index < count; index++) {
+            nullSlice[index] = !hasValue[startGroup + index];
+        }
+        return nullSlice;
+    }
+
+    void clear() {
+        Arrays.fill(hasValue, 0, groupCount, false);
+        groupCount = 0;
+        firstEmptyGroup = 0;
+    }
+
+    long getRetainedBytes() {
+        return hasValue.length;
+    }
+}

@@ -1,0 +1,156 @@
+package gangway.engine.accumulator;
+
+import gangway.columnar.DoubleVector;
+import gangway.columnar.Vector;
+import gangway.columnar.VectorBuilder;
+import gangway.expression.AggregateFunction;
+import gangway.plan.node.AggregateCall;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes the statistical aggregates of one float x, or of a pair (y, x).
+ *
+ * <p>The state is the count, the sums, and the sums of squared deviations from the mean. The Youngs-Cramer recurrence
+ * updates it without the cancellation that a plain sum of squares suffers.
+ */
+final class MomentsAccumulator extends ObjectStateAccumulator<double[]> implements MergeableAccumulator {
+    private static final int COUNT = 0;
+    private static final int SUM_X = 1;
+    private static final int SQUARES_X = 2;
+    private static final int SUM_Y = 3;
+    private static final int SQUARES_Y = 4;
+    private static final int PRODUCTS = 5;
+
+    private final AggregateFunction function;
+    private final int stateLength;
+    private final boolean isPair;
+
+    MomentsAccumulator(AggregateCall call) {
+        super(call.resultType());
+        function = call.function();
+        stateLength = call.getStateTypes().size();
+        isPair = stateLength > PRODUCTS;
+    }
+
+    @Override
+    double @Nullable [] addRow(double @Nullable [] previous, Vector[] arguments, int rowIndex) {
+        Vector xValues = arguments[arguments.length - 1];
+        if (xValues.isNull(rowIndex) || arguments[0].isNull(rowIndex)) {
+            return previous;
+        }
+        double[] state = previous == null ? new double[stateLength] : previous;
+        double count = ++state[COUNT];
+        double x = getDouble(xValues, rowIndex);
+        double deviationX = x * count - addChecked(state, SUM_X, x);
+        if (!isPair) {
+            addDeviation(state, SQUARES_X, deviationX * deviationX / Math.max(1, count * (count - 1)), deviationX);
+            return state;
+        }
+        double y = getDouble(arguments[0], rowIndex);
+        double deviationY = y * count - addChecked(state, SUM_Y, y);
+        double weight = 1 / Math.max(1, count * (count - 1));
+        addDeviation(state, SQUARES_X, deviationX * deviationX * weight, deviationX);
+        addDeviation(state, SQUARES_Y, deviationY * deviationY * weight, deviationY);
+        addDeviation(state, PRODUCTS, deviationX * deviationY * weight, deviationX + deviationY);
+        return state;
+    }
+
+    @Override
+    public void addStates(int[] groups, Vector[] states, int rowCount) {
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            double[] other = new double[stateLength];
+            for (int index = 0; index < stateLength; index++) {
+                other[index] = getDouble(states[index], rowIndex);
+            }
+            if (other[COUNT] > 0) {
+                double[] state = getState(groups[rowIndex]);
+                setState(groups[rowIndex], state == null ? other : mergeStates(state, other));
+            }
+        }
+    }
+
+    @Override
+    public Vector[] getStates(int startGroup, int count) {
+        Vector[] columns = new Vector[stateLength];
+        for (int index = 0; index < stateLength; index++) {
+            double[] values = new double[count];
+            for (int rowIndex = 0; rowIndex < count; rowIndex++) {
+                double[] state = getState(startGroup + rowIndex);
+                values[rowIndex] = state == null ? 0 : state[index];
+            }
+            columns[index] = new DoubleVector(values, null);
+        }
+        return columns;
+    }
+
+    @Override
+    void appendEmptyResult(VectorBuilder results) {
+        results.appendValue(function == AggregateFunction.REGR_COUNT ? 0L : null);
+    }
+
+    @Override
+    void appendResult(double[] state, VectorBuilder results) {
+        double count = state[COUNT];
+        double squaresX = state[SQUARES_X];
+        Object result = switch (function) {
+            case VAR_POP -> squaresX / count;
+            case VAR_SAMP -> count < 2 ? null : squaresX / (count - 1);
+            case STDDEV_POP -> Math.sqrt(squaresX / count);
+            case STDDEV_SAMP -> count < 2 ? null : Math.sqrt(squaresX / (count - 1));
+            case REGR_COUNT -> (long) count;
+            case REGR_AVGX -> state[SUM_X] / count;
+            case REGR_AVGY -> state[SUM_Y] / count;
+            case REGR_SXX -> squaresX;
+            case REGR_SYY -> state[SQUARES_Y];
+            case REGR_SXY -> state[PRODUCTS];
+            case COVAR_POP -> state[PRODUCTS] / count;
+            case COVAR_SAMP -> count < 2 ? null : state[PRODUCTS] / (count - 1);
+            case CORR ->
+                squaresX == 0 || state[SQUARES_Y] == 0
+                        ? null
+                        : state[PRODUCTS] / Math.sqrt(squaresX * state[SQUARES_Y]);
+            case REGR_R2 -> squaresX == 0 ? null : computeDetermination(state);
+            case REGR_SLOPE -> squaresX == 0 ? null : state[PRODUCTS] / squaresX;
+            case REGR_INTERCEPT ->
+                squaresX == 0 ? null : (state[SUM_Y] - state[SUM_X] * state[PRODUCTS] / squaresX) / count;
+            default -> throw new IllegalArgumentException("function is not statistical: " + function);
+        };
+        results.appendValue(result);
+    }
+
+    private double[] mergeStates(double[] state, double[] other) {
+        double weight = state[COUNT] * other[COUNT] / (state[COUNT] + other[COUNT]);
+        double deviationX = state[SUM_X] / state[COUNT] - other[SUM_X] / other[COUNT];
+        addDeviation(state, SQUARES_X, other[SQUARES_X] + deviationX * deviationX * weight, deviationX);
+        if (isPair) {
+            double deviationY = state[SUM_Y] / state[COUNT] - other[SUM_Y] / other[COUNT];
+            addDeviation(state, SQUARES_Y, other[SQUARES_Y] + deviationY * deviationY * weight, deviationY);
+            addDeviation(state, PRODUCTS, other[PRODUCTS] + deviationX * deviationY * weight, deviationX + deviationY);
+            addChecked(state, SUM_Y, other[SUM_Y]);
+        }
+        addChecked(state, SUM_X, other[SUM_X]);
+        state[COUNT] += other[COUNT];
+        return state;
+    }
+
+    private static double computeDetermination(double[] state) {
+        return state[SQUARES_Y] == 0 ? 1 : state[PRODUCTS] * state[PRODUCTS] / (state[SQUARES_X] * state[SQUARES_Y]);
+    }
+
+    /** Adds {@code term}, which was computed from {@code deviation}. An infinite or NaN input makes the sum NaN. */
+    private static void addDeviation(double[] state, int index, double term, double deviation) {
+        state[index] = Double.isFinite(deviation) ? state[index] + term : Double.NaN;
+        if (Double.isInfinite(state[index])) {
+            throw FloatSumAccumulator.createOverflow();
+        }
+    }
+
+    private static double addChecked(double[] state, int index, double value) {
+        state[index] = FloatSumAccumulator.addChecked(state[index], value);
+        return state[index];
+    }
+
+    private static double getDouble(Vector vector, int rowIndex) {
+        return ((DoubleVector) vector).values()[rowIndex];
+    }
+}

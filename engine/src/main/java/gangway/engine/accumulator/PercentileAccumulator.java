@@ -1,0 +1,74 @@
+package gangway.engine.accumulator;
+
+import static java.util.Objects.requireNonNull;
+
+import gangway.columnar.DataType;
+import gangway.columnar.DoubleVector;
+import gangway.columnar.Interval;
+import gangway.columnar.LongVector;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.columnar.Values;
+import gangway.columnar.Vector;
+import gangway.columnar.VectorBuilder;
+import org.jspecify.annotations.Nullable;
+
+/** Computes {@code percentile_cont} or {@code percentile_disc} from sorted rows of (value, fraction, group size). */
+final class PercentileAccumulator extends ObjectStateAccumulator<PercentileAccumulator.State> {
+    static final class State {
+        /** The 0-based, possibly fractional, position of the result among the group's values. */
+        double position;
+
+        long valueCount;
+
+        @Nullable
+        Object result;
+    }
+
+    private final boolean isContinuous;
+
+    PercentileAccumulator(DataType resultType, boolean isContinuous) {
+        super(resultType);
+        this.isContinuous = isContinuous;
+    }
+
+    @Override
+    @Nullable
+    State addRow(@Nullable State previous, Vector[] arguments, int rowIndex) {
+        if (arguments[1].isNull(rowIndex)) {
+            return previous;
+        }
+        State state = previous == null ? createState(arguments, rowIndex) : previous;
+        long valueIndex = state.valueCount++;
+        if (Math.abs(valueIndex - state.position) < 1) {
+            Object value = requireNonNull(Values.getValue(resultType, arguments[0], rowIndex));
+            state.result = state.result == null ? value : interpolateValues(state.result, value, state.position % 1);
+        }
+        return state;
+    }
+
+    @Override
+    void appendResult(State state, VectorBuilder results) {
+        results.appendValue(state.result);
+    }
+
+    private State createState(Vector[] arguments, int rowIndex) {
+        double fraction = ((DoubleVector) arguments[1]).values()[rowIndex];
+        if (!(fraction >= 0 && fraction <= 1)) {
+            throw new SqlException(
+                    SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+                    "percentile value %s is not between 0 and 1".formatted(fraction));
+        }
+        long groupSize = ((LongVector) arguments[2]).values()[rowIndex];
+        State state = new State();
+        state.position = isContinuous ? fraction * (groupSize - 1) : Math.max(0, Math.ceil(fraction * groupSize) - 1);
+        return state;
+    }
+
+    private static Object interpolateValues(Object lower, Object upper, double proportion) {
+        if (lower instanceof Interval) {
+            throw SqlException.createUnsupported("percentile_cont of intervals");
+        }
+        return (Double) lower + proportion * ((Double) upper - (Double) lower);
+    }
+}

@@ -1,0 +1,101 @@
+package gangway.engine.accumulator;
+
+import gangway.columnar.DataType;
+import gangway.columnar.DoubleVector;
+import gangway.columnar.LongVector;
+import gangway.columnar.TypeKind;
+import gangway.columnar.Values;
+import gangway.columnar.Vector;
+import gangway.engine.vector.Scratch;
+import gangway.engine.vector.Selections;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes min or max of integers, floats or fixed-scale numerics as the maximum of an order-preserving 64-bit image,
+ * which is inverted for min.
+ */
+final class PrimitiveExtremumAccumulator extends PrimitiveAccumulator {
+    private final DataType type;
+    private final long inversion;
+    /** Receives the batches of numerics that do not fit in 64 bits. */
+    private final FoldAccumulator boxedExtrema;
+
+    private long[] floatImages = {};
+    private double[] floatResults = {};
+
+    PrimitiveExtremumAccumulator(DataType type, boolean isMaximum) {
+        super(Long.MIN_VALUE);
+        this.type = type;
+        inversion = isMaximum ? 0 : -1;
+        boxedExtrema = createBoxedExtremum(type, isMaximum);
+    }
+
+    static FoldAccumulator createBoxedExtremum(DataType type, boolean isMaximum) {
+        int sign = isMaximum ? 1 : -1;
+        return new FoldAccumulator(type, (left, right) -> sign * Values.compareValues(left, right) > 0 ? left : right);
+    }
+
+    @Override
+    public void addValues(int[] groups, Vector[] arguments, int rowCount) {
+        if (arguments[0] instanceof LongVector longs) {
+            addImages(groups, longs.values(), longs.nulls(), rowCount);
+        } else if (arguments[0] instanceof DoubleVector doubles) {
+            floatImages = Scratch.ensureLength(floatImages, rowCount);
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                floatImages[rowIndex] = invertIfNegative(Double.doubleToLongBits(doubles.values()[rowIndex]));
+            }
+            addImages(groups, floatImages, doubles.nulls(), rowCount);
+        } else {
+            boxedExtrema.addValues(groups, arguments, rowCount);
+        }
+    }
+
+    @Override
+    public Vector getResults(int startGroup, int count) {
+        long[] images = states.copyRange(startGroup, count);
+        for (int index = 0; index < count; index++) {
+            images[index] ^= inversion;
+        }
+        boolean[] nulls = presence.getNulls(startGroup, count);
+        // The initial state is an extreme value, which would widen the encoding of the batch.
+        for (int index = 0; nulls != null && index < count; index++) {
+            images[index] &= Selections.getValueMask(nulls[index]);
+        }
+        if (type.getRepresentation() != TypeKind.Representation.DOUBLE) {
+            return boxedExtrema.combineResults(startGroup, count, new LongVector(images, nulls));
+        }
+        floatResults = Scratch.ensureLength(floatResults, count);
+        for (int index = 0; index < count; index++) {
+            floatResults[index] = Double.longBitsToDouble(invertIfNegative(images[index]));
+        }
+        return new DoubleVector(floatResults, nulls);
+    }
+
+    @Override
+    public void clear() {
+        super.clear();
+        boxedExtrema.clear();
+    }
+
+    @Override
+    public long getRetainedBytes() {
+        return super.getRetainedBytes() + boxedExtrema.getRetainedBytes();
+    }
+
+    private void addImages(int[] groups, long[] images, boolean @Nullable [] nulls, int rowCount) {
+        long[] maxima = states.getValues();
+        presence.markGroups(groups, nulls, rowCount);
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            long image = images[rowIndex] ^ inversion;
+            if (nulls != null) {
+                image = ((image ^ Long.MIN_VALUE) & Selections.getValueMask(nulls[rowIndex])) ^ Long.MIN_VALUE;
+            }
+            maxima[groups[rowIndex]] = Math.max(maxima[groups[rowIndex]], image);
+        }
+    }
+
+    /** Converts between a double's bits and its image, in either direction. Unlike a sort key it preserves -0.0. */
+    private static long invertIfNegative(long bits) {
+        return bits ^ ((bits >> 63) >>> 1);
+    }
+}

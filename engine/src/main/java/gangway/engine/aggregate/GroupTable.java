@@ -1,0 +1,147 @@
+package gangway.engine.aggregate;
+
+import gangway.columnar.Batch;
+import gangway.columnar.Vector;
+import gangway.engine.accumulator.Accumulator;
+import gangway.engine.accumulator.Accumulators;
+import gangway.engine.accumulator.ArgumentBinding;
+import gangway.engine.accumulator.MergeableAccumulator;
+import gangway.engine.context.BatchReader;
+import gangway.engine.key.KeyFinder;
+import gangway.engine.key.KeyTable;
+import gangway.engine.memory.MemoryReservation;
+import gangway.engine.pipeline.Driver;
+import gangway.engine.pipeline.Pipeline;
+import gangway.engine.pipeline.RangeReader;
+import gangway.engine.vector.Columns;
+import gangway.engine.vector.Scratch;
+import gangway.engine.vector.Selections;
+import gangway.plan.node.AggregateCall;
+import java.util.Arrays;
+
+/** The groups of one driver or one partition, with the state of every call. Not thread-safe. */
+final class GroupTable {
+    private final AggregationLayout layout;
+    private final KeyTable keys;
+    private final Accumulator[] accumulators;
+    private final ArgumentBinding[] bindings;
+    private final MemoryReservation memory;
+    private int[] groups = {};
+
+    GroupTable(AggregationLayout layout, Driver driver) {
+        this.layout = layout;
+        keys = new KeyTable(layout.keyTypes);
+        memory = driver.resources().createReservation();
+        accumulators = new Accumulator[layout.calls.size()];
+        bindings = new ArgumentBinding[accumulators.length];
+        for (int callIndex = 0; callIndex < accumulators.length; callIndex++) {
+            AggregateCall call = layout.calls.get(callIndex);
+            bindings[callIndex] = new ArgumentBinding(call, layout.inputTypes);
+            accumulators[callIndex] = call.isDecomposable()
+                    ? Accumulators.create(call)
+                    : new SortedInputAccumulator(call, bindings[callIndex].getArgumentTypes(), driver);
+            accumulators[callIndex].growGroups(getGroupCount());
+        }
+    }
+
+    /** Without key columns there is one group, even before the first row. */
+    int getGroupCount() {
+        return layout.keyTypes.isEmpty() ? 1 : keys.getKeyCount();
+    }
+
+    /** Adds rows of the plan node's input. */
+    void addInput(Batch batch) {
+        if (layout.hasStateInput) {
+            addStateRows(batch);
+            return;
+        }
+        assignGroups(batch, layout.inputKeyColumns);
+        for (int callIndex = 0; callIndex < accumulators.length; callIndex++) {
+            bindings[callIndex].addRows(accumulators[callIndex], groups, batch);
+        }
+    }
+
+    void addStateRows(Batch batch) {
+        assignGroups(batch, layout.stateKeyColumns);
+        for (int callIndex = 0; callIndex < accumulators.length; callIndex++) {
+            ((MergeableAccumulator) accumulators[callIndex])
+                    .addStates(groups, Columns.selectColumns(batch, layout.stateColumns[callIndex]), batch.rowCount());
+        }
+    }
+
+    /** Returns one state row for each input row. A table that is used for this must hold no groups. */
+    Batch convertToStateRows(Batch batch) {
+        if (layout.hasStateInput) {
+            return batch;
+        }
+        for (int callIndex = 0; callIndex < accumulators.length; callIndex++) {
+            accumulators[callIndex].clear();
+            accumulators[callIndex].growGroups(batch.rowCount());
+            bindings[callIndex].addRows(accumulators[callIndex], Selections.getIdentity(), batch);
+        }
+        return createStateRows(Columns.selectColumns(batch, layout.inputKeyColumns), 0, batch.rowCount());
+    }
+
+    /** Reserves the memory to hold the groups and to grow their arrays; returns false if the table must not grow. */
+    boolean tryReserveMemory() {
+        long retainedBytes = keys.getRetainedBytes();
+        for (Accumulator accumulator : accumulators) {
+            retainedBytes += accumulator.getRetainedBytes();
+        }
+        return memory.tryResize(2 * retainedBytes);
+    }
+
+    /** Returns a finder of the groups. Afterwards only rows of existing groups may be added. */
+    KeyFinder createFinder() {
+        return keys.createFinder();
+    }
+
+    /** Pushes the state rows to {@code consumer}, and releases the table. */
+    void moveGroups(Pipeline consumer) {
+        Pipeline.transferBatches(readStateRows(), consumer);
+        release();
+    }
+
+    BatchReader readStateRows() {
+        return new RangeReader(
+                getGroupCount(),
+                (startGroup, count) -> createStateRows(keys.getKeys(startGroup, count), startGroup, count));
+    }
+
+    BatchReader readResults() {
+        return new RangeReader(getGroupCount(), (startGroup, count) -> {
+            Vector[] results = new Vector[accumulators.length];
+            Arrays.setAll(results, callIndex -> accumulators[callIndex].getResults(startGroup, count));
+            return new Batch(count, Columns.concatenateColumns(keys.getKeys(startGroup, count), results));
+        });
+    }
+
+    /** Frees the reservations and files. The table must not be used again. */
+    void release() {
+        memory.release();
+        for (Accumulator accumulator : accumulators) {
+            if (accumulator instanceof SortedInputAccumulator) {
+                accumulator.clear();
+            }
+        }
+    }
+
+    private void assignGroups(Batch batch, int[] keyColumns) {
+        groups = Scratch.ensureLength(groups, batch.rowCount());
+        if (keyColumns.length > 0) {
+            keys.insertKeys(Columns.selectColumns(batch, keyColumns), batch.rowCount(), groups);
+            for (Accumulator accumulator : accumulators) {
+                accumulator.growGroups(keys.getKeyCount());
+            }
+        }
+    }
+
+    private Batch createStateRows(Vector[] keyColumns, int startGroup, int count) {
+        Vector[] columns = Arrays.copyOf(keyColumns, layout.stateRowTypes.size());
+        for (int callIndex = 0; callIndex < accumulators.length; callIndex++) {
+            Vector[] states = ((MergeableAccumulator) accumulators[callIndex]).getStates(startGroup, count);
+            System.arraycopy(states, 0, columns, layout.stateColumns[callIndex][0], states.length);
+        }
+        return new Batch(count, columns);
+    }
+}

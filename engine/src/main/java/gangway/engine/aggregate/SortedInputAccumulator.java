@@ -1,0 +1,155 @@
+package gangway.engine.aggregate;
+
+import com.google.common.primitives.Longs;
+import gangway.columnar.Batch;
+import gangway.columnar.DataType;
+import gangway.columnar.LongVector;
+import gangway.columnar.Vector;
+import gangway.engine.accumulator.Accumulator;
+import gangway.engine.accumulator.Accumulators;
+import gangway.engine.context.BatchReader;
+import gangway.engine.memory.MemoryReservation;
+import gangway.engine.pipeline.Driver;
+import gangway.engine.sort.ExternalSorter;
+import gangway.engine.sort.RowComparator;
+import gangway.engine.vector.BatchBuffer;
+import gangway.engine.vector.BatchGatherer;
+import gangway.engine.vector.Columns;
+import gangway.engine.vector.Scratch;
+import gangway.expression.AggregateFunction;
+import gangway.plan.node.AggregateCall;
+import gangway.plan.node.SortKey;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Evaluates a call that needs all rows of a group together: {@code DISTINCT}, {@code ORDER BY}, or a function without
+ * a bounded state. It sorts the rows by group, on disk if necessary, and passes them to the function's accumulator one
+ * batch of groups at a time. Results must therefore be requested once, in group order.
+ */
+final class SortedInputAccumulator implements Accumulator {
+    private final AggregateCall call;
+    private final Driver driver;
+    private final int argumentCount;
+    /** The arguments, the {@code ORDER BY} values, and the group id. */
+    private final List<DataType> rowTypes;
+
+    private final ExternalSorter sorter;
+    private final RowComparator comparator;
+    private final Accumulator function;
+    private final MemoryReservation functionMemory;
+    private final BatchGatherer argumentGatherer;
+    private long[] groupSizes = {};
+    private long[] rowValues = {};
+    private int[] selection = {};
+    private int[] selectedGroups = {};
+    private @Nullable BatchReader sortedRows;
+    private @Nullable Batch currentBatch;
+    private int currentRow;
+    private @Nullable Batch lastRowOfPreviousBatch;
+
+    /** {@code boundTypes} are the types of the arguments, followed by those of the {@code ORDER BY} values. */
+    SortedInputAccumulator(AggregateCall call, List<DataType> boundTypes, Driver driver) {
+        this.call = call;
+        this.driver = driver;
+        argumentCount = call.argumentColumns().size();
+        rowTypes = Columns.concatenateTypes(boundTypes, List.of(DataType.INTEGER));
+        List<SortKey> keys = new ArrayList<>(List.of(new SortKey(boundTypes.size(), false, false)));
+        for (int index = 0; index < call.orderBy().size(); index++) {
+            SortKey key = call.orderBy().get(index);
+            keys.add(new SortKey(argumentCount + index, key.isDescending(), key.isNullsFirst()));
+        }
+        for (int index = 0; call.isDistinct() && index < argumentCount; index++) {
+            keys.add(new SortKey(index, false, false));
+        }
+        sorter = new ExternalSorter(rowTypes, keys, driver.resources());
+        comparator = new RowComparator(rowTypes, keys);
+        function = Accumulators.create(call);
+        functionMemory = driver.resources().createReservation();
+        argumentGatherer = new BatchGatherer(boundTypes.subList(0, argumentCount));
+    }
+
+    @Override
+    public void growGroups(int groupCount) {
+        groupSizes = Longs.ensureCapacity(groupSizes, groupCount, groupCount);
+    }
+
+    @Override
+    public void addValues(int[] groups, Vector[] arguments, int rowCount) {
+        boolean skipsNulls = argumentCount > 0 && call.function() != AggregateFunction.ARRAY_AGG;
+        rowValues = Scratch.ensureLength(rowValues, rowCount);
+        selection = Scratch.ensureLength(selection, rowCount);
+        int selectedCount = 0;
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            if (!skipsNulls || !arguments[0].isNull(rowIndex)) {
+                rowValues[rowIndex] = groups[rowIndex];
+                groupSizes[groups[rowIndex]]++;
+                selection[selectedCount++] = rowIndex;
+            }
+        }
+        Batch rows = new Batch(rowCount, Columns.concatenateColumns(arguments, new LongVector(rowValues, null)));
+        sorter.addRows(rows, selection, selectedCount, driver);
+    }
+
+    @Override
+    public Vector getResults(int startGroup, int count) {
+        if (sortedRows == null) {
+            sortedRows = sorter.readSorted(driver);
+            currentBatch = sortedRows.readBatch();
+        }
+        function.clear();
+        function.growGroups(count);
+        while (currentBatch != null && addSortedRows(currentBatch, startGroup, count)) {
+            lastRowOfPreviousBatch = BatchBuffer.copyRow(rowTypes, currentBatch, currentRow - 1);
+            currentBatch = sortedRows.readBatch();
+            currentRow = 0;
+            driver.checkpoint();
+        }
+        return function.getResults(0, count);
+    }
+
+    @Override
+    public void clear() {
+        sorter.release();
+        functionMemory.release();
+    }
+
+    /** Excludes the sorter and the function, which have their own reservations. */
+    @Override
+    public long getRetainedBytes() {
+        return (long) Long.BYTES * groupSizes.length;
+    }
+
+    /** Passes on the next rows of the {@code count} groups, and returns whether that exhausted {@code batch}. */
+    private boolean addSortedRows(Batch batch, int startGroup, int count) {
+        long[] groups = ((LongVector) batch.getColumn(rowTypes.size() - 1)).values();
+        selection = Scratch.ensureLength(selection, batch.rowCount());
+        selectedGroups = Scratch.ensureLength(selectedGroups, batch.rowCount());
+        rowValues = Scratch.ensureLength(rowValues, batch.rowCount());
+        int selectedCount = 0;
+        for (; currentRow < batch.rowCount() && groups[currentRow] < (long) startGroup + count; currentRow++) {
+            if (!call.isDistinct() || !isDuplicate(batch, currentRow)) {
+                int group = (int) groups[currentRow];
+                selectedGroups[selectedCount] = group - startGroup;
+                rowValues[selectedCount] = groupSizes[group];
+                selection[selectedCount++] = currentRow;
+            }
+        }
+        Vector[] arguments = argumentGatherer
+                .gatherRows(batch.columns(), selection, selectedCount)
+                .columns();
+        if (call.function().isOrderedSet()) {
+            arguments = Columns.concatenateColumns(arguments, new LongVector(rowValues, null));
+        }
+        function.addValues(selectedGroups, arguments, selectedCount);
+        functionMemory.resize(function.getRetainedBytes());
+        return currentRow == batch.rowCount();
+    }
+
+    private boolean isDuplicate(Batch batch, int rowIndex) {
+        return rowIndex > 0
+                ? comparator.compareRows(batch, rowIndex - 1, batch, rowIndex) == 0
+                : lastRowOfPreviousBatch != null && comparator.compareRows(lastRowOfPreviousBatch, 0, batch, 0) == 0;
+    }
+}

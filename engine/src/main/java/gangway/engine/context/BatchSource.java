@@ -1,0 +1,39 @@
+package gangway.engine.context;
+
+import gangway.columnar.Batch;
+import gangway.columnar.DataType;
+import gangway.engine.vector.RowBuffer;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/** The rows of a plan leaf, which the drivers of a task share. Thread-safe. */
+@FunctionalInterface
+public interface BatchSource {
+    /** Returns a source of {@code batches}, which may have any row count and must not change afterwards. */
+    static BatchSource fromBatches(List<DataType> types, List<Batch> batches) {
+        Queue<Batch> queue = new ConcurrentLinkedQueue<>();
+        for (Batch batch : batches) {
+            if (batch.rowCount() <= Batch.MAX_ROW_COUNT) {
+                queue.add(batch);
+            } else {
+                RowBuffer rows = new RowBuffer(types);
+                rows.appendBatch(batch);
+                queue.addAll(rows.removeBatches());
+            }
+        }
+        return _ -> queue::poll;
+    }
+
+    /**
+     * Returns a reader for the calling driver. Each row goes to exactly one reader. Any number of drivers may open one,
+     * so a reader ends only when every remaining row belongs to another open reader.
+     */
+    BatchReader openReader(DriverContext driver);
+
+    /**
+     * Called once when no reader will be used again, unless the task fails. Rows that are still unread are not needed,
+     * because a limit is reached or a join cannot match.
+     */
+    default void finishReading() {}
+}

@@ -1,0 +1,10 @@
+package gangway.engine.context;
+
+import gangway.expression.EvaluationContext;
+import java.util.concurrent.CountDownLatch;
+
+/** The services of one driver's thread. The engine calls {@link #checkpoint} at least once per batch. */
+public interface DriverContext extends EvaluationContext {
+    /** Waits for another driver of the task to open {@code latch}, without holding a core. May throw if canceled. */
+    void awaitLatch(CountDownLatch latch);
+}

@@ -1,0 +1,24 @@
+package gangway.engine.context;
+
+import gangway.plan.node.PlanNode;
+import java.nio.file.Path;
+
+/** The services that all drivers of a task share. Called from any of them. */
+public interface TaskContext {
+    /**
+     * Opens a {@code TableScan}, {@code VirtualScan}, {@code ExchangeSource} or {@code ClientInput}. Called once for each
+     * leaf of a task that succeeds, one leaf at a time.
+     *
+     * <p>A {@code TableScan} is a copy of the plan's node with the task's runtime filters appended to its domains, so a
+     * column may have several.
+     */
+    BatchSource openSource(PlanNode leaf);
+
+    Quota getMemoryQuota();
+
+    /** Returns the quota for spill files. Called only by a task that spills, as is {@link #getSpillDirectory}. */
+    Quota getDiskQuota();
+
+    /** Returns an existing directory. The engine deletes the files that it creates. */
+    Path getSpillDirectory();
+}

@@ -1,0 +1,83 @@
+package gangway.engine.join;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.primitives.Ints;
+import gangway.columnar.DataType;
+import gangway.columnar.TypeKind;
+import gangway.expression.Expression;
+import gangway.expression.Expressions;
+import gangway.plan.node.JoinKey;
+import gangway.plan.node.JoinType;
+import gangway.plan.node.PlanNode;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The columns of a join, derived once from its plan node. Immutable. */
+final class JoinLayout {
+    final JoinType type;
+    final List<JoinKey> keys;
+    /** The keys that a probe row shares with every build row that can affect its result. */
+    final List<JoinKey> candidateKeys;
+
+    final List<DataType> probeTypes;
+    final List<DataType> buildTypes;
+    final int[] outputColumns;
+    /** The indexes, among the probe and build columns, of the columns that {@link #residual} refers to by position. */
+    final int[] residualColumns;
+
+    final @Nullable Expression residual;
+
+    JoinLayout(PlanNode.Join node) {
+        type = node.type();
+        keys = node.keys();
+        candidateKeys = type == JoinType.NULL_AWARE_MARK ? keys.subList(0, keys.size() - 1) : keys;
+        probeTypes = node.probe().getOutputTypes();
+        buildTypes = node.build().getOutputTypes();
+        outputColumns = Ints.toArray(node.outputColumns());
+        Expression condition = node.residual();
+        int[] columns = condition == null
+                ? new int[0]
+                : Expressions.getColumnIndexes(condition).stream().toArray();
+        residualColumns = columns;
+        residual =
+                condition == null ? null : Expressions.remapColumns(condition, index -> Ints.indexOf(columns, index));
+        for (JoinKey key : keys) {
+            DataType probeType = probeTypes.get(key.probeColumn());
+            DataType buildType = buildTypes.get(key.buildColumn());
+            checkArgument(
+                    probeType.getRepresentation() == buildType.getRepresentation()
+                            && (probeType.kind() != TypeKind.NUMERIC || probeType.scale() == buildType.scale()),
+                    "join key types must have one representation and scale, got %s and %s",
+                    probeType,
+                    buildType);
+        }
+    }
+
+    static int[] getColumns(List<JoinKey> keys, ToIntFunction<JoinKey> side) {
+        int[] columns = new int[keys.size()];
+        Arrays.setAll(columns, keyIndex -> side.applyAsInt(keys.get(keyIndex)));
+        return columns;
+    }
+
+    boolean emitsPairs() {
+        return type == JoinType.INNER || type == JoinType.LEFT || type == JoinType.RIGHT || type == JoinType.FULL;
+    }
+
+    /** Returns whether the output depends on which probe rows have a match. */
+    boolean tracksProbeRows() {
+        return type.emitsUnmatchedProbeRows() || type == JoinType.SEMI;
+    }
+
+    /** Returns whether the output depends on which build rows have a match. */
+    boolean tracksBuildRows() {
+        return type.emitsUnmatchedBuildRows() || type == JoinType.RIGHT_SEMI;
+    }
+
+    /** Returns whether matching pairs must be enumerated; otherwise it is enough to know which keys match. */
+    boolean needsPairs() {
+        return emitsPairs() || residual != null;
+    }
+}

@@ -1,0 +1,93 @@
+package gangway.engine.join;
+
+import static java.util.Objects.requireNonNull;
+
+import gangway.columnar.Batch;
+import gangway.columnar.DataType;
+import gangway.columnar.Gatherer;
+import gangway.columnar.Vector;
+import gangway.columnar.VectorBuilder;
+import gangway.engine.vector.Columns;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Assembles batches from columns of probe rows, columns of build rows, and the mark. Confined to one driver. */
+final class JoinProjection {
+    private final int[] columns;
+    private final int probeColumnCount;
+    private final int markColumn;
+    private final DataType[] types;
+    private final Gatherer[] gatherers;
+    private final @Nullable VectorBuilder[] nullColumns;
+
+    /** {@code columns} indexes the probe columns, followed by the build columns, followed by the mark. */
+    JoinProjection(JoinLayout layout, int[] columns) {
+        this.columns = columns;
+        probeColumnCount = layout.probeTypes.size();
+        markColumn = probeColumnCount + layout.buildTypes.size();
+        List<DataType> inputTypes = Columns.concatenateTypes(layout.probeTypes, layout.buildTypes);
+        types = new DataType[columns.length];
+        gatherers = new Gatherer[columns.length];
+        nullColumns = new VectorBuilder[columns.length];
+        for (int index = 0; index < columns.length; index++) {
+            types[index] = columns[index] == markColumn ? DataType.BOOLEAN : inputTypes.get(columns[index]);
+            gatherers[index] = new Gatherer(types[index]);
+        }
+    }
+
+    /** A null {@code probeRows} stands for the first {@code count} rows. */
+    Batch projectPairs(Batch probe, int @Nullable [] probeRows, Batch build, int[] buildRows, int count) {
+        Vector[] vectors = new Vector[columns.length];
+        for (int index = 0; index < columns.length; index++) {
+            vectors[index] = columns[index] < probeColumnCount
+                    ? gatherProbeColumn(index, probe, probeRows, count)
+                    : gatherBuildColumn(index, build, buildRows, count);
+        }
+        return new Batch(count, vectors);
+    }
+
+    /** Pads the build columns with NULL. A null {@code probeRows} stands for the first {@code count} rows. */
+    Batch projectProbeRows(Batch probe, int @Nullable [] probeRows, @Nullable Vector marks, int count) {
+        Vector[] vectors = new Vector[columns.length];
+        for (int index = 0; index < columns.length; index++) {
+            if (columns[index] < probeColumnCount) {
+                vectors[index] = gatherProbeColumn(index, probe, probeRows, count);
+            } else {
+                vectors[index] = columns[index] == markColumn ? requireNonNull(marks) : getNullColumn(index, count);
+            }
+        }
+        return new Batch(count, vectors);
+    }
+
+    /** Pads the probe columns with NULL. */
+    Batch projectBuildRows(Batch build, int[] buildRows, int count) {
+        Vector[] vectors = new Vector[columns.length];
+        for (int index = 0; index < columns.length; index++) {
+            vectors[index] = columns[index] < probeColumnCount
+                    ? getNullColumn(index, count)
+                    : gatherBuildColumn(index, build, buildRows, count);
+        }
+        return new Batch(count, vectors);
+    }
+
+    private Vector gatherProbeColumn(int index, Batch probe, int @Nullable [] probeRows, int count) {
+        Vector column = probe.getColumn(columns[index]);
+        return probeRows == null ? column : gatherers[index].gather(column, probeRows, count);
+    }
+
+    private Vector gatherBuildColumn(int index, Batch build, int[] buildRows, int count) {
+        return gatherers[index].gather(build.getColumn(columns[index] - probeColumnCount), buildRows, count);
+    }
+
+    private Vector getNullColumn(int index, int count) {
+        VectorBuilder builder = nullColumns[index];
+        if (builder == null) {
+            builder = new VectorBuilder(types[index]);
+            nullColumns[index] = builder;
+        }
+        while (builder.getRowCount() < count) {
+            builder.appendNull();
+        }
+        return builder.build();
+    }
+}

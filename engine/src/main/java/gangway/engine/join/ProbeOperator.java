@@ -1,0 +1,142 @@
+package gangway.engine.join;
+
+import gangway.columnar.Batch;
+import gangway.columnar.LongVector;
+import gangway.columnar.Vector;
+import gangway.engine.pipeline.Driver;
+import gangway.engine.pipeline.Operator;
+import gangway.engine.pipeline.StreamingOperator;
+import gangway.engine.vector.Scratch;
+import gangway.engine.vector.Selections;
+import gangway.plan.node.JoinType;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/** Joins probe batches with one {@link JoinTable}. */
+final class ProbeOperator extends StreamingOperator {
+    /**
+     * What is known about each row of a probe batch.
+     *
+     * @param isUnknown for a null-aware join, whether the row's comparison with some candidate is NULL
+     */
+    record ProbeFlags(boolean[] isMatched, boolean[] isUnknown) {
+        ProbeFlags(JoinLayout layout, int rowCount) {
+            this(
+                    new boolean[layout.tracksProbeRows() ? rowCount : 0],
+                    new boolean[layout.type == JoinType.NULL_AWARE_MARK ? rowCount : 0]);
+        }
+    }
+
+    private final JoinLayout layout;
+    private final JoinTable table;
+    private final Driver driver;
+    private final JoinProjection output;
+    private final RowMatcher matcher;
+    private @Nullable RowMatcher nullBuildKeyMatcher;
+    private @Nullable RowMatcher nullProbeKeyMatcher;
+    private final ProbeFlags reusedFlags;
+    private int[] selection = {};
+    private long[] marks = {};
+
+    ProbeOperator(JoinLayout layout, JoinTable table, Driver driver, Operator downstream) {
+        super(downstream);
+        this.layout = layout;
+        this.table = table;
+        this.driver = driver;
+        output = new JoinProjection(layout, layout.outputColumns);
+        matcher = new RowMatcher(layout, table, driver, layout.emitsPairs() ? this::emitPairs : null);
+        reusedFlags = new ProbeFlags(layout, Batch.MAX_ROW_COUNT);
+    }
+
+    @Override
+    public void processBatch(Batch probe) {
+        Arrays.fill(reusedFlags.isMatched(), false);
+        Arrays.fill(reusedFlags.isUnknown(), false);
+        matchRows(probe, reusedFlags);
+        emitProbeRows(probe, reusedFlags);
+    }
+
+    @Override
+    public boolean needsInput() {
+        return (table.rows.rowCount() > 0 || layout.type.emitsUnmatchedProbeRows()) && super.needsInput();
+    }
+
+    /** Emits the matching pairs, and adds what it learns about the probe rows to {@code flags}. */
+    void matchRows(Batch probe, ProbeFlags flags) {
+        matcher.matchRows(probe, layout.tracksProbeRows() ? flags.isMatched() : null, null);
+        if (layout.type != JoinType.NULL_AWARE_MARK) {
+            return;
+        }
+        if (nullBuildKeyMatcher == null) {
+            nullBuildKeyMatcher = new RowMatcher(layout, table.getNullCandidates(), driver, null);
+        }
+        nullBuildKeyMatcher.matchRows(probe, flags.isUnknown(), null);
+        boolean[] probeKeyNulls =
+                probe.getColumn(layout.keys.getLast().probeColumn()).nulls();
+        if (probeKeyNulls != null) {
+            if (nullProbeKeyMatcher == null) {
+                nullProbeKeyMatcher = new RowMatcher(layout, table.getAllCandidates(), driver, null);
+            }
+            nullProbeKeyMatcher.matchRows(probe, flags.isUnknown(), probeKeyNulls);
+        }
+    }
+
+    /** Emits the output that depends on {@code flags}, after {@code probe} has been matched with all build rows. */
+    void emitProbeRows(Batch probe, ProbeFlags flags) {
+        int rowCount = probe.rowCount();
+        if (!layout.tracksProbeRows() || !downstream.needsInput()) {
+            return;
+        }
+        if (layout.type.hasMark()) {
+            downstream.processBatch(output.projectProbeRows(probe, null, createMarks(flags, rowCount), rowCount));
+            return;
+        }
+        selection = Scratch.ensureLength(selection, rowCount);
+        int count = Selections.selectFlags(flags.isMatched(), rowCount, layout.type == JoinType.SEMI, selection);
+        if (count > 0) {
+            downstream.processBatch(output.projectProbeRows(probe, count == rowCount ? null : selection, null, count));
+        }
+    }
+
+    /** Emits the output that depends on the matches of build rows, after all probe rows have been matched. */
+    void emitBuildRows(AtomicInteger nextBuildRow) {
+        boolean emitsMatched = layout.type == JoinType.RIGHT_SEMI;
+        while (layout.tracksBuildRows() && downstream.needsInput()) {
+            int startRow = nextBuildRow.getAndAdd(Batch.MAX_ROW_COUNT);
+            int endRow = Math.min(table.rows.rowCount(), startRow + Batch.MAX_ROW_COUNT);
+            if (startRow >= endRow) {
+                return;
+            }
+            selection = Scratch.ensureLength(selection, endRow - startRow);
+            int count = 0;
+            for (int rowIndex = startRow; rowIndex < endRow; rowIndex++) {
+                selection[count] = rowIndex;
+                count += table.isMatched(rowIndex) == emitsMatched ? 1 : 0;
+            }
+            if (count > 0) {
+                downstream.processBatch(output.projectBuildRows(table.rows, selection, count));
+            }
+            driver.checkpoint();
+        }
+    }
+
+    private boolean emitPairs(Batch probe, int @Nullable [] probeRows, int[] buildRows, int count) {
+        downstream.processBatch(output.projectPairs(probe, probeRows, table.rows, buildRows, count));
+        return downstream.needsInput();
+    }
+
+    private Vector createMarks(ProbeFlags flags, int rowCount) {
+        marks = Scratch.ensureLength(marks, rowCount);
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            marks[rowIndex] = flags.isMatched()[rowIndex] ? 1 : 0;
+        }
+        if (layout.type == JoinType.MARK) {
+            return new LongVector(marks, null);
+        }
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            flags.isUnknown()[rowIndex] &= !flags.isMatched()[rowIndex];
+        }
+        return new LongVector(marks, flags.isUnknown());
+    }
+}

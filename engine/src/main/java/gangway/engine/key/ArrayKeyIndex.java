@@ -1,0 +1,67 @@
+package gangway.engine.key;
+
+/** Uses a packed key of few bits as an array index. */
+final class ArrayKeyIndex extends PackedKeyIndex {
+    /** {@code id + 1} by packed key; 0 if the key is absent. */
+    private final int[] slots;
+
+    private boolean isInsertionFrequent;
+
+    ArrayKeyIndex(int bitCount, long[][] keyWords, int keyCount) {
+        super(keyWords, keyCount);
+        slots = new int[1 << bitCount];
+        long[] keys = keyWords[0];
+        for (int id = 0; id < keyCount; id++) {
+            slots[(int) keys[id]] = id + 1;
+        }
+    }
+
+    @Override
+    void insertKeys(Workspace workspace, int rowCount, int[] ids) {
+        long[] keys = workspace.words[0];
+        if (!isInsertionFrequent && gatherIds(slots, keys, rowCount, ids) >= 0) {
+            return;
+        }
+        ensureKeyCapacity(Math.min(keyCount + rowCount, slots.length + 1));
+        int previousCount = keyCount;
+        keyCount = insertAll(slots, keys, rowCount, ids, keyWords[0], keyCount);
+        isInsertionFrequent = keyCount > previousCount;
+    }
+
+    @Override
+    void findKeys(Workspace workspace, int rowCount, int[] ids) {
+        gatherIds(slots, workspace.words[0], rowCount, ids);
+    }
+
+    @Override
+    long getSlotBytes() {
+        return (long) Integer.BYTES * slots.length;
+    }
+
+    /** Returns a negative number if any key is absent. */
+    private static int gatherIds(int[] slots, long[] keys, int rowCount, int[] ids) {
+        int allBits = 0;
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            // The mask changes no key; it lets the JIT remove the bounds check.
+            int id = slots[(int) keys[rowIndex] & (slots.length - 1)] - 1;
+            ids[rowIndex] = id;
+            allBits |= id;
+        }
+        return allBits;
+    }
+
+    /** Returns the new key count. The stores are unconditional because new keys arrive unpredictably. */
+    private static int insertAll(int[] slots, long[] keys, int rowCount, int[] ids, long[] storedKeys, int keyCount) {
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            int key = (int) keys[rowIndex];
+            int slot = slots[key];
+            int absentMask = (slot - 1) >> 31;
+            storedKeys[keyCount] = key;
+            keyCount -= absentMask;
+            slot |= keyCount & absentMask;
+            slots[key] = slot;
+            ids[rowIndex] = slot - 1;
+        }
+        return keyCount;
+    }
+}

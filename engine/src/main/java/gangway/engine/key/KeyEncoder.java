@@ -1,0 +1,26 @@
+package gangway.engine.key;
+
+import gangway.columnar.DataType;
+import gangway.columnar.LongVector;
+import gangway.columnar.Vector;
+
+/** Maps the values of one key column to 64-bit codes that are equal exactly if the values are. Not thread-safe. */
+interface KeyEncoder {
+    static KeyEncoder create(DataType type) {
+        return switch (type.getRepresentation()) {
+            case LONG, DOUBLE -> new PrimitiveKeyEncoder();
+            case TEXT -> new TextKeyEncoder();
+            case NUMERIC, OBJECT -> new ObjectKeyEncoder(type);
+        };
+    }
+
+    /** Returns the codes of the first {@code rowCount} rows, valid until the next call. */
+    LongVector encodeValues(Vector values, int rowCount);
+
+    /** Returns an encoder for another thread. It gives all values that this encoder has not seen one unused code. */
+    KeyEncoder createReadOnlyView();
+
+    default long getRetainedBytes() {
+        return 0;
+    }
+}

@@ -1,0 +1,95 @@
+package gangway.engine.key;
+
+import gangway.columnar.DataType;
+import gangway.columnar.KeyHash;
+import gangway.columnar.LongVector;
+import gangway.columnar.Values;
+import gangway.columnar.Vector;
+import gangway.engine.vector.Scratch;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Numbers boxed values upward from {@code Long.MIN_VALUE}. A fixed-scale numeric whose unscaled value is a long above
+ * that range is its own code, whichever vector class holds it.
+ */
+final class ObjectKeyEncoder implements KeyEncoder {
+    private static final long UNSEEN_CODE = Long.MIN_VALUE;
+    private static final long MAX_ASSIGNED_CODE = UNSEEN_CODE + Integer.MAX_VALUE;
+    private static final int ESTIMATED_ENTRY_BYTES = 144;
+
+    /** Gives a boxed value SQL's equality, under which 1.0 equals 1.00. */
+    private record SqlValue(Object value) {
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof SqlValue(Object otherValue) && Values.compareValues(value, otherValue) == 0;
+        }
+
+        @Override
+        public int hashCode() {
+            return (int) KeyHash.hashValue(value);
+        }
+    }
+
+    private final DataType type;
+    private final Map<SqlValue, Long> codeByValue;
+    private final boolean isReadOnly;
+    private long[] codes = {};
+
+    ObjectKeyEncoder(DataType type) {
+        this(type, new HashMap<>(), false);
+    }
+
+    private ObjectKeyEncoder(DataType type, Map<SqlValue, Long> codeByValue, boolean isReadOnly) {
+        this.type = type;
+        this.codeByValue = codeByValue;
+        this.isReadOnly = isReadOnly;
+    }
+
+    @Override
+    public LongVector encodeValues(Vector values, int rowCount) {
+        if (values instanceof LongVector longs && findMinimum(longs.values(), rowCount) > MAX_ASSIGNED_CODE) {
+            return longs;
+        }
+        codes = Scratch.ensureLength(codes, rowCount);
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            Object value = Values.getValue(type, values, rowIndex);
+            codes[rowIndex] = value == null ? 0 : encodeValue(value);
+        }
+        return new LongVector(codes, values.nulls());
+    }
+
+    @Override
+    public KeyEncoder createReadOnlyView() {
+        return new ObjectKeyEncoder(type, codeByValue, true);
+    }
+
+    @Override
+    public long getRetainedBytes() {
+        return (long) ESTIMATED_ENTRY_BYTES * codeByValue.size();
+    }
+
+    private long encodeValue(Object value) {
+        if (type.hasFixedScale()) {
+            BigInteger unscaled = ((BigDecimal) value).setScale(type.scale()).unscaledValue();
+            if (unscaled.bitLength() < Long.SIZE && unscaled.longValue() > MAX_ASSIGNED_CODE) {
+                return unscaled.longValue();
+            }
+        }
+        SqlValue key = new SqlValue(value);
+        return isReadOnly
+                ? codeByValue.getOrDefault(key, UNSEEN_CODE)
+                : codeByValue.computeIfAbsent(key, _ -> UNSEEN_CODE + 1 + codeByValue.size());
+    }
+
+    private static long findMinimum(long[] values, int rowCount) {
+        long minimum = Long.MAX_VALUE;
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            minimum = Math.min(minimum, values[rowIndex]);
+        }
+        return minimum;
+    }
+}

@@ -1,0 +1,73 @@
+package gangway.engine.key;
+
+import gangway.columnar.DataType;
+import gangway.columnar.Dictionary;
+import gangway.columnar.KeyHash;
+import gangway.columnar.TextVector;
+import gangway.columnar.VectorBuilder;
+import java.util.Arrays;
+
+/** Numbers distinct strings from 0. Several threads may find strings while none inserts. */
+final class StringTable {
+    private final VectorBuilder builder = new VectorBuilder(DataType.TEXT);
+    private TextVector strings = (TextVector) builder.build();
+    private long[] slots = new long[16];
+
+    /** Returns the id of the string, or -1 if it is absent. */
+    int findString(TextVector source, int rowIndex) {
+        return HashSlots.getId(slots[findSlot(source, rowIndex, (int) KeyHash.hashText(source, rowIndex))]);
+    }
+
+    int insertString(TextVector source, int rowIndex) {
+        int hash = (int) KeyHash.hashText(source, rowIndex);
+        int slotIndex = findSlot(source, rowIndex, hash);
+        if (slots[slotIndex] != HashSlots.EMPTY) {
+            return HashSlots.getId(slots[slotIndex]);
+        }
+        int id = getSize();
+        builder.appendText(source.bytes(), source.offsets()[rowIndex], source.getLength(rowIndex));
+        strings = (TextVector) builder.build();
+        slots[slotIndex] = HashSlots.createSlot(hash, id);
+        if (getSize() * 2 > slots.length) {
+            slots = HashSlots.resizeSlots(slots, slots.length * 2);
+        }
+        return id;
+    }
+
+    int getSize() {
+        return builder.getRowCount();
+    }
+
+    /** Returns the strings so far. Later insertions do not change them. */
+    Dictionary createDictionary() {
+        return new Dictionary(strings, getSize());
+    }
+
+    long getRetainedBytes() {
+        return builder.getRetainedBytes() + (long) Long.BYTES * slots.length;
+    }
+
+    private int findSlot(TextVector source, int rowIndex, int hash) {
+        int slotIndex = hash >>> HashSlots.getShift(slots);
+        while (true) {
+            long slot = slots[slotIndex];
+            if (slot == HashSlots.EMPTY
+                    || (HashSlots.getHash(slot) == hash && isEqual(HashSlots.getId(slot), source, rowIndex))) {
+                return slotIndex;
+            }
+            slotIndex = (slotIndex + 1) & (slots.length - 1);
+        }
+    }
+
+    private boolean isEqual(int id, TextVector source, int rowIndex) {
+        int[] offsets = strings.offsets();
+        int[] sourceOffsets = source.offsets();
+        return Arrays.equals(
+                strings.bytes(),
+                offsets[id],
+                offsets[id + 1],
+                source.bytes(),
+                sourceOffsets[rowIndex],
+                sourceOffsets[rowIndex + 1]);
+    }
+}

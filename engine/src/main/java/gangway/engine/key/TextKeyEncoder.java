@@ -1,0 +1,127 @@
+package gangway.engine.key;
+
+import gangway.columnar.Dictionary;
+import gangway.columnar.DictionaryVector;
+import gangway.columnar.LongVector;
+import gangway.columnar.TextVector;
+import gangway.columnar.Vector;
+import gangway.engine.vector.Scratch;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Numbers distinct strings from 0, and hashes each entry of an input dictionary at most once. */
+final class TextKeyEncoder implements KeyEncoder {
+    private static final int NOT_CACHED = -2;
+    /** Clearing this many cache elements costs less than hashing one string. */
+    private static final int MAX_ENTRIES_PER_ROW = 64;
+
+    private final StringTable strings;
+    private final boolean isReadOnly;
+    private long[] codes = {};
+    private @Nullable Dictionary inputDictionary;
+    private long inputDictionaryRowCount;
+    private boolean isCacheValid;
+    private int[] codeByEntry = {};
+    private @Nullable Dictionary outputDictionary;
+    private int[] outputCodes = {};
+
+    TextKeyEncoder() {
+        this(new StringTable(), false);
+    }
+
+    private TextKeyEncoder(StringTable strings, boolean isReadOnly) {
+        this.strings = strings;
+        this.isReadOnly = isReadOnly;
+    }
+
+    @Override
+    public LongVector encodeValues(Vector values, int rowCount) {
+        codes = Scratch.ensureLength(codes, rowCount);
+        if (values instanceof DictionaryVector encoded) {
+            TextVector entries = encoded.dictionary().getEntries();
+            if (prepareCache(encoded.dictionary(), rowCount)) {
+                encodeWithCache(entries, encoded.codes(), rowCount);
+            } else {
+                for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                    codes[rowIndex] = encodeString(entries, encoded.codes()[rowIndex]);
+                }
+            }
+        } else {
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                codes[rowIndex] = encodeString((TextVector) values, rowIndex);
+            }
+        }
+        return new LongVector(codes, values.nulls());
+    }
+
+    /** Returns the strings of the first {@code rowCount} codes, valid until the next call. */
+    Vector decodeValues(LongVector encoded, int rowCount) {
+        if (outputDictionary == null || outputDictionary.getSize() != strings.getSize()) {
+            outputDictionary = strings.createDictionary();
+        }
+        outputCodes = Scratch.ensureLength(outputCodes, rowCount);
+        long[] values = encoded.values();
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            outputCodes[rowIndex] = encoded.isNull(rowIndex) ? 0 : (int) values[rowIndex];
+        }
+        return new DictionaryVector(outputCodes, outputDictionary, encoded.nulls());
+    }
+
+    @Override
+    public KeyEncoder createReadOnlyView() {
+        return new TextKeyEncoder(strings, true);
+    }
+
+    @Override
+    public long getRetainedBytes() {
+        return strings.getRetainedBytes() + (long) Integer.BYTES * codeByEntry.length;
+    }
+
+    /** Returns whether enough rows have used {@code dictionary} to pay for a cache of its entries. */
+    private boolean prepareCache(Dictionary dictionary, int rowCount) {
+        if (!dictionary.equals(inputDictionary)) {
+            inputDictionary = dictionary;
+            inputDictionaryRowCount = 0;
+            isCacheValid = false;
+        }
+        inputDictionaryRowCount += rowCount;
+        if (!isCacheValid && inputDictionaryRowCount * MAX_ENTRIES_PER_ROW >= dictionary.getSize()) {
+            if (codeByEntry.length < dictionary.getSize()) {
+                codeByEntry = new int[dictionary.getSize()];
+            }
+            Arrays.fill(codeByEntry, 0, dictionary.getSize(), NOT_CACHED);
+            isCacheValid = true;
+        }
+        return isCacheValid;
+    }
+
+    private void encodeWithCache(TextVector entries, int[] entryIndexes, int rowCount) {
+        if (gatherCodes(codeByEntry, entryIndexes, rowCount, codes) >= 0) {
+            return;
+        }
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            if (codes[rowIndex] == NOT_CACHED) {
+                int entryIndex = entryIndexes[rowIndex];
+                if (codeByEntry[entryIndex] == NOT_CACHED) {
+                    codeByEntry[entryIndex] = encodeString(entries, entryIndex);
+                }
+                codes[rowIndex] = codeByEntry[entryIndex];
+            }
+        }
+    }
+
+    /** Returns the bitwise OR of the gathered codes. */
+    private static int gatherCodes(int[] codeByEntry, int[] entryIndexes, int rowCount, long[] codes) {
+        int allBits = 0;
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            int code = codeByEntry[entryIndexes[rowIndex]];
+            codes[rowIndex] = code;
+            allBits |= code;
+        }
+        return allBits;
+    }
+
+    private int encodeString(TextVector source, int rowIndex) {
+        return isReadOnly ? strings.findString(source, rowIndex) : strings.insertString(source, rowIndex);
+    }
+}

@@ -1,0 +1,54 @@
+package gangway.engine.operator;
+
+import com.google.common.primitives.Ints;
+import gangway.columnar.Batch;
+import gangway.columnar.KeyHash;
+import gangway.columnar.LongVector;
+import gangway.engine.pipeline.Operator;
+import gangway.engine.pipeline.StreamingOperator;
+import gangway.engine.vector.Columns;
+import gangway.engine.vector.KeyHasher;
+import gangway.engine.vector.Scratch;
+import gangway.plan.node.PlanNode;
+import gangway.plan.node.ShardRule;
+import java.util.Arrays;
+
+/** Appends the shard into which each row is to be inserted. */
+public final class AssignShardOperator extends StreamingOperator {
+    private final ShardRule rule;
+    private final KeyHasher hasher;
+    private long[] shards = {};
+    private int runIndex;
+    private long runRowCount;
+
+    public AssignShardOperator(PlanNode.AssignShard node, Operator downstream) {
+        super(downstream);
+        rule = node.rule();
+        int[] keyColumns = rule instanceof ShardRule.ByKey byKey ? Ints.toArray(byKey.keyColumns()) : new int[0];
+        hasher = new KeyHasher(node.input().getOutputTypes(), keyColumns);
+    }
+
+    @Override
+    public void processBatch(Batch batch) {
+        int rowCount = batch.rowCount();
+        shards = Scratch.ensureLength(shards, rowCount);
+        switch (rule) {
+            case ShardRule.ByKey byKey -> {
+                long[] hashes = hasher.hashKeys(batch);
+                for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                    shards[rowIndex] = KeyHash.getPartition(hashes[rowIndex], byKey.shardCount());
+                }
+            }
+            case ShardRule.RoundRobin roundRobin -> {
+                Arrays.fill(shards, 0, rowCount, roundRobin.shards().get(runIndex));
+                runRowCount += rowCount;
+                if (runRowCount >= roundRobin.runRowCount()) {
+                    runIndex = (runIndex + 1) % roundRobin.shards().size();
+                    runRowCount = 0;
+                }
+            }
+        }
+        downstream.processBatch(
+                new Batch(rowCount, Columns.concatenateColumns(batch.columns(), new LongVector(shards, null))));
+    }
+}

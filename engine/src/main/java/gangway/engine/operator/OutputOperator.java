@@ -1,0 +1,110 @@
+package gangway.engine.operator;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.primitives.Ints;
+import gangway.columnar.Batch;
+import gangway.columnar.DataType;
+import gangway.columnar.KeyHash;
+import gangway.columnar.LongVector;
+import gangway.engine.context.BatchSink;
+import gangway.engine.pipeline.Operator;
+import gangway.engine.vector.KeyHasher;
+import gangway.engine.vector.RowRouter;
+import gangway.engine.vector.Scratch;
+import gangway.plan.Partitioning;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Writes the rows of a task to the driver's sink, in order for each receiver. */
+public final class OutputOperator implements Operator {
+    private final List<DataType> types;
+    private final Partitioning partitioning;
+    private final BatchSink sink;
+    private final KeyHasher hasher;
+    private final RowRouter router;
+    /** Indexed by {@code worker + 1}, so that the first channel stands for {@link Partitioning#NO_WORKER}. */
+    private final @Nullable OutputChannel[] channels;
+
+    private int[] channelIndexes = {};
+
+    public OutputOperator(List<DataType> types, Partitioning partitioning, BatchSink sink) {
+        this.types = types;
+        this.partitioning = partitioning;
+        this.sink = sink;
+        int maxWorker = switch (partitioning) {
+            case Partitioning.Hash hash -> Ints.max(hash.workerByPartition());
+            case Partitioning.ByShard byShard -> Ints.max(byShard.workerByShard());
+            case Partitioning.Result _, Partitioning.Broadcast _ -> Partitioning.NO_WORKER;
+        };
+        channels = new OutputChannel[maxWorker + 2];
+        router = new RowRouter(channels.length);
+        hasher = new KeyHasher(
+                types, partitioning instanceof Partitioning.Hash hash ? Ints.toArray(hash.keyColumns()) : new int[0]);
+    }
+
+    @Override
+    public void processBatch(Batch batch) {
+        switch (partitioning) {
+            case Partitioning.Hash hash -> routeByHash(batch, hash.workerByPartition());
+            case Partitioning.ByShard byShard -> routeByShard(batch, byShard);
+            case Partitioning.Result _, Partitioning.Broadcast _ ->
+                getChannel(0).appendRows(batch, null, 0, batch.rowCount());
+        }
+    }
+
+    @Override
+    public boolean needsInput() {
+        return sink.needsInput();
+    }
+
+    @Override
+    public void finish() {
+        for (OutputChannel channel : channels) {
+            if (channel != null) {
+                channel.flushRows();
+            }
+        }
+    }
+
+    private void routeByHash(Batch batch, int[] workerByPartition) {
+        long[] hashes = hasher.hashKeys(batch);
+        channelIndexes = Scratch.ensureLength(channelIndexes, batch.rowCount());
+        for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
+            channelIndexes[rowIndex] =
+                    workerByPartition[KeyHash.getPartition(hashes[rowIndex], workerByPartition.length)] + 1;
+        }
+        appendToChannels(batch);
+    }
+
+    private void routeByShard(Batch batch, Partitioning.ByShard byShard) {
+        long[] shards = ((LongVector) batch.getColumn(byShard.shardColumn())).values();
+        channelIndexes = Scratch.ensureLength(channelIndexes, batch.rowCount());
+        for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
+            int worker = byShard.workerByShard()[(int) shards[rowIndex]];
+            checkState(worker != Partitioning.NO_WORKER, "shard %s has rows but no worker", shards[rowIndex]);
+            channelIndexes[rowIndex] = worker + 1;
+        }
+        appendToChannels(batch);
+    }
+
+    /** Discards the rows of the first channel, which have no receiver. */
+    private void appendToChannels(Batch batch) {
+        int[] selection = router.groupRows(channelIndexes, batch.rowCount());
+        for (int channelIndex = 1; channelIndex < channels.length; channelIndex++) {
+            int count = router.getRowCount(channelIndex);
+            if (count > 0) {
+                getChannel(channelIndex).appendRows(batch, selection, router.getOffset(channelIndex), count);
+            }
+        }
+    }
+
+    private OutputChannel getChannel(int channelIndex) {
+        OutputChannel channel = channels[channelIndex];
+        if (channel == null) {
+            channel = new OutputChannel(types, sink, channelIndex - 1);
+            channels[channelIndex] = channel;
+        }
+        return channel;
+    }
+}

@@ -1,0 +1,30 @@
+package gangway.engine.pipeline;
+
+import gangway.columnar.Batch;
+import gangway.engine.context.BatchReader;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a sequence of rows as consecutive ranges of up to one batch each. */
+public final class RangeReader implements BatchReader {
+    /** Produces the rows of one range. */
+    @FunctionalInterface
+    public interface RangeFunction {
+        Batch readRange(int startIndex, int count);
+    }
+
+    private final int rowCount;
+    private final RangeFunction function;
+    private int position;
+
+    public RangeReader(int rowCount, RangeFunction function) {
+        this.rowCount = rowCount;
+        this.function = function;
+    }
+
+    @Override
+    public @Nullable Batch readBatch() {
+        int count = Math.min(Batch.MAX_ROW_COUNT, rowCount - position);
+        position += count;
+        return count == 0 ? null : function.readRange(position - count, count);
+    }
+}

@@ -1,0 +1,128 @@
+package gangway.engine.sort;
+
+import gangway.columnar.Batch;
+import gangway.columnar.DataType;
+import gangway.engine.context.BatchReader;
+import gangway.engine.pipeline.Driver;
+import gangway.engine.pipeline.Operator;
+import gangway.engine.pipeline.OperatorFactory;
+import gangway.engine.pipeline.Pipeline;
+import gangway.engine.vector.Scratch;
+import gangway.plan.node.SortKey;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects rows from all drivers, and emits them in order from one. Thread-safe.
+ *
+ * <p>With a row limit, each driver repeatedly cuts its rows down to the limit, and from then on drops the input that
+ * sorts after the last row that it kept.
+ */
+public final class SharedSort {
+    public static final long NO_LIMIT = Long.MAX_VALUE;
+
+    private static final int MIN_TRUNCATED_ROW_COUNT = 1024;
+
+    private final List<DataType> types;
+    private final List<SortKey> keys;
+    private final long rowLimit;
+    private final Queue<ExternalSorter> finishedSorters = new ConcurrentLinkedQueue<>();
+
+    public SharedSort(List<DataType> types, List<SortKey> keys, long rowLimit) {
+        this.types = types;
+        this.keys = keys;
+        this.rowLimit = rowLimit;
+    }
+
+    public Operator createCollector(Driver driver) {
+        return new Collector(driver);
+    }
+
+    /** Pushes the first {@code rowLimit} rows to {@code consumer}, after every collector has finished. */
+    public void emitRows(OperatorFactory consumer, Driver driver) {
+        ExternalSorter sorter = finishedSorters.poll();
+        if (sorter == null) {
+            return;
+        }
+        while (!finishedSorters.isEmpty()) {
+            sorter.absorbRows(finishedSorters.remove(), driver);
+        }
+        Pipeline.runPipeline(readFirstRows(sorter, driver), consumer, driver);
+        sorter.release();
+    }
+
+    private BatchReader readFirstRows(ExternalSorter sorter, Driver driver) {
+        BatchReader sorted = sorter.readSorted(driver);
+        return new BatchReader() {
+            private long remainingCount = rowLimit;
+
+            @Override
+            public @Nullable Batch readBatch() {
+                Batch batch = remainingCount == 0 ? null : sorted.readBatch();
+                if (batch == null) {
+                    return null;
+                }
+                int rowCount = (int) Math.min(remainingCount, batch.rowCount());
+                remainingCount -= rowCount;
+                return new Batch(rowCount, batch.columns());
+            }
+        };
+    }
+
+    private final class Collector implements Operator {
+        private final Driver driver;
+        private ExternalSorter sorter;
+        private long rowCount;
+        private @Nullable ThresholdFilter filter;
+        private int[] selection = {};
+
+        Collector(Driver driver) {
+            this.driver = driver;
+            sorter = new ExternalSorter(types, keys, driver.resources());
+        }
+
+        @Override
+        public void processBatch(Batch batch) {
+            if (filter == null) {
+                addRows(batch, null, batch.rowCount());
+            } else {
+                selection = Scratch.ensureLength(selection, batch.rowCount());
+                addRows(batch, selection, filter.selectRows(batch, selection));
+            }
+            if (rowCount >= MIN_TRUNCATED_ROW_COUNT && rowCount / 2 > rowLimit) {
+                truncateRows();
+            }
+        }
+
+        @Override
+        public boolean needsInput() {
+            return rowLimit > 0;
+        }
+
+        @Override
+        public void finish() {
+            finishedSorters.add(sorter);
+        }
+
+        private void addRows(Batch batch, int @Nullable [] rows, int count) {
+            sorter.addRows(batch, rows, count, driver);
+            rowCount += count;
+        }
+
+        private void truncateRows() {
+            ExternalSorter previous = sorter;
+            sorter = new ExternalSorter(types, keys, driver.resources());
+            rowCount = 0;
+            BatchReader keptRows = readFirstRows(previous, driver);
+            for (Batch batch = keptRows.readBatch(); batch != null; batch = keptRows.readBatch()) {
+                addRows(batch, null, batch.rowCount());
+                if (rowCount == rowLimit && !keys.isEmpty()) {
+                    filter = new ThresholdFilter(types, keys, batch, batch.rowCount() - 1);
+                }
+            }
+            previous.release();
+        }
+    }
+}

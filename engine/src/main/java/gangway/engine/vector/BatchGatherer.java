@@ -1,0 +1,40 @@
+package gangway.engine.vector;
+
+import gangway.columnar.Batch;
+import gangway.columnar.DataType;
+import gangway.columnar.Gatherer;
+import gangway.columnar.Vector;
+import java.util.List;
+
+/** Copies rows of a batch of any size into reused buffers. Each result is valid until the next call. */
+public final class BatchGatherer {
+    private final Gatherer[] gatherers;
+    private int[] rangeSelection = {};
+
+    public BatchGatherer(List<DataType> types) {
+        gatherers = new Gatherer[types.size()];
+        for (int columnIndex = 0; columnIndex < gatherers.length; columnIndex++) {
+            gatherers[columnIndex] = new Gatherer(types.get(columnIndex));
+        }
+    }
+
+    /** Returns the rows at the first {@code count} indexes of {@code selection}. */
+    public Batch gatherRows(Vector[] columns, int[] selection, int count) {
+        Vector[] gathered = new Vector[gatherers.length];
+        for (int columnIndex = 0; columnIndex < gathered.length; columnIndex++) {
+            gathered[columnIndex] = gatherers[columnIndex].gather(columns[columnIndex], selection, count);
+        }
+        return new Batch(count, gathered);
+    }
+
+    public Batch gatherRange(Vector[] columns, int startIndex, int count) {
+        if (startIndex == 0) {
+            return new Batch(count, columns);
+        }
+        rangeSelection = Scratch.ensureLength(rangeSelection, count);
+        for (int index = 0; index < count; index++) {
+            rangeSelection[index] = startIndex + index;
+        }
+        return gatherRows(columns, rangeSelection, count);
+    }
+}

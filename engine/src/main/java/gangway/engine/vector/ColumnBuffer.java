@@ -1,0 +1,146 @@
+package gangway.engine.vector;
+
+import gangway.columnar.DataType;
+import gangway.columnar.Dictionary;
+import gangway.columnar.DictionaryVector;
+import gangway.columnar.Gatherer;
+import gangway.columnar.TextVector;
+import gangway.columnar.TypeKind;
+import gangway.columnar.Vector;
+import gangway.columnar.VectorBuilder;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Accumulates copies of the values of one column. Unlike a {@link VectorBuilder}, it keeps dictionary encoding. */
+final class ColumnBuffer {
+    private static final int MAX_BYTES_PER_ENTRY = 32;
+
+    private final int maxEntryCount;
+    /** One element per row, or the dictionary entries once {@link #lastDictionary} is set. */
+    private VectorBuilder values;
+
+    private @Nullable Dictionary lastDictionary;
+    private int lastDictionaryStart;
+    private int[] codes = {};
+    private boolean @Nullable [] nulls;
+    private int rowCount;
+
+    /** Source dictionaries are copied whole while they total {@code maxEntryCount} entries, and then row by row. */
+    ColumnBuffer(DataType type, int maxEntryCount, int expectedRowCount) {
+        this.maxEntryCount = maxEntryCount;
+        values = new VectorBuilder(type);
+        if (type.getRepresentation() != TypeKind.Representation.TEXT) {
+            values.reserveRows(expectedRowCount);
+        }
+    }
+
+    /** Appends {@code count} rows from {@code offset}, which indexes {@code selection} or, if it is null, the rows. */
+    void appendRows(Vector source, int @Nullable [] selection, int offset, int count) {
+        if (source instanceof DictionaryVector encoded && adoptDictionary(encoded.dictionary())) {
+            reserveCodes(count);
+            if (selection == null) {
+                System.arraycopy(encoded.codes(), offset, codes, rowCount, count);
+            } else {
+                Gatherer.gatherInts(encoded.codes(), selection, offset, count, codes, rowCount);
+            }
+            if (lastDictionaryStart != 0) {
+                addToCodes(codes, rowCount, rowCount + count, lastDictionaryStart);
+            }
+            appendNullFlags(source.nulls(), selection, offset, count);
+        } else {
+            if (lastDictionary != null) {
+                reserveCodes(count);
+                for (int index = 0; index < count; index++) {
+                    codes[rowCount + index] = values.getRowCount() + index;
+                }
+                appendNullFlags(source.nulls(), selection, offset, count);
+            }
+            if (selection == null) {
+                values.appendRange(source, offset, count);
+            } else {
+                values.appendSelected(source, selection, offset, count);
+            }
+        }
+        rowCount += count;
+    }
+
+    Vector build() {
+        if (lastDictionary == null) {
+            return values.build();
+        }
+        // Consumers cache by identity, so a sole source dictionary is returned instead of its copy.
+        Dictionary dictionary = values.getRowCount() == lastDictionary.getSize()
+                ? lastDictionary
+                : new Dictionary((TextVector) values.build(), values.getRowCount());
+        return new DictionaryVector(codes, dictionary, nulls);
+    }
+
+    void clear() {
+        if (lastDictionary == null) {
+            values.clear();
+        } else {
+            // A consumer may have retained the dictionary, so its arrays are not reused.
+            values = new VectorBuilder(values.getType());
+            lastDictionary = null;
+            nulls = null;
+        }
+        rowCount = 0;
+    }
+
+    long getRetainedBytes() {
+        return values.getRetainedBytes() + (Integer.BYTES + 1L) * codes.length;
+    }
+
+    int getTextBytes() {
+        return values.getType().getRepresentation() == TypeKind.Representation.TEXT
+                ? ((TextVector) values.build()).offsets()[values.getRowCount()]
+                : 0;
+    }
+
+    private boolean adoptDictionary(Dictionary dictionary) {
+        if (dictionary.equals(lastDictionary)) {
+            return true;
+        }
+        int size = dictionary.getSize();
+        if (size > maxEntryCount - values.getRowCount()
+                || dictionary.getEntries().offsets()[size] > (long) maxEntryCount * MAX_BYTES_PER_ENTRY) {
+            return false;
+        }
+        if (lastDictionary == null && rowCount > 0) {
+            codes = Columns.createRange(0, rowCount);
+            boolean[] flatNulls = values.build().nulls();
+            nulls = flatNulls == null ? null : Arrays.copyOf(flatNulls, rowCount);
+        }
+        lastDictionary = dictionary;
+        lastDictionaryStart = values.getRowCount();
+        values.appendRange(dictionary.getEntries(), 0, size);
+        return true;
+    }
+
+    private void reserveCodes(int count) {
+        if (rowCount + count > codes.length) {
+            codes = Arrays.copyOf(codes, Math.max(rowCount + count, codes.length * 2));
+            nulls = nulls == null ? null : Arrays.copyOf(nulls, codes.length);
+        }
+    }
+
+    private void appendNullFlags(boolean @Nullable [] source, int @Nullable [] selection, int offset, int count) {
+        if (source == null) {
+            return;
+        }
+        if (nulls == null) {
+            nulls = new boolean[codes.length];
+        }
+        if (selection == null) {
+            System.arraycopy(source, offset, nulls, rowCount, count);
+        } else {
+            Gatherer.gatherFlags(source, selection, offset, count, nulls, rowCount);
+        }
+    }
+
+    private static void addToCodes(int[] codes, int startIndex, int endIndex, int addend) {
+        for (int index = startIndex; index < endIndex; index++) {
+            codes[index] += addend;
+        }
+    }
+}

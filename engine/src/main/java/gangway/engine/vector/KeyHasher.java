@@ -1,0 +1,35 @@
+package gangway.engine.vector;
+
+import gangway.columnar.Batch;
+import gangway.columnar.DataType;
+import gangway.columnar.KeyHash;
+import java.util.List;
+
+/** Computes the {@link KeyHash} of the key columns of each row. Not thread-safe. */
+public final class KeyHasher {
+    private final List<DataType> types;
+    private final int[] keyColumns;
+    private long[] hashes = {};
+    private long[] columnHashes = {};
+
+    public KeyHasher(List<DataType> types, int[] keyColumns) {
+        this.types = types;
+        this.keyColumns = keyColumns;
+    }
+
+    /** Returns the hashes in a reused array. Requires at least one key column. */
+    public long[] hashKeys(Batch batch) {
+        int rowCount = batch.rowCount();
+        hashes = Scratch.ensureLength(hashes, rowCount);
+        KeyHash.hashVector(types.get(keyColumns[0]), batch.getColumn(keyColumns[0]), rowCount, hashes);
+        for (int keyIndex = 1; keyIndex < keyColumns.length; keyIndex++) {
+            columnHashes = Scratch.ensureLength(columnHashes, rowCount);
+            int columnIndex = keyColumns[keyIndex];
+            KeyHash.hashVector(types.get(columnIndex), batch.getColumn(columnIndex), rowCount, columnHashes);
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                hashes[rowIndex] = KeyHash.combineHashes(hashes[rowIndex], columnHashes[rowIndex]);
+            }
+        }
+        return hashes;
+    }
+}

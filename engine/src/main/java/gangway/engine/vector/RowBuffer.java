@@ -1,0 +1,76 @@
+package gangway.engine.vector;
+
+import gangway.columnar.Batch;
+import gangway.columnar.DataType;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Accumulates copies of any number of rows as a list of full batches. Not thread-safe. */
+public final class RowBuffer {
+    private final List<DataType> types;
+    private List<Batch> fullBatches = new ArrayList<>();
+    private @Nullable BatchBuffer openBatch;
+    private long fullBatchBytes;
+    private long rowCount;
+    private int expectedBatchRowCount;
+
+    public RowBuffer(List<DataType> types) {
+        this.types = types;
+    }
+
+    public void appendBatch(Batch batch) {
+        appendRows(batch, null, 0, batch.rowCount());
+    }
+
+    /** Appends {@code count} rows from {@code offset}, which indexes {@code selection} or, if it is null, the rows. */
+    public void appendRows(Batch batch, int @Nullable [] selection, int offset, int count) {
+        rowCount += count;
+        int appendedCount = 0;
+        while (appendedCount < count) {
+            if (openBatch == null) {
+                openBatch = new BatchBuffer(types, expectedBatchRowCount);
+            }
+            appendedCount += openBatch.appendRows(batch, selection, offset + appendedCount, count - appendedCount);
+            if (openBatch.isFull()) {
+                expectedBatchRowCount = openBatch.getRowCount();
+                closeBatch();
+            }
+        }
+    }
+
+    public long getRowCount() {
+        return rowCount;
+    }
+
+    public long getRetainedBytes() {
+        return fullBatchBytes + (openBatch == null ? 0 : openBatch.getRetainedBytes());
+    }
+
+    /** Removes all rows and transfers their ownership to the caller. */
+    public List<Batch> removeBatches() {
+        closeBatch();
+        expectedBatchRowCount = 0;
+        return removeFullBatches();
+    }
+
+    /** Like {@link #removeBatches}, but keeps the last batch if it has room for more rows. */
+    public List<Batch> removeFullBatches() {
+        if (fullBatches.isEmpty()) {
+            return List.of();
+        }
+        List<Batch> batches = fullBatches;
+        fullBatches = new ArrayList<>();
+        fullBatchBytes = 0;
+        rowCount = openBatch == null ? 0 : openBatch.getRowCount();
+        return batches;
+    }
+
+    private void closeBatch() {
+        if (openBatch != null) {
+            fullBatches.add(openBatch.build());
+            fullBatchBytes += openBatch.getRetainedBytes();
+            openBatch = null;
+        }
+    }
+}

@@ -1,0 +1,51 @@
+package gangway.engine.vector;
+
+import gangway.columnar.Batch;
+import java.util.stream.IntStream;
+
+/** Builds selections without a branch on the data. Each method returns the number of selected rows. */
+public final class Selections {
+    private static final int[] IDENTITY =
+            IntStream.range(0, Batch.MAX_ROW_COUNT).toArray();
+
+    private Selections() {}
+
+    /** Returns the shared, read-only selection of every row of a batch. */
+    public static int[] getIdentity() {
+        return IDENTITY;
+    }
+
+    /** Returns 0 if {@code isNull}, otherwise a mask of all bits. The JIT compiles this form without a branch. */
+    public static long getValueMask(boolean isNull) {
+        return (isNull ? 1 : 0) - 1L;
+    }
+
+    public static int selectNonNegative(int[] values, int rowCount, int[] selection) {
+        int selectedCount = 0;
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            selection[selectedCount] = rowIndex;
+            selectedCount += ~values[rowIndex] >>> 31;
+        }
+        return selectedCount;
+    }
+
+    public static int selectNegative(int[] values, int rowCount, int[] selection) {
+        int selectedCount = 0;
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            selection[selectedCount] = rowIndex;
+            selectedCount += values[rowIndex] >>> 31;
+        }
+        return selectedCount;
+    }
+
+    /** Selects the rows whose flag equals {@code expected}. */
+    public static int selectFlags(boolean[] flags, int rowCount, boolean expected, int[] selection) {
+        int inversion = expected ? 0 : 1;
+        int selectedCount = 0;
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            selection[selectedCount] = rowIndex;
+            selectedCount += (flags[rowIndex] ? 1 : 0) ^ inversion;
+        }
+        return selectedCount;
+    }
+}
