@@ -1,32 +1,120 @@
 package gangway.planner;
 
+import static java.util.Objects.requireNonNull;
+
+import gangway.columnar.DataType;
+import gangway.expression.Expression;
+import gangway.expression.Expression.Constant;
+import gangway.expression.SessionValues;
 import gangway.plan.DistributedPlan;
 import gangway.plan.ExecutablePlan;
 import gangway.plan.LocalPlan;
 import gangway.plan.catalog.DataLayout;
+import gangway.plan.catalog.VirtualTableDefinition;
+import gangway.plan.node.PlanNode;
+import gangway.plan.node.PlanNode.ProjectSet;
+import gangway.plan.node.PlanNode.ValuesList;
+import gangway.plan.node.PlanNode.VirtualScan;
+import gangway.plan.node.PlanNodes;
+import gangway.planner.explain.PlanFormatter;
+import gangway.planner.scheduling.Schedule;
+import gangway.planner.template.Bindings;
+import gangway.planner.template.BoundPlan;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One execution of a statement. It may be used by one thread at a time. */
-public interface BoundQuery {
+public final class BoundQuery {
+    /** The estimated work above which generating rows needs a ticket, even without a stored table. */
+    private static final double MAX_LOCAL_WORK = 5_000_000;
+
+    private final CachedStatement statement;
+    private final Bindings bindings;
+    private final VirtualTableReader virtualTables;
+    private final BoundPlan plan;
+    private final Map<VirtualTableDefinition, List<? extends List<? extends @Nullable Object>>> virtualRows =
+            new HashMap<>();
+    private final IdentityHashMap<ExecutablePlan, Schedule> schedules = new IdentityHashMap<>(1);
+
+    BoundQuery(CachedStatement statement, Bindings bindings, DataLayout layout, VirtualTableReader virtualTables) {
+        this.statement = statement;
+        this.bindings = bindings;
+        this.virtualTables = virtualTables;
+        plan = statement.bindPlan(bindings, layout, /* assumesColocation= */ true);
+    }
+
     /**
      * Returns the plan if the statement reads no stored table and does little work, otherwise null. The local plan of an
      * {@code INSERT} writes nothing: it yields complete rows of the target table, for {@link Planner#planInsert}.
      */
-    @Nullable
-    LocalPlan findLocalPlan();
+    public @Nullable LocalPlan findLocalPlan() {
+        PlanNode root = plan.stages().getLast().root();
+        boolean isLocal = plan.scans().isEmpty()
+                && (plan.getTotalWork() <= MAX_LOCAL_WORK
+                        || !containsNode(root, ProjectSet.class)
+                        || containsNode(root, VirtualScan.class));
+        return isLocal ? new LocalPlan(root) : null;
+    }
 
     /**
      * Plans one attempt of a statement that has no local plan. Throws 53400 if no plan fits the thread limit, 58030 if
      * a shard has no readable replica, and 40001 if a table was altered or dropped since the analysis.
      */
-    DistributedPlan planDistributed(ExecutionTarget target);
+    public DistributedPlan planDistributed(ExecutionTarget target) {
+        Schedule schedule = schedulePlan(plan, target);
+        if (schedule == null) {
+            BoundPlan fallback = statement.bindPlan(bindings, target.layout(), /* assumesColocation= */ false);
+            schedule = requireNonNull(schedulePlan(fallback, target), "a plan without co-location has no schedule");
+        }
+        schedules.put(schedule.plan(), schedule);
+        return schedule.plan();
+    }
 
     /**
      * Returns the lines of {@code EXPLAIN} for a plan that this object returned.
      *
      * @param stageNotes further lines for a stage id, such as the measurements of {@code EXPLAIN ANALYZE}
      */
-    List<String> explainPlan(ExecutablePlan plan, DataLayout layout, IntFunction<List<String>> stageNotes);
+    public List<String> explainPlan(
+            ExecutablePlan executablePlan, DataLayout layout, IntFunction<List<String>> stageNotes) {
+        SessionValues session = bindings.context().getSession();
+        return executablePlan instanceof LocalPlan localPlan
+                ? PlanFormatter.formatLocalPlan(localPlan, plan, session)
+                : PlanFormatter.formatSchedule(
+                        requireNonNull(schedules.get(executablePlan), "executablePlan is from another query"),
+                        plan,
+                        layout,
+                        session,
+                        stageNotes);
+    }
+
+    private @Nullable Schedule schedulePlan(BoundPlan boundPlan, ExecutionTarget target) {
+        return target.createScheduler()
+                .schedulePlan(boundPlan.mapRoots(
+                        root -> containsNode(root, VirtualScan.class) ? inlineVirtualTables(root) : root));
+    }
+
+    private PlanNode inlineVirtualTables(PlanNode node) {
+        if (!(node instanceof VirtualScan scan)) {
+            return PlanNodes.mapInputs(node, this::inlineVirtualTables);
+        }
+        List<DataType> types = scan.table().getColumnTypes();
+        List<List<Expression>> rows = new ArrayList<>();
+        for (List<? extends @Nullable Object> row :
+                virtualRows.computeIfAbsent(scan.table(), virtualTables::readRows)) {
+            rows.add(scan.columnIndexes().stream()
+                    .<Expression>map(index -> new Constant(row.get(index), types.get(index)))
+                    .toList());
+        }
+        return new ValuesList(scan.getOutputTypes(), rows);
+    }
+
+    private static boolean containsNode(PlanNode root, Class<? extends PlanNode> nodeClass) {
+        return !PlanNodes.findNodes(root, nodeClass).isEmpty();
+    }
 }

@@ -1,7 +1,9 @@
 package gangway.planner;
 
 import gangway.plan.catalog.DataLayout;
+import gangway.planner.scheduling.StageScheduler;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * The cluster on which one attempt of a statement is to run.
@@ -12,5 +14,9 @@ import java.util.Set;
 public record ExecutionTarget(DataLayout layout, int threadLimit, Set<Integer> avoidedWorkers) {
     public ExecutionTarget(DataLayout layout, int threadLimit) {
         this(layout, threadLimit, Set.of());
+    }
+
+    StageScheduler createScheduler() {
+        return new StageScheduler(layout, threadLimit, avoidedWorkers, ThreadLocalRandom.current());
     }
 }

@@ -1,16 +1,42 @@
 package gangway.planner;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import gangway.columnar.Batch;
 import gangway.columnar.DataType;
-import gangway.columnar.SqlException;
 import gangway.plan.DistributedPlan;
 import gangway.plan.catalog.RelationResolver;
 import gangway.plan.catalog.TableDefinition;
+import gangway.planner.analysis.AnalyzedStatement;
+import gangway.planner.analysis.Analyzer;
+import gangway.planner.scan.ShardPruner;
+import gangway.planner.syntax.NormalizedStatement;
+import gangway.planner.syntax.SqlParser;
+import gangway.planner.syntax.SqlText;
 import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Plans queries and writes, and caches the work that executions can share. Thread-safe. */
-@SuppressWarnings("DoNotCallSuggester")
 public final class Planner implements AutoCloseable {
+    /** The total length of the cached keys. The size of a plan is roughly proportional to that of its statement. */
+    private static final int MAX_CACHED_CHARACTERS = 1 << 20;
+
+    /** A statement with more literals is nearly always a bulk {@code INSERT}, whose key will not recur. */
+    private static final int MAX_CACHED_LITERAL_COUNT = 2000;
+
+    /** The size that is assumed for a stream of unknown length. */
+    private static final double COPY_ROW_COUNT = 1e12;
+
+    private final PlanningPool pool = new PlanningPool();
+    private final LoadingCache<CacheKey, Variants<CachedStatement>> statements = Caffeine.newBuilder()
+            .maximumWeight(MAX_CACHED_CHARACTERS)
+            .<CacheKey, Variants<CachedStatement>>weigher((key, _) -> key.normalizedSql.length())
+            .executor(Runnable::run)
+            .build(_ -> new Variants<>());
+
+    private record CacheKey(String normalizedSql, List<DataType> parameterTypes, List<String> searchPath) {}
+
     /**
      * Analyzes one query, {@code INSERT}, {@code UPDATE} or {@code DELETE}. A cache hit costs one pass of the lexer.
      *
@@ -18,19 +44,53 @@ public final class Planner implements AutoCloseable {
      */
     public PreparedQuery prepareQuery(
             String sql, List<DataType> parameterTypes, RelationResolver relations, List<String> searchPath) {
-        throw SqlException.createUnsupported("prepareQuery");
+        NormalizedStatement normalized = SqlText.normalizeStatement(sql);
+        CacheKey key = new CacheKey(normalized.key(), List.copyOf(parameterTypes), List.copyOf(searchPath));
+        if (normalized.occurrences().size() > MAX_CACHED_LITERAL_COUNT) {
+            return new PreparedQuery(analyzeStatement(sql, null, key, relations), normalized);
+        }
+        CachedStatement statement = statements
+                .get(key)
+                .findOrCreate(
+                        cached -> cached.getAnalysis().literals().matchesStatement(normalized)
+                                        && cached.isCurrent(relations)
+                                ? cached
+                                : null,
+                        () -> analyzeStatement(sql, normalized, key, relations),
+                        Function.identity());
+        return new PreparedQuery(statement, normalized);
     }
 
     /** Plans the insertion of a stream of batches, which have every column of {@code table}. */
     public static DistributedPlan planCopy(TableDefinition table, ExecutionTarget target) {
-        throw SqlException.createUnsupported("planCopy");
+        return target.createScheduler()
+                .scheduleClientInput(table, COPY_ROW_COUNT, ShardPruner.getAllShards(table.getShardCount()));
     }
 
     /** Like {@link #planCopy}, for exactly the given batches. The plan has tasks only for the shards of their rows. */
     public static DistributedPlan planInsert(TableDefinition table, List<Batch> batches, ExecutionTarget target) {
-        throw SqlException.createUnsupported("planInsert");
+        double rowCount = batches.stream().mapToDouble(Batch::rowCount).sum();
+        return target.createScheduler()
+                .scheduleClientInput(table, rowCount, ShardPruner.findShardsOfRows(table, batches));
+    }
+
+    /** Returns how many analyses and optimizations were needed because the cache had no suitable entry. */
+    public long getCacheMissCount() {
+        return pool.getTaskCount();
     }
 
     @Override
-    public void close() {}
+    public void close() {
+        pool.close();
+    }
+
+    private CachedStatement analyzeStatement(
+            String sql, @Nullable NormalizedStatement normalized, CacheKey key, RelationResolver relations) {
+        return pool.runTask(() -> {
+            RecordingResolver resolver = new RecordingResolver(relations);
+            AnalyzedStatement analysis = Analyzer.analyzeStatement(
+                    SqlParser.parseStatement(sql), normalized, key.parameterTypes, resolver, key.searchPath);
+            return new CachedStatement(analysis, resolver.getLookups(), pool);
+        });
+    }
 }

@@ -7,38 +7,65 @@ import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.RelationResolver;
 import gangway.plan.catalog.TableDefinition;
 import gangway.plan.node.PlanNode.TableWrite;
+import gangway.planner.analysis.AnalyzedStatement;
+import gangway.planner.syntax.NormalizedStatement;
+import gangway.planner.template.Bindings;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** An analyzed statement. Immutable. */
-public interface PreparedQuery {
-    /** Returns the result columns, of which a write has none. */
-    List<OutputColumn> getColumns();
-
-    /** Returns the declared or inferred type of each parameter. */
-    List<DataType> getParameterTypes();
-
-    /** Returns the relations for which the statement needs the {@code SELECT} privilege. */
-    List<Relation> getReadRelations();
+/** An analyzed statement. Thread-safe. */
+public final class PreparedQuery {
+    private final CachedStatement statement;
+    private final AnalyzedStatement analysis;
+    private final NormalizedStatement text;
 
     /** The table that a statement modifies, and how. */
-    record WriteTarget(TableDefinition table, TableWrite.Operation operation) {}
+    public record WriteTarget(TableDefinition table, TableWrite.Operation operation) {}
+
+    PreparedQuery(CachedStatement statement, NormalizedStatement text) {
+        this.statement = statement;
+        this.analysis = statement.getAnalysis();
+        this.text = text;
+    }
+
+    /** Returns the result columns, of which a write has none. */
+    public List<OutputColumn> getColumns() {
+        return analysis.columns();
+    }
+
+    /** Returns the declared or inferred type of each parameter. */
+    public List<DataType> getParameterTypes() {
+        return analysis.parameterTypes();
+    }
+
+    /** Returns the relations for which the statement needs the {@code SELECT} privilege. */
+    public List<Relation> getReadRelations() {
+        return analysis.readRelations();
+    }
 
     /** Returns null for a query. */
-    @Nullable
-    WriteTarget findWriteTarget();
+    public @Nullable WriteTarget findWriteTarget() {
+        AnalyzedStatement.Write write = analysis.write();
+        return write == null ? null : new WriteTarget(write.table(), write.operation());
+    }
 
     /** Returns whether every name still resolves to the same relation. If not, the caller prepares the text again. */
-    boolean isCurrent(RelationResolver relations);
+    public boolean isCurrent(RelationResolver relations) {
+        return statement.isCurrent(relations);
+    }
 
     /**
      * Binds the boxed values of the parameters, and optimizes the statement unless a cached plan suits them.
      *
-     * @param context evaluates constant expressions, also during later calls to the result
+     * @param context evaluates constant expressions, also on other threads and during later calls to the result
      */
-    BoundQuery bindParameters(
+    public BoundQuery bindParameters(
             List<? extends @Nullable Object> values,
             EvaluationContext context,
             DataLayout layout,
-            VirtualTableReader virtualTables);
+            VirtualTableReader virtualTables) {
+        Bindings bindings =
+                new Bindings(analysis.literals().bindParameters(values, text, context.getSession()), context);
+        return new BoundQuery(statement, bindings, layout, virtualTables);
+    }
 }

@@ -101,6 +101,16 @@ public final class PlanNodes {
         };
     }
 
+    /** Returns whether projecting {@code expressions} from {@code inputColumnCount} columns changes nothing. */
+    public static boolean isIdentity(List<Expression> expressions, int inputColumnCount) {
+        for (int index = 0; index < expressions.size(); index++) {
+            if (!(expressions.get(index) instanceof Expression.ColumnReference column && column.index() == index)) {
+                return false;
+            }
+        }
+        return expressions.size() == inputColumnCount;
+    }
+
     private static PlanNode withInput(Unary parent, PlanNode input) {
         return switch (parent) {
             case Filter node -> new Filter(input, node.condition());

@@ -1,0 +1,42 @@
+package gangway.planner;
+
+import gangway.plan.catalog.DataLayout;
+import gangway.plan.catalog.RelationResolver;
+import gangway.planner.analysis.AnalyzedStatement;
+import gangway.planner.physical.PhysicalPlanner;
+import gangway.planner.template.Bindings;
+import gangway.planner.template.BoundPlan;
+import gangway.planner.template.PlanTemplate;
+
+/** An analysis and its optimized plans, which all statements with the same key and pinned literals share. */
+final class CachedStatement {
+    private final AnalyzedStatement analysis;
+    private final RecordingResolver.Lookups lookups;
+    private final PlanningPool pool;
+    private final Variants<PlanTemplate> colocatedTemplates = new Variants<>();
+    private final Variants<PlanTemplate> fallbackTemplates = new Variants<>();
+
+    CachedStatement(AnalyzedStatement analysis, RecordingResolver.Lookups lookups, PlanningPool pool) {
+        this.analysis = analysis;
+        this.lookups = lookups;
+        this.pool = pool;
+    }
+
+    AnalyzedStatement getAnalysis() {
+        return analysis;
+    }
+
+    boolean isCurrent(RelationResolver relations) {
+        return lookups.areRepeatable(relations);
+    }
+
+    /** Binds a cached template that suits the values, or else a new one. */
+    BoundPlan bindPlan(Bindings bindings, DataLayout layout, boolean assumesColocation) {
+        return (assumesColocation ? colocatedTemplates : fallbackTemplates)
+                .findOrCreate(
+                        template -> template.bindIfSuitable(bindings, layout),
+                        () -> pool.runTask(
+                                () -> PhysicalPlanner.planStatement(analysis, bindings, layout, assumesColocation)),
+                        template -> template.bindPlannedValues(bindings));
+    }
+}

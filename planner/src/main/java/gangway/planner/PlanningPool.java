@@ -1,0 +1,62 @@
+package gangway.planner;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Throwables;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * Runs analysis and optimization on a bounded number of platform threads. On the callers' virtual threads, a burst of
+ * cache misses would occupy every carrier, and delay lease renewals and other I/O.
+ */
+final class PlanningPool implements AutoCloseable {
+    /** The tree algorithms are recursive. */
+    private static final long STACK_BYTES = 32L << 20;
+
+    private final ExecutorService executor = Executors.newFixedThreadPool(
+            Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8),
+            Thread.ofPlatform()
+                    .name("planner-", 0)
+                    .daemon()
+                    .stackSize(STACK_BYTES)
+                    .factory());
+
+    private final LongAdder taskCount = new LongAdder();
+
+    long getTaskCount() {
+        return taskCount.sum();
+    }
+
+    /** Returns the result of {@code task}, or rethrows its exception. */
+    <T> T runTask(Callable<T> task) {
+        taskCount.increment();
+        Future<T> future = executor.submit(task);
+        try {
+            return future.get();
+        } catch (InterruptedException exception) {
+            future.cancel(false);
+            Thread.currentThread().interrupt();
+            throw new SqlException(SqlState.QUERY_CANCELED, "planning was interrupted", exception);
+        } catch (ExecutionException exception) {
+            Throwable cause = requireNonNull(exception.getCause());
+            if (cause instanceof StackOverflowError) {
+                throw new SqlException(
+                        SqlState.STATEMENT_TOO_COMPLEX, "statement is nested too deeply to be planned", cause);
+            }
+            Throwables.throwIfUnchecked(cause);
+            throw new IllegalStateException(exception);
+        }
+    }
+
+    @Override
+    public void close() {
+        executor.shutdown();
+    }
+}

@@ -1,0 +1,82 @@
+package gangway.planner.cost;
+
+import gangway.columnar.ColumnStatistics;
+import gangway.columnar.DataType;
+import gangway.columnar.TypeKind;
+
+/**
+ * What the optimizer assumes about the values of a column.
+ *
+ * @param domainSize the number of values from which the column draws; unlike {@code distinctCount}, only a predicate on
+ *     the column itself lowers it
+ * @param sourceRowCount the unfiltered size of the table or aggregation that produced the column. Columns with the same
+ *     source have at most that many combinations of values.
+ * @param minimum greater than {@code maximum} if the range is unknown
+ * @param byteCount the mean size of a value
+ */
+public record ColumnEstimate(
+        double distinctCount,
+        double domainSize,
+        double sourceRowCount,
+        double nullFraction,
+        double minimum,
+        double maximum,
+        double byteCount) {
+    private static final int VARIABLE_WIDTH_BYTES = 24;
+
+    public static ColumnEstimate fromStatistics(ColumnStatistics statistics, DataType type, long tableRowCount) {
+        double rowCount = Math.max(1, tableRowCount);
+        double valueCount = Math.max(1, rowCount - statistics.nullCount());
+        double distinctCount = Math.clamp(statistics.estimateDistinctCount(), 1, valueCount);
+        if (statistics.hasRange() && type.getRepresentation() == TypeKind.Representation.LONG) {
+            distinctCount = Math.min(distinctCount, statistics.maximum() - statistics.minimum() + 1);
+        }
+        return new ColumnEstimate(
+                distinctCount,
+                distinctCount,
+                rowCount,
+                Math.min(1, statistics.nullCount() / rowCount),
+                statistics.minimum(),
+                statistics.maximum(),
+                Math.max(Long.BYTES, statistics.valueBytes() / valueCount));
+    }
+
+    /** Returns the estimate of a computed column, which has no statistics. */
+    public static ColumnEstimate fromDistinctCount(double distinctCount, DataType type) {
+        double count = Math.max(1, distinctCount);
+        boolean isText = type.getRepresentation() == TypeKind.Representation.TEXT;
+        return new ColumnEstimate(count, count, Double.MAX_VALUE, 0, 1, 0, isText ? VARIABLE_WIDTH_BYTES : Long.BYTES);
+    }
+
+    public boolean hasRange() {
+        return minimum <= maximum;
+    }
+
+    /** Returns the estimate for a subset of {@code rowCount} rows. */
+    public ColumnEstimate limitToRows(double rowCount) {
+        return new ColumnEstimate(
+                Math.clamp(rowCount, 1, distinctCount),
+                domainSize,
+                sourceRowCount,
+                nullFraction,
+                minimum,
+                maximum,
+                byteCount);
+    }
+
+    /** Returns the estimate after a predicate that rejects NULL and accepts {@code fraction} of the other values. */
+    public ColumnEstimate restrictDomain(double fraction) {
+        return new ColumnEstimate(
+                Math.max(1, distinctCount * fraction),
+                Math.max(1, domainSize * fraction),
+                sourceRowCount,
+                0,
+                minimum,
+                maximum,
+                byteCount);
+    }
+
+    public ColumnEstimate withNullFraction(double fraction) {
+        return new ColumnEstimate(distinctCount, domainSize, sourceRowCount, fraction, minimum, maximum, byteCount);
+    }
+}

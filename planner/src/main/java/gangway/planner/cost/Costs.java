@@ -1,0 +1,116 @@
+package gangway.planner.cost;
+
+/** The cost model. Work is estimated CPU time in nanoseconds, summed over all tasks. */
+public final class Costs {
+    /** The work of evaluating one expression node for one row. */
+    public static final double EXPRESSION_WORK = 1;
+
+    /** The most streams of one exchange. */
+    public static final int MAX_STREAM_COUNT = 32_768;
+
+    /** The work of opening and ending one stream, on both sides. */
+    private static final double STREAM_WORK = 30_000;
+    /** The least work for which a stage gets one more task. */
+    private static final double TASK_WORK = 4_000_000;
+    /** What one more thread is taken to cost: its start, its private operator state and its reservation. */
+    private static final double THREAD_WORK = 3_000_000;
+    /** The greatest part of a stage's work that its input streams may add. */
+    private static final double MAX_STREAM_OVERHEAD = 0.25;
+    /** The weight of the busiest task, which decides latency, against total work, which decides throughput. */
+    private static final double LATENCY_WEIGHT = 4;
+    /** The number of entries from which a hash table no longer fits in a core's cache. */
+    private static final double CACHED_ENTRY_COUNT = 100_000;
+
+    private Costs() {}
+
+    /** Returns the cost of {@code work}, of which the busiest task does the fraction {@code busiestShare}. */
+    public static double weighWork(double work, double busiestShare) {
+        return work * (1 + LATENCY_WEIGHT * busiestShare);
+    }
+
+    /** Returns the work of a scan that tests {@code testedRowCount} rows against domains, and emits {@code rowCount}. */
+    public static double estimateScan(double testedRowCount, double rowCount, int columnCount) {
+        return 0.5 * testedRowCount + rowCount * (1 + columnCount);
+    }
+
+    public static double estimateCopy(double rowCount, double rowBytes) {
+        return rowCount * (1 + rowBytes / 8);
+    }
+
+    /** Returns the work of either sending or receiving rows. */
+    public static double estimateTransfer(double rowCount, double rowBytes) {
+        return rowCount * (5 + rowBytes / 3);
+    }
+
+    /**
+     * Returns the cost of an exchange whose senders and receivers each do {@code transferWork} in total. It is infinite
+     * for more than {@link #MAX_STREAM_COUNT} streams.
+     *
+     * @param largestKeyShare the fraction of the rows that have the most frequent key
+     */
+    public static double estimateExchange(
+            double transferWork, int producerCount, int consumerCount, double largestKeyShare) {
+        if (producerCount * consumerCount > MAX_STREAM_COUNT) {
+            return Double.POSITIVE_INFINITY;
+        }
+        double sideWork = transferWork + STREAM_WORK / 2 * producerCount * consumerCount;
+        return weighWork(sideWork, 1.0 / producerCount)
+                + weighWork(sideWork, Math.max(1.0 / consumerCount, largestKeyShare));
+    }
+
+    /** Returns the cost of sending each consumer all rows, directly or through one task, whichever is cheaper. */
+    public static double estimateBroadcast(double transferWork, int producerCount, int consumerCount) {
+        double relayedCost = estimateExchange(transferWork, producerCount, 1, 1)
+                + estimateDirectBroadcast(transferWork, 1, consumerCount);
+        return Math.min(relayedCost, estimateDirectBroadcast(transferWork, producerCount, consumerCount));
+    }
+
+    /** Returns whether a broadcast should go through one task, which needs m + n streams instead of m * n. */
+    public static boolean shouldGatherBeforeBroadcast(double transferWork, int producerCount, int consumerCount) {
+        return estimateBroadcast(transferWork, producerCount, consumerCount)
+                < estimateDirectBroadcast(transferWork, producerCount, consumerCount);
+    }
+
+    /** Returns the work of one task of a hash join, without its output. */
+    public static double estimateHashJoin(double probeRowCount, double buildRowCount, double buildRowBytes) {
+        double accessWork = estimateAccess(buildRowCount);
+        return probeRowCount * accessWork
+                + buildRowCount * (8 + 2 * accessWork)
+                + estimateCopy(buildRowCount, buildRowBytes);
+    }
+
+    /** Returns the work of one task of a nested-loop join, without its output. */
+    public static double estimateNestedLoop(double probeRowCount, double buildRowCount, double buildRowBytes) {
+        return 3 * probeRowCount * buildRowCount + estimateCopy(buildRowCount, buildRowBytes);
+    }
+
+    public static double estimateAggregation(double rowCount, double groupsPerTask, int columnCount) {
+        return rowCount * (estimateAccess(groupsPerTask) + 2.0 * columnCount);
+    }
+
+    /** Returns the work of finding the first {@code retainedRowCount} of {@code rowCount} rows. */
+    public static double estimateSort(double rowCount, double retainedRowCount) {
+        return 5 * rowCount + 15 * retainedRowCount * Math.log1p(retainedRowCount);
+    }
+
+    /** Returns the number of tasks for a stage that reads hash partitions from {@code producerCount} tasks. */
+    public static int chooseTaskCount(double work, int producerCount, int maxTaskCount) {
+        double affordableCount = MAX_STREAM_OVERHEAD * work / (STREAM_WORK * producerCount);
+        double taskCount =
+                Math.min(Math.min(work / TASK_WORK, affordableCount), (double) MAX_STREAM_COUNT / producerCount);
+        return Math.clamp((long) taskCount, 1, maxTaskCount);
+    }
+
+    /** Returns the thread count that minimizes {@code taskWork / threadCount + THREAD_WORK * threadCount}. */
+    public static int chooseThreadCount(double taskWork, int coreCount) {
+        return Math.clamp(Math.round(Math.sqrt(taskWork / THREAD_WORK)), 1, Math.max(1, coreCount));
+    }
+
+    private static double estimateDirectBroadcast(double transferWork, int producerCount, int consumerCount) {
+        return estimateExchange(transferWork * consumerCount, producerCount, consumerCount, 0);
+    }
+
+    private static double estimateAccess(double entryCount) {
+        return 3 + 12 * entryCount / (entryCount + 4 * CACHED_ENTRY_COUNT);
+    }
+}

@@ -1,0 +1,116 @@
+package gangway.planner.explain;
+
+import com.google.common.collect.Lists;
+import gangway.expression.SessionValues;
+import gangway.plan.DistributedPlan;
+import gangway.plan.LocalPlan;
+import gangway.plan.Partitioning;
+import gangway.plan.ResourceVector;
+import gangway.plan.Stage;
+import gangway.plan.Task;
+import gangway.plan.catalog.DataLayout;
+import gangway.planner.scheduling.Schedule;
+import gangway.planner.template.BoundPlan;
+import gangway.planner.template.StageTemplate;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+
+/**
+ * Formats a plan. The first line has PostgreSQL's {@code cost=a..b} notation, which clients parse; the cost is the
+ * estimated CPU time in milliseconds.
+ */
+public final class PlanFormatter {
+    private static final int MAX_LISTED_WORKER_COUNT = 8;
+    private static final double NANOS_PER_MILLI = 1e6;
+
+    private PlanFormatter() {}
+
+    public static List<String> formatLocalPlan(LocalPlan plan, BoundPlan estimates, SessionValues session) {
+        List<String> lines = new ArrayList<>();
+        lines.add("Local plan  " + formatEstimates(estimates));
+        lines.addAll(new NodeFormatter(List.of(), session).formatStage(plan.root()));
+        lines.add("Resource vector: none, because the coordinator runs the plan");
+        return lines;
+    }
+
+    /** Lists the stages from the root down, each followed by its {@code stageNotes}, and then the resource vector. */
+    public static List<String> formatSchedule(
+            Schedule schedule,
+            BoundPlan estimates,
+            DataLayout layout,
+            SessionValues session,
+            IntFunction<List<String>> stageNotes) {
+        DistributedPlan plan = schedule.plan();
+        NodeFormatter nodeFormatter = new NodeFormatter(plan.tables(), session);
+        List<String> lines = new ArrayList<>();
+        for (Stage stage : plan.stages()) {
+            lines.addAll(0, nodeFormatter.formatStage(stage.root()));
+            lines.addAll(0, Lists.transform(stageNotes.apply(stage.id()), note -> "  " + note));
+            List<Task> tasks = plan.tasks().stream()
+                    .filter(task -> task.stageId() == stage.id())
+                    .toList();
+            int shardCount = tasks.stream()
+                    .mapToInt(task -> task.scans().stream()
+                            .mapToInt(scan -> scan.shards().length)
+                            .max()
+                            .orElse(0))
+                    .sum();
+            lines.addFirst(String.format(
+                    Locale.ROOT,
+                    "Stage %d: %s  (phase=%d workers=%d threads=%d shards=%d rows=%.0f)",
+                    stage.id(),
+                    formatOutput(stage, plan, nodeFormatter.getColumnNames(stage.id())),
+                    stage.phase(),
+                    tasks.size(),
+                    tasks.stream().mapToInt(Task::threadCount).sum(),
+                    shardCount,
+                    schedule.stageRowCounts().get(stage.id())));
+        }
+        lines.addFirst("Distributed plan  " + formatEstimates(estimates));
+        lines.addAll(formatVector(plan.vector(), layout));
+        return lines;
+    }
+
+    private static String formatEstimates(BoundPlan plan) {
+        StageTemplate root = plan.stages().getLast();
+        return String.format(
+                Locale.ROOT,
+                "(cost=0.00..%.2f rows=%.0f width=%.0f)",
+                plan.getTotalWork() / NANOS_PER_MILLI,
+                root.rowCount(),
+                root.rowBytes());
+    }
+
+    private static String formatOutput(Stage stage, DistributedPlan plan, List<String> columnNames) {
+        String destination = " to stage " + stage.consumerStageId();
+        return switch (stage.output()) {
+            case Partitioning.Result _ -> "result";
+            case Partitioning.Broadcast _ ->
+                (plan.stages().get(stage.consumerStageId()).workers().length == 1 ? "gather" : "broadcast")
+                        + destination;
+            case Partitioning.Hash hash ->
+                "shuffle by " + String.join(", ", Lists.transform(hash.keyColumns(), columnNames::get)) + destination;
+            case Partitioning.ByShard _ -> "route by shard" + destination;
+        };
+    }
+
+    private static List<String> formatVector(ResourceVector vector, DataLayout layout) {
+        List<String> lines = new ArrayList<>();
+        lines.add(
+                "Resource vector: workers=%s threads=%s".formatted(vector.getWorkerCount(), vector.getTotalThreads()));
+        Map<Integer, List<String>> namesByThreadCount = new TreeMap<>(Comparator.reverseOrder());
+        for (int worker : vector.getWorkers()) {
+            namesByThreadCount
+                    .computeIfAbsent(vector.getThreads(worker), _ -> new ArrayList<>())
+                    .add(layout.getWorkerName(worker));
+        }
+        namesByThreadCount.forEach((threadCount, names) -> Lists.partition(names, MAX_LISTED_WORKER_COUNT)
+                .forEach(lineNames -> lines.add("  threads=" + threadCount + " on " + String.join(", ", lineNames))));
+        return lines;
+    }
+}

@@ -1,0 +1,106 @@
+package gangway.planner.physical;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import gangway.expression.Expression;
+import gangway.expression.Expression.ColumnReference;
+import gangway.plan.node.PlanNode.Aggregate;
+import gangway.planner.cost.Cardinality;
+import gangway.planner.cost.ColumnEstimate;
+import gangway.planner.cost.Costs;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+
+/** Distributes an aggregation: in one step where each group is in one task, else in two steps around an exchange. */
+final class AggregatePlanner {
+    /** A partial step that is known to keep more than this fraction of its rows is not worth its work. */
+    private static final double MAX_PARTIAL_FRACTION = 0.7;
+
+    /** One key stands for all in an exchange if it has at least this fraction of their distinct values. */
+    private static final double MIN_REPRESENTATIVE_FRACTION = 0.05;
+
+    private AggregatePlanner() {}
+
+    /** Joins the inputs of {@code graph} and aggregates the result, possibly with the partial step below a join. */
+    static Subplan planAggregation(JoinGraph graph, Aggregation aggregation) {
+        JoinTree tree = new JoinEnumerator(graph, aggregation).findBestTree();
+        JoinAssembler assembler = new JoinAssembler(aggregation.measures());
+        if (!tree.isAggregated()) {
+            Subplan input =
+                    assembler.assembleTree(tree, aggregation.getInputs()).addProjection(aggregation.getInputs());
+            return aggregateRows(input, aggregation.withInputs(input.columns()));
+        }
+        Subplan joined = assembler.assembleTree(tree, aggregation.keys());
+        Subplan states = joined.addProjection(
+                Lists.newArrayList(Iterables.concat(aggregation.keys(), assembler.getStateColumns())));
+        double groupCount = states.context().estimateGroups(aggregation.keys(), states.rowCount());
+        double stateCount = Cardinality.estimatePartialGroups(
+                groupCount, states.rowCount(), states.locality().taskCount());
+        if (!states.locality().keepsGroupsTogether(aggregation.keys())
+                && stateCount < MAX_PARTIAL_FRACTION * states.rowCount()
+                && aggregation.measures().stream().allMatch(Measure::isStateResult)) {
+            states = aggregation.addFinalStep(states, stateCount);
+        }
+        return mergeStates(states, aggregation, groupCount);
+    }
+
+    /** Aggregates {@code input}, whose columns include all inputs of {@code aggregation}. */
+    static Subplan aggregateRows(Subplan input, Aggregation aggregation) {
+        List<Expression> keys = aggregation.keys();
+        double groupCount = input.context().estimateGroups(keys, input.rowCount());
+        if (!input.locality().keepsGroupsTogether(keys)) {
+            double stateCount = Cardinality.estimatePartialGroups(
+                    groupCount, input.rowCount(), input.locality().taskCount());
+            // The estimate for several keys is only an upper bound, and small inputs are gathered.
+            boolean isPartialUseless = keys.size() == 1
+                    && stateCount > MAX_PARTIAL_FRACTION * input.rowCount()
+                    && !fitsOneTask(input, aggregation, groupCount);
+            if (aggregation.isDecomposable() && !isPartialUseless) {
+                return mergeStates(
+                        aggregation.addStep(input, Aggregate.Step.PARTIAL, stateCount), aggregation, groupCount);
+            }
+        }
+        Subplan rewritten = DistinctAggregatePlanner.planIfApplicable(input, aggregation, groupCount);
+        if (rewritten != null) {
+            return rewritten;
+        }
+        Subplan result = aggregation.addStep(input.colocateGroups(keys), Aggregate.Step.SINGLE, groupCount);
+        return aggregation.measures().stream().allMatch(Measure::isOrderIndependent)
+                ? result
+                : result.forbidReplication();
+    }
+
+    /** Merges {@code states}, which has the output layout of a partial step. */
+    static Subplan mergeStates(Subplan states, Aggregation aggregation, double groupCount) {
+        List<ColumnReference> keys =
+                states.columns().subList(0, aggregation.keys().size());
+        Subplan grouped;
+        if (states.locality().keepsGroupsTogether(keys)) {
+            grouped = states.forbidReplication();
+        } else if (keys.isEmpty() || fitsOneTask(states, aggregation, groupCount)) {
+            grouped = states.gatherRows();
+        } else {
+            grouped = states.repartitionRows(chooseExchangeKeys(states.context(), keys, groupCount));
+        }
+        return aggregation.addFinalStep(grouped, groupCount);
+    }
+
+    private static boolean fitsOneTask(Subplan input, Aggregation aggregation, double groupCount) {
+        double work = Costs.estimateTransfer(input.rowCount(), input.getRowBytes())
+                + aggregation.estimateWork(input.rowCount(), groupCount);
+        return Costs.chooseTaskCount(work, 1, input.context().getWorkerCount()) == 1;
+    }
+
+    /** A single key is cheaper to hash, and later joins and windows are more likely to reuse its partitioning. */
+    private static List<ColumnReference> chooseExchangeKeys(
+            PlanContext context, List<ColumnReference> keys, double groupCount) {
+        ColumnReference bestKey = Collections.max(
+                keys,
+                Comparator.comparingDouble(key -> context.estimateValues(key).distinctCount()));
+        ColumnEstimate estimate = context.estimateValues(bestKey);
+        return estimate.nullFraction() == 0 && estimate.distinctCount() >= MIN_REPRESENTATIVE_FRACTION * groupCount
+                ? List.of(bestKey)
+                : keys;
+    }
+}

@@ -1,0 +1,165 @@
+package gangway.planner.physical;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import gangway.expression.Expression;
+import gangway.expression.Expression.ColumnReference;
+import gangway.expression.Expression.IsNull;
+import gangway.expression.Expression.Not;
+import gangway.expression.Expressions;
+import gangway.plan.node.JoinKey;
+import gangway.plan.node.PlanNode.Aggregate;
+import gangway.plan.node.PlanNode.Join;
+import gangway.planner.cost.Costs;
+import gangway.planner.rewrite.Predicates;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** Builds the plan nodes and stages of a chosen join tree. An instance is used once. */
+final class JoinAssembler {
+    /** NULL keys all hash to one partition, so they are dropped before an exchange if they exceed this fraction. */
+    private static final double MAX_NULL_KEY_FRACTION = 0.01;
+
+    private final List<Measure> measures;
+    private List<ColumnReference> stateColumns = List.of();
+
+    /** Creates an assembler for a tree whose partial aggregation, if it has one, computes {@code measures}. */
+    JoinAssembler(List<Measure> measures) {
+        this.measures = measures;
+    }
+
+    /** Returns the state columns of the tree's partial aggregation, after assembly. */
+    List<ColumnReference> getStateColumns() {
+        return stateColumns;
+    }
+
+    /** Returns a plan with the state columns and with the tree's columns that {@code consumers} refer to. */
+    Subplan assembleTree(JoinTree tree, List<? extends Expression> consumers) {
+        Subplan plan = switch (tree.operator()) {
+            case JoinTree.Input input -> input.plan();
+            case JoinTree.BinaryJoin join ->
+                assembleJoin(join, concatenate(consumers, join.filters()), tree.rowCount())
+                        .addFilter(join.filters());
+            case JoinTree.PartialAggregation partial -> {
+                Aggregation aggregation = new Aggregation(List.copyOf(partial.keys()), measures);
+                Subplan states = aggregation.addStep(
+                        assembleTree(partial.input(), aggregation.getInputs()),
+                        Aggregate.Step.PARTIAL,
+                        tree.rowCount());
+                stateColumns = states.columns()
+                        .subList(partial.keys().size(), states.columns().size());
+                yield states;
+            }
+        };
+        return plan.addProjection(selectColumns(plan.columns(), consumers)).withRowCount(tree.rowCount());
+    }
+
+    private Subplan assembleJoin(JoinTree.BinaryJoin join, List<Expression> consumers, double rowCount) {
+        JoinCondition condition = join.condition();
+        JoinStrategy strategy = join.strategy();
+        List<Expression> inputConsumers = concatenate(consumers, condition.getExpressions());
+        Subplan.Extension extendedBuild = moveRows(
+                        assembleTree(join.build(), inputConsumers),
+                        strategy,
+                        strategy.buildMovement(),
+                        KeyPair::build,
+                        condition.type().emitsUnmatchedBuildRows())
+                .addColumns(Lists.transform(condition.keys(), KeyPair::build));
+        Subplan.Extension extendedProbe = moveRows(
+                        assembleTree(join.probe(), inputConsumers),
+                        strategy,
+                        strategy.probeMovement(),
+                        KeyPair::probe,
+                        condition.type().emitsUnmatchedProbeRows())
+                .addColumns(Lists.transform(condition.keys(), KeyPair::probe));
+        List<JoinKey> keys = IntStream.range(0, condition.keys().size())
+                .mapToObj(index -> new JoinKey(
+                        extendedProbe.positions().get(index),
+                        extendedBuild.positions().get(index),
+                        condition.keys().get(index).nullsEqual()))
+                .toList();
+
+        Subplan probe = extendedProbe.plan();
+        Subplan build = extendedBuild.plan();
+        List<ColumnReference> layout = concatenate(probe.columns(), build.columns());
+        if (condition.mark() != null) {
+            layout.add(condition.mark());
+        }
+        List<ColumnReference> columns = selectColumns(layout, consumers);
+        Expression residual = condition.residual().isEmpty()
+                ? null
+                : Subplan.toPositional(Expressions.combineConjuncts(condition.residual()), layout);
+        Join node = new Join(
+                condition.type(),
+                probe.node(),
+                build.node(),
+                keys,
+                residual,
+                columns.stream().map(layout::indexOf).toList());
+
+        int taskCount = strategy.locality().taskCount();
+        double work = getWorkOfAllTasks(probe, taskCount)
+                + getWorkOfAllTasks(build, taskCount)
+                + JoinStrategies.estimateJoinWork(describeInput(probe), describeInput(build), condition, taskCount)
+                + Costs.estimateCopy(rowCount, probe.context().estimateRowBytes(columns));
+        return new Subplan(probe.context(), node, columns, strategy.locality(), rowCount, work)
+                .prepareToEvaluate(condition.getExpressions());
+    }
+
+    private static Subplan moveRows(
+            Subplan input,
+            JoinStrategy strategy,
+            JoinStrategy.Movement movement,
+            Function<KeyPair, Expression> side,
+            boolean emitsUnmatchedRows) {
+        return switch (movement) {
+            case NONE -> input;
+            case GATHER -> input.gatherRows();
+            case BROADCAST -> {
+                double transferWork = Costs.estimateTransfer(input.rowCount(), input.getRowBytes());
+                boolean gathersFirst = Costs.shouldGatherBeforeBroadcast(
+                        transferWork,
+                        input.locality().taskCount(),
+                        strategy.locality().taskCount());
+                yield (gathersFirst ? input.gatherRows() : input).broadcastRows();
+            }
+            case REPARTITION -> {
+                List<Expression> nullFilters = new ArrayList<>();
+                for (KeyPair key : strategy.partitionKeys()) {
+                    if (!emitsUnmatchedRows
+                            && !key.nullsEqual()
+                            && input.context().estimateValues(side.apply(key)).nullFraction() > MAX_NULL_KEY_FRACTION) {
+                        nullFilters.add(new Not(new IsNull(side.apply(key))));
+                    }
+                }
+                yield input.addFilter(nullFilters)
+                        .repartitionRows(
+                                strategy.partitionKeys().stream().map(side).toList());
+            }
+        };
+    }
+
+    private List<ColumnReference> selectColumns(
+            List<ColumnReference> availableColumns, List<? extends Expression> consumers) {
+        Set<ColumnReference> neededColumns = Predicates.findColumns(concatenate(consumers, stateColumns));
+        return availableColumns.stream()
+                .filter(neededColumns::contains)
+                .distinct()
+                .toList();
+    }
+
+    private static JoinStrategies.Input describeInput(Subplan input) {
+        return new JoinStrategies.Input(input.locality(), input.rowCount(), input.getRowBytes());
+    }
+
+    private static double getWorkOfAllTasks(Subplan input, int taskCount) {
+        return input.work() * (input.locality().isReplicated() ? taskCount : 1);
+    }
+
+    private static <T> List<T> concatenate(List<? extends T> first, List<? extends T> second) {
+        return Lists.newArrayList(Iterables.concat(first, second));
+    }
+}

@@ -1,0 +1,258 @@
+package gangway.planner.physical;
+
+import gangway.columnar.Batch;
+import gangway.expression.Expression;
+import gangway.expression.Expression.ColumnReference;
+import gangway.planner.cost.Cardinality;
+import gangway.planner.cost.Costs;
+import gangway.planner.physical.JoinGraph.Edge;
+import gangway.planner.rewrite.Predicates;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds a cheap tree for a join graph: by dynamic programming over connected sets for a small graph, and by greedily
+ * merging the pair with the smallest result until a large one is small.
+ *
+ * <p>Order, build sides, data movement and the position of a partial aggregation are chosen together. For each set, the
+ * cheapest tree of each locality is kept, because a more expensive tree may save a later exchange.
+ */
+final class JoinEnumerator {
+    /** Dynamic programming considers 3 to the power of this many splits. */
+    private static final int MAX_EXHAUSTIVE_COUNT = 10;
+
+    private static final int MAX_TREES_PER_SET = 4;
+
+    /** Aggregating below a join must be estimated to divide the row count by at least this. */
+    private static final double MIN_AGGREGATION_REDUCTION = 3;
+
+    private final JoinGraph graph;
+    private final PlanContext context;
+    private final @Nullable Aggregation aggregation;
+    private final Set<ColumnReference> outputColumns;
+
+    /** A set of inputs, with its estimated result and its best trees. */
+    private record JoinedSet(long inputs, double rowCount, double rowBytes, List<JoinTree> trees) {}
+
+    private record Split(JoinedSet left, JoinedSet right, Edge edge, double rowCount) {}
+
+    /** Creates an enumerator for a graph whose rows are consumed by {@code aggregation}, if that is not null. */
+    JoinEnumerator(JoinGraph graph, @Nullable Aggregation aggregation) {
+        this.graph = graph;
+        this.context = graph.getContext();
+        this.aggregation = aggregation;
+        outputColumns = Predicates.findColumns(graph.getOutputs());
+    }
+
+    JoinTree findBestTree() {
+        List<JoinedSet> sets = new ArrayList<>();
+        for (Subplan input : graph.getInputs()) {
+            JoinedSet set = createSet(1L << sets.size(), input.rowCount());
+            set.trees.add(
+                    new JoinTree(set.inputs, new JoinTree.Input(input), input.locality(), input.rowCount(), 0, false));
+            addAggregatedTrees(set);
+            sets.add(set);
+        }
+        JoinedSet result = searchExhaustively(sets);
+        while (result == null) {
+            mergeBestPair(sets);
+            result = searchExhaustively(sets);
+        }
+        return Collections.min(
+                result.trees,
+                Comparator.comparingDouble(tree -> tree.cost()
+                        + (aggregation == null
+                                ? 0
+                                : aggregation.estimateCost(context, tree.locality(), tree.rowCount()))));
+    }
+
+    /** Returns null if there are too many sets, or if they cannot be joined without a cross product. */
+    private @Nullable JoinedSet searchExhaustively(List<JoinedSet> sets) {
+        if (sets.size() > MAX_EXHAUSTIVE_COUNT) {
+            return null;
+        }
+        @Nullable JoinedSet[] setsByMask = new JoinedSet[1 << sets.size()];
+        for (int mask = 1; mask < setsByMask.length; mask++) {
+            List<Split> splits = new ArrayList<>();
+            for (int leftMask = (mask - 1) & mask; leftMask > (mask ^ leftMask); leftMask = (leftMask - 1) & mask) {
+                Split split = findSplit(setsByMask[leftMask], setsByMask[mask ^ leftMask]);
+                if (split != null && !split.edge.isCrossProduct()) {
+                    splits.add(split);
+                }
+            }
+            if (Integer.bitCount(mask) == 1) {
+                setsByMask[mask] = sets.get(Integer.numberOfTrailingZeros(mask));
+            } else if (!splits.isEmpty()) {
+                setsByMask[mask] = joinSets(splits);
+            }
+        }
+        return setsByMask[setsByMask.length - 1];
+    }
+
+    private void mergeBestPair(List<JoinedSet> sets) {
+        List<Split> splits = new ArrayList<>();
+        for (int index = 0; index < sets.size(); index++) {
+            for (JoinedSet other : sets.subList(0, index)) {
+                Optional.ofNullable(findSplit(other, sets.get(index))).ifPresent(splits::add);
+            }
+        }
+        Split best = Collections.min(
+                splits,
+                Comparator.comparing((Split split) -> split.edge.isCrossProduct())
+                        .thenComparingDouble(Split::rowCount));
+        sets.removeIf(set -> set.inputs == best.left.inputs || set.inputs == best.right.inputs);
+        sets.add(joinSets(List.of(best)));
+    }
+
+    private @Nullable Split findSplit(@Nullable JoinedSet first, @Nullable JoinedSet second) {
+        if (first == null || second == null) {
+            return null;
+        }
+        boolean isSwapped = graph.isAttachedInput(first.inputs);
+        JoinedSet left = isSwapped ? second : first;
+        JoinedSet right = isSwapped ? first : second;
+        Edge edge = graph.connectSets(left.inputs, right.inputs);
+        if (edge == null) {
+            return null;
+        }
+        List<Cardinality.KeyEstimate> keys = new ArrayList<>();
+        for (KeyPair key : edge.condition().keys()) {
+            keys.add(new Cardinality.KeyEstimate(
+                    context.estimateValues(key.probe()), context.estimateValues(key.build())));
+        }
+        double rowCount = Cardinality.estimateJoin(
+                edge.condition().type(), left.rowCount, right.rowCount, keys, edge.residualSelectivity());
+        return new Split(left, right, edge, Cardinality.clampRowCount(rowCount * edge.filterSelectivity()));
+    }
+
+    /** All splits have the same result. Taking their least estimate makes it independent of the order of the inputs. */
+    private JoinedSet joinSets(List<Split> splits) {
+        Split smallest = Collections.min(splits, Comparator.comparingDouble(Split::rowCount));
+        JoinedSet set = createSet(smallest.left.inputs | smallest.right.inputs, smallest.rowCount);
+        for (Split split : splits) {
+            addJoins(set, split.left, split.right, split.edge.condition(), split.edge.filters());
+            JoinCondition swapped = split.edge.condition().swapSides();
+            if (swapped != null) {
+                addJoins(set, split.right, split.left, swapped, split.edge.filters());
+            }
+        }
+        addAggregatedTrees(set);
+        return set;
+    }
+
+    private JoinedSet createSet(long inputs, double rowCount) {
+        return new JoinedSet(
+                inputs,
+                rowCount,
+                context.estimateRowBytes(findNeededColumns(inputs, outputColumns)),
+                new ArrayList<>());
+    }
+
+    private List<ColumnReference> findNeededColumns(long inputs, Set<ColumnReference> finalColumns) {
+        Set<ColumnReference> columns = graph.findJoinColumns(inputs);
+        finalColumns.stream()
+                .filter(column -> JoinGraph.contains(inputs, graph.getInput(column)))
+                .forEach(columns::add);
+        return List.copyOf(columns);
+    }
+
+    private void addJoins(
+            JoinedSet set, JoinedSet probeSet, JoinedSet buildSet, JoinCondition condition, List<Expression> filters) {
+        for (JoinTree probe : probeSet.trees) {
+            for (JoinTree build : buildSet.trees) {
+                if (probe.isAggregated() && build.isAggregated()) {
+                    continue;
+                }
+                double rowCount = Cardinality.clampRowCount(
+                        set.rowCount * (probe.rowCount() / probeSet.rowCount) * (build.rowCount() / buildSet.rowCount));
+                JoinStrategies.Input probeInput =
+                        new JoinStrategies.Input(probe.locality(), probe.rowCount(), probeSet.rowBytes);
+                JoinStrategies.Input buildInput =
+                        new JoinStrategies.Input(build.locality(), build.rowCount(), buildSet.rowBytes);
+                for (JoinStrategy strategy :
+                        JoinStrategies.enumerateStrategies(context, probeInput, buildInput, condition)) {
+                    double outputCost = Costs.weighWork(
+                            Costs.estimateCopy(rowCount, set.rowBytes),
+                            1.0 / strategy.locality().taskCount());
+                    keepIfCheap(
+                            set,
+                            new JoinTree(
+                                    set.inputs,
+                                    new JoinTree.BinaryJoin(probe, build, condition, strategy, filters),
+                                    strategy.locality(),
+                                    rowCount,
+                                    probe.cost() + build.cost() + strategy.cost() + outputCost,
+                                    probe.isAggregated() || build.isAggregated()));
+                }
+            }
+        }
+    }
+
+    /** A later join repeats or drops a row of states exactly as it would each of the rows that the states summarize. */
+    private void addAggregatedTrees(JoinedSet set) {
+        if (aggregation == null
+                || !aggregation.isDecomposable()
+                || !graph.isReorderable()
+                || set.inputs == graph.getAllInputs()
+                || graph.isAttachedInput(set.inputs)
+                || !JoinGraph.contains(set.inputs, graph.findInputs(aggregation.getCallInputs()))) {
+            return;
+        }
+        List<ColumnReference> keys = findNeededColumns(set.inputs, Predicates.findColumns(aggregation.keys()));
+        if (keys.isEmpty() || !keys.stream().allMatch(key -> Predicates.areEqualValuesIdentical(key.type()))) {
+            return;
+        }
+        double groupCount = context.estimateGroups(keys, set.rowCount);
+        for (JoinTree tree : List.copyOf(set.trees)) {
+            int taskCount = tree.locality().taskCount();
+            double rowCount = tree.locality().keepsGroupsTogether(keys)
+                    ? groupCount
+                    : Cardinality.estimatePartialGroups(groupCount, set.rowCount, taskCount);
+            if (rowCount * MIN_AGGREGATION_REDUCTION <= set.rowCount && set.rowCount > Batch.MAX_ROW_COUNT) {
+                double work = Costs.estimateAggregation(
+                        set.rowCount,
+                        rowCount / taskCount,
+                        keys.size() + aggregation.measures().size());
+                keepIfCheap(
+                        set,
+                        new JoinTree(
+                                set.inputs,
+                                new JoinTree.PartialAggregation(tree, keys),
+                                tree.locality(),
+                                rowCount,
+                                tree.cost() + Costs.weighWork(work, 1.0 / taskCount),
+                                true));
+            }
+        }
+    }
+
+    /** A tree competes with the kept tree of the same locality, or else, in a full set, with the most expensive one. */
+    private static void keepIfCheap(JoinedSet set, JoinTree tree) {
+        int rivalIndex = -1;
+        int keptCount = 0;
+        for (int index = 0; index < set.trees.size(); index++) {
+            JoinTree kept = set.trees.get(index);
+            if (kept.isAggregated() != tree.isAggregated()) {
+                continue;
+            }
+            if (kept.locality().equals(tree.locality())) {
+                rivalIndex = index;
+                keptCount = MAX_TREES_PER_SET;
+                break;
+            }
+            if (keptCount++ == 0 || kept.cost() > set.trees.get(rivalIndex).cost()) {
+                rivalIndex = index;
+            }
+        }
+        if (keptCount < MAX_TREES_PER_SET) {
+            set.trees.add(tree);
+        } else if (tree.cost() < set.trees.get(rivalIndex).cost()) {
+            set.trees.set(rivalIndex, tree);
+        }
+    }
+}

@@ -1,0 +1,20 @@
+package gangway.planner.physical;
+
+import java.util.List;
+
+/**
+ * How the inputs of a join are brought together.
+ *
+ * @param partitionKeys the keys of a side that is repartitioned
+ * @param locality of the join's output
+ * @param cost of the movements and the join, without its output
+ */
+record JoinStrategy(
+        Movement probeMovement, Movement buildMovement, List<KeyPair> partitionKeys, Locality locality, double cost) {
+    enum Movement {
+        NONE,
+        GATHER,
+        BROADCAST,
+        REPARTITION
+    }
+}

@@ -1,0 +1,25 @@
+package gangway.planner.physical;
+
+import gangway.expression.Expression;
+import gangway.expression.Expression.ColumnReference;
+import java.util.List;
+
+/**
+ * One way to join a set of a graph's inputs.
+ *
+ * @param cost of the whole tree, without its inputs
+ * @param isAggregated whether the tree contains a {@link PartialAggregation}, so that its rows carry aggregate states
+ */
+record JoinTree(long inputs, Operator operator, Locality locality, double rowCount, double cost, boolean isAggregated) {
+    sealed interface Operator {}
+
+    record Input(Subplan plan) implements Operator {}
+
+    /** A join, and the filters on its output. */
+    record BinaryJoin(
+            JoinTree probe, JoinTree build, JoinCondition condition, JoinStrategy strategy, List<Expression> filters)
+            implements Operator {}
+
+    /** The partial step of the aggregation above the joins, grouped by all columns that are needed later. */
+    record PartialAggregation(JoinTree input, List<ColumnReference> keys) implements Operator {}
+}

@@ -1,0 +1,142 @@
+package gangway.planner.physical;
+
+import com.google.common.collect.Streams;
+import gangway.columnar.DataType;
+import gangway.columnar.TypeKind;
+import gangway.expression.AggregateFunction;
+import gangway.expression.Expression;
+import gangway.expression.Expression.Constant;
+import gangway.plan.node.AggregateCall;
+import gangway.plan.node.SortKey;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/**
+ * An aggregate call whose inputs are expressions.
+ *
+ * @param filter the {@code FILTER} condition, which is TRUE if there is none
+ */
+record Measure(
+        AggregateFunction function,
+        List<Expression> arguments,
+        boolean isDistinct,
+        Expression filter,
+        List<Ordering> orderBy,
+        DataType type) {
+    record Ordering(Expression expression, boolean isDescending, boolean isNullsFirst) {}
+
+    /** Converts a call whose column indexes {@code inputs} resolves. */
+    static Measure fromCall(AggregateCall call, IntFunction<Expression> inputs) {
+        boolean ignoresDuplicates = EnumSet.of(
+                        AggregateFunction.MIN,
+                        AggregateFunction.MAX,
+                        AggregateFunction.BOOL_AND,
+                        AggregateFunction.BOOL_OR)
+                .contains(call.function());
+        return new Measure(
+                call.function(),
+                call.argumentColumns().stream().map(inputs::apply).toList(),
+                call.isDistinct() && !ignoresDuplicates,
+                call.filterColumn() == AggregateCall.NO_FILTER ? Constant.TRUE : inputs.apply(call.filterColumn()),
+                call.orderBy().stream()
+                        .map(key -> new Ordering(inputs.apply(key.column()), key.isDescending(), key.isNullsFirst()))
+                        .toList(),
+                call.resultType());
+    }
+
+    /** Converts to a call over an input whose columns are {@code layout}. */
+    AggregateCall toCall(List<Expression> layout) {
+        return new AggregateCall(
+                function,
+                arguments.stream().map(layout::indexOf).toList(),
+                getArgumentTypes(),
+                isDistinct,
+                hasFilter() ? layout.indexOf(filter) : AggregateCall.NO_FILTER,
+                orderBy.stream()
+                        .map(key -> new SortKey(layout.indexOf(key.expression), key.isDescending, key.isNullsFirst))
+                        .toList(),
+                type);
+    }
+
+    /** Returns the call that merges this measure's states. */
+    AggregateCall toFinalCall() {
+        return new AggregateCall(function, List.of(), getArgumentTypes(), type);
+    }
+
+    boolean hasFilter() {
+        return !filter.equals(Constant.TRUE);
+    }
+
+    boolean isDecomposable() {
+        return !isDistinct && orderBy.isEmpty() && toFinalCall().isDecomposable();
+    }
+
+    /** Returns whether the state is the result, so that merged states can be merged again. */
+    boolean isStateResult() {
+        return orderBy.isEmpty() && toFinalCall().getStateTypes().size() == 1;
+    }
+
+    /** Returns whether the result is exactly the same for any order of the rows. */
+    boolean isOrderIndependent() {
+        return switch (function) {
+            case COUNT, BOOL_AND, BOOL_OR -> true;
+            case SUM, AVG, MIN, MAX -> type.getRepresentation() != TypeKind.Representation.DOUBLE;
+            default -> false;
+        };
+    }
+
+    /** Returns measures whose results are this measure's state, also with {@code DISTINCT}; none if there are none. */
+    List<Measure> getStateMeasures() {
+        if (isStateResult()) {
+            return List.of(this);
+        }
+        if (function != AggregateFunction.AVG
+                || !orderBy.isEmpty()
+                || arguments.getFirst().type().kind() == TypeKind.REAL) {
+            return List.of();
+        }
+        return List.of(
+                new Measure(
+                        AggregateFunction.SUM,
+                        arguments,
+                        isDistinct,
+                        filter,
+                        orderBy,
+                        toFinalCall().getStateTypes().getFirst()),
+                new Measure(AggregateFunction.COUNT, arguments, isDistinct, filter, orderBy, DataType.BIGINT));
+    }
+
+    Stream<Expression> streamInputs() {
+        return Streams.concat(
+                arguments.stream(),
+                hasFilter() ? Stream.of(filter) : Stream.empty(),
+                orderBy.stream().map(Ordering::expression));
+    }
+
+    Measure mapInputs(UnaryOperator<Expression> mapper) {
+        return new Measure(
+                function,
+                arguments.stream().map(mapper).toList(),
+                isDistinct,
+                hasFilter() ? mapper.apply(filter) : filter,
+                orderBy.stream()
+                        .map(key -> new Ordering(mapper.apply(key.expression), key.isDescending, key.isNullsFirst))
+                        .toList(),
+                type);
+    }
+
+    Measure withInputs(List<? extends Expression> newArguments, Expression newFilter) {
+        return new Measure(function, List.copyOf(newArguments), isDistinct, newFilter, orderBy, type);
+    }
+
+    Measure withoutDistinct() {
+        return new Measure(function, arguments, false, filter, orderBy, type);
+    }
+
+    private List<DataType> getArgumentTypes() {
+        return arguments.stream().map(Expression::type).toList();
+    }
+}

@@ -1,0 +1,87 @@
+package gangway.planner.physical;
+
+import gangway.columnar.DataType;
+import gangway.expression.ComparisonOperator;
+import gangway.expression.Expression;
+import gangway.expression.Expression.ColumnReference;
+import gangway.expression.Expression.Comparison;
+import gangway.expression.Expression.Constant;
+import gangway.expression.WindowFunction;
+import gangway.plan.Partitioning;
+import gangway.plan.catalog.ColumnDefinition;
+import gangway.plan.catalog.DataLayout;
+import gangway.plan.catalog.TableDefinition;
+import gangway.plan.node.PlanNode.TableWrite;
+import gangway.plan.node.WindowCall;
+import gangway.plan.node.WindowFrame;
+import gangway.planner.algebra.QueryNode;
+import gangway.planner.analysis.AnalyzedStatement;
+import gangway.planner.rewrite.LogicalRewriter;
+import gangway.planner.template.Bindings;
+import gangway.planner.template.PlanTemplate;
+import gangway.planner.template.WriteTemplate;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** Optimizes an analyzed statement. */
+public final class PhysicalPlanner {
+    private PhysicalPlanner() {}
+
+    /**
+     * Returns a plan that is optimized for the values of {@code bindings} and the statistics of {@code layout}.
+     *
+     * @param assumesColocation whether a stage may scan several tables. A plan without that assumption needs more
+     *     exchanges, but can run as long as each shard has any readable replica.
+     */
+    public static PlanTemplate planStatement(
+            AnalyzedStatement statement, Bindings bindings, DataLayout layout, boolean assumesColocation) {
+        PlanContext context = new PlanContext(bindings, layout);
+        SourcePlanner sources = new SourcePlanner(context, assumesColocation);
+        // The rows of an INSERT may be many, and there is nothing to optimize in them.
+        Subplan plan = statement.tree() instanceof QueryNode.Rows rows
+                        && statement.outputs().equals(List.<Expression>copyOf(rows.columns()))
+                ? sources.planValues(
+                        rows.columns().stream().map(Expression::type).toList(), rows.rows())
+                : new RelPlanner(context, sources).planAllFields(LogicalRewriter.rewriteTree(statement.createRel()));
+        AnalyzedStatement.Write write = statement.write();
+        if (write == null || write.operation() == TableWrite.Operation.INSERT) {
+            plan.finishStage(new Partitioning.Result());
+            return context.buildTemplate(
+                    write == null ? null : new WriteTemplate(write.table(), write.operation(), false));
+        }
+        return planModification(plan, write);
+    }
+
+    /** Finishes an {@code UPDATE} or {@code DELETE}, whose input has a row id followed by the new values, if any. */
+    private static PlanTemplate planModification(Subplan input, AnalyzedStatement.Write write) {
+        PlanContext context = input.context();
+        TableDefinition table = write.table();
+        int rowIdSize = ColumnDefinition.ROW_ID.size();
+        List<ColumnReference> newValues =
+                input.columns().subList(rowIdSize, input.columns().size());
+        boolean keepsShards = write.operation() == TableWrite.Operation.DELETE
+                || table.getDistributionColumnIndexes().stream()
+                        .allMatch(index -> context.isUnmodified(
+                                newValues.get(index), table.columns().get(index).id()));
+
+        Subplan rows = write.mayRepeatRows() ? keepOneRowPerId(input, rowIdSize) : input;
+        List<ColumnReference> columns = new ArrayList<>(input.columns());
+        Collections.rotate(columns, -rowIdSize);
+        rows.addProjection(columns).finishStage(new Partitioning.Result());
+        return context.buildTemplate(new WriteTemplate(table, write.operation(), keepsShards));
+    }
+
+    /** All new values of an updated row must come from the same match, so an update numbers the matches. */
+    private static Subplan keepOneRowPerId(Subplan input, int rowIdSize) {
+        List<Expression> rowId = List.copyOf(input.columns().subList(0, rowIdSize));
+        if (input.columns().size() == rowIdSize) {
+            return AggregatePlanner.aggregateRows(input, new Aggregation(rowId, List.of()));
+        }
+        WindowCall rowNumber =
+                new WindowCall.Builtin(WindowFunction.ROW_NUMBER, List.of(), WindowFrame.DEFAULT, DataType.BIGINT);
+        Subplan numbered = input.addWindow(input.getPositions(rowId), List.of(), List.of(rowNumber));
+        return numbered.addFilter(List.of(new Comparison(
+                ComparisonOperator.EQUAL, numbered.columns().getLast(), new Constant(1L, DataType.BIGINT))));
+    }
+}

@@ -1,0 +1,129 @@
+package gangway.planner.physical;
+
+import gangway.columnar.DataType;
+import gangway.expression.EvaluationContext;
+import gangway.expression.Expression;
+import gangway.expression.Expression.ColumnReference;
+import gangway.plan.catalog.DataLayout;
+import gangway.plan.catalog.TableDefinition;
+import gangway.plan.node.ScanColumn;
+import gangway.planner.cost.Cardinality;
+import gangway.planner.cost.ColumnEstimate;
+import gangway.planner.cost.Selectivity;
+import gangway.planner.scan.SplitPredicate;
+import gangway.planner.template.Bindings;
+import gangway.planner.template.BoundScan;
+import gangway.planner.template.PlanTemplate;
+import gangway.planner.template.ScanTemplate;
+import gangway.planner.template.StageTemplate;
+import gangway.planner.template.WriteTemplate;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** The state that the planning of one statement accumulates: columns, scans, finished stages and pinned values. */
+final class PlanContext {
+    private final Bindings bindings;
+    private final DataLayout layout;
+    private final List<ColumnEstimate> estimatesByColumn = new ArrayList<>();
+    private final Selectivity selectivity = new Selectivity(estimatesByColumn::get);
+    private final List<BoundScan> scans = new ArrayList<>();
+    private final Map<Expression, Integer> columnIdsOfModifiedRows = new HashMap<>();
+    private final List<StageTemplate> stages = new ArrayList<>();
+    private final List<PlanTemplate.PinnedValue> pinnedValues = new ArrayList<>();
+
+    PlanContext(Bindings bindings, DataLayout layout) {
+        this.bindings = bindings;
+        this.layout = layout;
+    }
+
+    EvaluationContext getEvaluationContext() {
+        return bindings.context();
+    }
+
+    int getWorkerCount() {
+        return Math.max(1, layout.getLiveWorkers().length);
+    }
+
+    ColumnReference createColumn(DataType type, ColumnEstimate estimate) {
+        estimatesByColumn.add(estimate);
+        return new ColumnReference(estimatesByColumn.size() - 1, type);
+    }
+
+    ColumnReference createColumn(DataType type, double distinctCount) {
+        return createColumn(type, ColumnEstimate.fromDistinctCount(distinctCount, type));
+    }
+
+    /** Replaces an estimate. That is safe because each column has one consumer, and operators are planned bottom-up. */
+    void updateEstimate(int columnId, UnaryOperator<ColumnEstimate> updater) {
+        estimatesByColumn.set(columnId, updater.apply(estimatesByColumn.get(columnId)));
+    }
+
+    ColumnEstimate estimateValues(Expression expression) {
+        return selectivity.estimateValues(Locality.stripCasts(expression));
+    }
+
+    double estimateGroups(List<? extends Expression> keys, double rowCount) {
+        return Cardinality.estimateGroups(
+                keys.stream().map(this::estimateValues).toList(), rowCount);
+    }
+
+    double estimateRowBytes(Collection<? extends Expression> columns) {
+        return columns.stream()
+                .mapToDouble(column -> estimateValues(column).byteCount())
+                .sum();
+    }
+
+    /** Splits {@code predicate} with the values of the current execution. Use the result for estimates only. */
+    SplitPredicate splitPredicate(Expression predicate) {
+        return SplitPredicate.split(bindings.foldConstants(predicate));
+    }
+
+    double estimateSelectivity(Expression predicate) {
+        return selectivity.estimatePredicate(splitPredicate(predicate));
+    }
+
+    /** Returns the value of an expression without columns, and restricts the plan to executions with that value. */
+    @Nullable
+    Object pinValue(Expression expression) {
+        Object value = bindings.evaluateConstant(expression);
+        pinnedValues.add(new PlanTemplate.PinnedValue(expression, value));
+        return value;
+    }
+
+    BoundScan addScan(TableDefinition table, List<ScanColumn> columns, Expression predicate) {
+        scans.add(new ScanTemplate(scans.size(), table, columns, predicate).bindValues(bindings, layout));
+        return scans.getLast();
+    }
+
+    List<ColumnReference> createScanColumns(ScanTemplate scan) {
+        List<ColumnReference> columns = new ArrayList<>();
+        for (ScanColumn column : scan.columns()) {
+            columns.add(createColumn(column.type(), scan.estimateColumn(columns.size(), layout)));
+            if (scan.readsRowId()) {
+                columnIdsOfModifiedRows.put(columns.getLast(), column.id());
+            }
+        }
+        return columns;
+    }
+
+    /** Returns whether {@code column} is the old value of {@code storedColumnId} in the rows that are being updated. */
+    boolean isUnmodified(Expression column, int storedColumnId) {
+        return Objects.equals(columnIdsOfModifiedRows.get(column), storedColumnId);
+    }
+
+    /** Returns the id of the added stage. */
+    int addStage(StageTemplate stage) {
+        stages.add(stage);
+        return stages.size() - 1;
+    }
+
+    PlanTemplate buildTemplate(@Nullable WriteTemplate write) {
+        return new PlanTemplate(List.copyOf(stages), List.copyOf(scans), List.copyOf(pinnedValues), write);
+    }
+}

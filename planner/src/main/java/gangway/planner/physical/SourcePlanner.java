@@ -1,0 +1,141 @@
+package gangway.planner.physical;
+
+import com.google.common.collect.Iterators;
+import gangway.columnar.DataType;
+import gangway.expression.Expression;
+import gangway.expression.Expression.Call;
+import gangway.expression.Expression.ColumnReference;
+import gangway.expression.Expressions;
+import gangway.expression.evaluation.Evaluator;
+import gangway.plan.catalog.ColumnDefinition;
+import gangway.plan.catalog.Distribution;
+import gangway.plan.catalog.TableDefinition;
+import gangway.plan.catalog.VirtualTableDefinition;
+import gangway.plan.node.PlanNode;
+import gangway.plan.node.PlanNode.Project;
+import gangway.plan.node.PlanNode.ProjectSet;
+import gangway.plan.node.PlanNode.TableScan;
+import gangway.plan.node.PlanNode.ValuesList;
+import gangway.plan.node.PlanNode.VirtualScan;
+import gangway.plan.node.ScanColumn;
+import gangway.planner.cost.Cardinality;
+import gangway.planner.relational.GangwayTableScan;
+import gangway.planner.rewrite.Predicates;
+import gangway.planner.template.BoundScan;
+import gangway.planner.template.ScanTemplate;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Plans the operators that produce rows: scans, constant rows and set-returning functions. */
+final class SourcePlanner {
+    private static final double VIRTUAL_TABLE_ROW_COUNT = 100;
+
+    /** The assumed size of a generated set whose arguments depend on the input row. */
+    private static final double DEFAULT_SET_SIZE = 10;
+
+    /** The size of a set other than a numeric series is found by generating it, up to this many rows. */
+    private static final int MAX_COUNTED_SET_SIZE = 200_000;
+
+    private static final double GENERATED_ROW_WORK = 30;
+
+    private final PlanContext context;
+    private final boolean assumesColocation;
+
+    SourcePlanner(PlanContext context, boolean assumesColocation) {
+        this.context = context;
+        this.assumesColocation = assumesColocation;
+    }
+
+    /** Plans a scan of {@code fields}, which include those of {@code conjuncts}, that emits only the matching rows. */
+    PlannedRel planScan(GangwayTableScan scan, List<Integer> fields, List<Expression> conjuncts) {
+        List<ColumnDefinition> definitions =
+                fields.stream().map(scan.getColumns()::get).toList();
+        if (scan.getRelation() instanceof VirtualTableDefinition table) {
+            PlanNode node = new VirtualScan(
+                    table, definitions.stream().map(table.columns()::indexOf).toList());
+            PlannedRel planned = PlannedRel.of(createLeaf(node, VIRTUAL_TABLE_ROW_COUNT), fields);
+            return planned.withPlan(planned.plan()
+                    .addFilter(conjuncts.stream().map(planned::resolveFields).toList()));
+        }
+        TableDefinition table = (TableDefinition) scan.getRelation();
+        Expression predicate = Expressions.combineConjuncts(conjuncts);
+        BoundScan bound = context.addScan(
+                table,
+                definitions.stream().map(ScanColumn::of).toList(),
+                Expressions.remapColumns(predicate, fields::indexOf));
+        ScanTemplate template = bound.template();
+        List<ColumnReference> columns = context.createScanColumns(template);
+        PlanNode node = new Project(
+                new TableScan(template.scanId(), table.id(), template.columns(), List.of()),
+                columns.stream()
+                        .map(column -> Subplan.toPositional(column, columns))
+                        .toList());
+        PlannedRel planned = PlannedRel.of(
+                new Subplan(context, node, columns, deriveLocality(bound, columns), bound.rowCount(), bound.work()),
+                fields);
+        planned.plan().restrictEstimates(planned.resolveFields(predicate));
+        return planned;
+    }
+
+    Subplan planValues(List<DataType> types, List<List<Expression>> rows) {
+        return createLeaf(new ValuesList(types, rows), Math.max(1, rows.size()))
+                .prepareToEvaluate(rows.stream().flatMap(List::stream).toList());
+    }
+
+    /** Appends the results of {@code calls}, whose column references are positions in {@code input}. */
+    Subplan planSetFunctions(Subplan input, List<Call> calls) {
+        double setSize = calls.stream().mapToDouble(this::estimateSetSize).max().orElseThrow();
+        List<ColumnReference> columns = new ArrayList<>(input.columns());
+        calls.forEach(call -> columns.add(context.createColumn(call.type(), setSize)));
+        double rowCount = input.rowCount() * setSize;
+        return input.prepareToEvaluate(calls.stream()
+                        .flatMap(call -> call.arguments().stream())
+                        .toList())
+                .addNode(new ProjectSet(input.node(), calls), columns, rowCount, rowCount * GENERATED_ROW_WORK);
+    }
+
+    private double estimateSetSize(Call call) {
+        if (!call.arguments().stream().allMatch(Predicates::isInvariant)) {
+            return DEFAULT_SET_SIZE;
+        }
+        List<@Nullable Object> arguments = new ArrayList<>();
+        call.arguments().forEach(argument -> arguments.add(context.pinValue(argument)));
+        if (call.getName().equals("generate_series")
+                && arguments.get(0) instanceof Number start
+                && arguments.get(1) instanceof Number stop
+                && (arguments.size() == 2 ? Long.valueOf(1) : arguments.get(2)) instanceof Number step
+                && step.doubleValue() != 0) {
+            return Cardinality.clampRowCount((stop.doubleValue() - start.doubleValue()) / step.doubleValue() + 1);
+        }
+        return Iterators.advance(
+                Evaluator.generateRows(call, arguments, context.getEvaluationContext()), MAX_COUNTED_SET_SIZE);
+    }
+
+    private Subplan createLeaf(PlanNode node, double rowCount) {
+        List<ColumnReference> columns = node.getOutputTypes().stream()
+                .map(type -> context.createColumn(type, rowCount))
+                .toList();
+        return new Subplan(context, node, columns, Locality.REPLICATED, rowCount, 0);
+    }
+
+    /** Tables with the same shard count share a scheme, unless co-location is not assumed: then each scan has its own. */
+    private Locality deriveLocality(BoundScan scan, List<ColumnReference> columns) {
+        TableDefinition table = scan.template().table();
+        if (assumesColocation && table.getShardCount() == 1) {
+            return table.isReplicated() ? Locality.REPLICATED : Locality.SINGLE;
+        }
+        List<Integer> columnIds =
+                scan.template().columns().stream().map(ScanColumn::id).toList();
+        List<ColumnReference> keys =
+                table.distribution() instanceof Distribution.Hashed hashed && columnIds.containsAll(hashed.columnIds())
+                        ? hashed.columnIds().stream()
+                                .map(columnId -> columns.get(columnIds.indexOf(columnId)))
+                                .toList()
+                        : List.of();
+        int scheme =
+                assumesColocation ? table.getShardCount() : -1 - scan.template().scanId();
+        return Locality.createPartitioned(
+                scheme, keys, Math.clamp(scan.shards().cardinality(), 1, context.getWorkerCount()));
+    }
+}

@@ -1,0 +1,287 @@
+package gangway.planner.physical;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import gangway.columnar.DataType;
+import gangway.expression.Expression;
+import gangway.expression.Expression.ColumnReference;
+import gangway.expression.Expression.Constant;
+import gangway.expression.Expressions;
+import gangway.plan.Partitioning;
+import gangway.plan.node.PlanNode;
+import gangway.plan.node.PlanNode.ExchangeSource;
+import gangway.plan.node.PlanNode.Expand;
+import gangway.plan.node.PlanNode.Filter;
+import gangway.plan.node.PlanNode.Join;
+import gangway.plan.node.PlanNode.Project;
+import gangway.plan.node.PlanNode.Window;
+import gangway.plan.node.SortKey;
+import gangway.plan.node.WindowCall;
+import gangway.planner.cost.Cardinality;
+import gangway.planner.cost.ColumnEstimate;
+import gangway.planner.cost.Costs;
+import gangway.planner.cost.Selectivity;
+import gangway.planner.rewrite.Predicates;
+import gangway.planner.template.StageTemplate;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * A physical plan whose top stage is still open.
+ *
+ * @param columns the column at each output position of {@code node}; one may occur more than once
+ * @param work the estimated work of the open stage
+ */
+record Subplan(
+        PlanContext context,
+        PlanNode node,
+        List<ColumnReference> columns,
+        Locality locality,
+        double rowCount,
+        double work) {
+    /** Returns this plan with {@code parent} on top. */
+    Subplan addNode(PlanNode parent, List<ColumnReference> newColumns, double newRowCount, double addedWork) {
+        return new Subplan(
+                context, parent, newColumns, locality, Cardinality.clampRowCount(newRowCount), work + addedWork);
+    }
+
+    Subplan withLocality(Locality newLocality) {
+        return new Subplan(context, node, columns, newLocality, rowCount, work);
+    }
+
+    Subplan withRowCount(double newRowCount) {
+        return addNode(node, columns, newRowCount, 0);
+    }
+
+    /** Prepares for an operator whose result may differ between tasks that have the same input. */
+    Subplan forbidReplication() {
+        return withLocality(locality.forbidReplication());
+    }
+
+    int getPosition(Expression column) {
+        int position = columns.indexOf((ColumnReference) column);
+        checkArgument(position >= 0, "column %s is not among %s", column, columns);
+        return position;
+    }
+
+    List<Integer> getPositions(List<? extends Expression> selectedColumns) {
+        return selectedColumns.stream().map(this::getPosition).toList();
+    }
+
+    /** Replaces the column ids in {@code expression} by output positions. */
+    Expression toPositional(Expression expression) {
+        return toPositional(expression, columns);
+    }
+
+    static Expression toPositional(Expression expression, List<ColumnReference> layout) {
+        return Expressions.rewriteBottomUp(
+                expression,
+                node -> node instanceof ColumnReference column
+                        ? new ColumnReference(layout.indexOf(column), column.type())
+                        : node);
+    }
+
+    double getRowBytes() {
+        return context.estimateRowBytes(columns);
+    }
+
+    Subplan addFilter(List<Expression> conjuncts) {
+        if (conjuncts.isEmpty()) {
+            return this;
+        }
+        Expression condition = Expressions.combineConjuncts(conjuncts);
+        double newRowCount = rowCount * context.estimateSelectivity(condition);
+        restrictEstimates(condition);
+        return prepareToEvaluate(conjuncts)
+                .addNode(
+                        new Filter(node, toPositional(condition)), columns, newRowCount, estimateEvaluation(conjuncts));
+    }
+
+    /** Narrows the estimates of the columns that {@code condition} restricts. */
+    void restrictEstimates(Expression condition) {
+        context.splitPredicate(condition)
+                .domains()
+                .forEach((columnId, domain) -> context.updateEstimate(
+                        columnId, estimate -> estimate.restrictDomain(Selectivity.estimateDomain(estimate, domain))));
+    }
+
+    /** Returns a plan whose columns are exactly {@code expressions}. A column reference keeps its id. */
+    Subplan addProjection(List<? extends Expression> expressions) {
+        if (expressions.equals(columns)) {
+            return this;
+        }
+        List<ColumnReference> newColumns = new ArrayList<>();
+        Locality newLocality = prepareToEvaluate(expressions).locality;
+        for (Expression expression : expressions) {
+            if (expression instanceof ColumnReference column) {
+                newColumns.add(column);
+            } else {
+                newColumns.add(context.createColumn(
+                        expression.type(), context.estimateValues(expression).limitToRows(rowCount)));
+                newLocality = newLocality.addEquality(expression, newColumns.getLast());
+            }
+        }
+        PlanNode parent =
+                createProject(node, expressions.stream().map(this::toPositional).toList());
+        return addNode(parent, newColumns, rowCount, estimateEvaluation(expressions))
+                .withLocality(newLocality);
+    }
+
+    /** Returns a plan with this plan's columns, followed by those of {@code expressions} that are not among them. */
+    Extension addColumns(List<? extends Expression> expressions) {
+        List<Expression> layout = new ArrayList<>(columns);
+        expressions.stream()
+                .filter(expression -> !(expression instanceof ColumnReference))
+                .distinct()
+                .forEach(layout::add);
+        return new Extension(
+                addProjection(layout), expressions.stream().map(layout::indexOf).toList());
+    }
+
+    /** A plan, and the output positions of the expressions that were requested from it. */
+    record Extension(Subplan plan, List<Integer> positions) {}
+
+    /** Emits several copies of each row. Each element of {@code valuesByColumn} has one column's value in each copy. */
+    Subplan addExpansion(List<List<Expression>> valuesByColumn) {
+        int copyCount = valuesByColumn.getFirst().size();
+        List<ColumnReference> newColumns = new ArrayList<>();
+        for (List<Expression> values : valuesByColumn) {
+            Set<Expression> distinctValues = new HashSet<>(values);
+            if (distinctValues.size() == 1 && values.getFirst() instanceof ColumnReference column) {
+                newColumns.add(column);
+            } else {
+                DataType type = values.getFirst().type();
+                double distinctCount = distinctValues.stream()
+                        .mapToDouble(value -> context.estimateValues(value).distinctCount())
+                        .sum();
+                double nullFraction = (double) Collections.frequency(values, new Constant(null, type)) / copyCount;
+                newColumns.add(context.createColumn(
+                        type,
+                        ColumnEstimate.fromDistinctCount(distinctCount, type).withNullFraction(nullFraction)));
+            }
+        }
+        List<List<Expression>> projections = IntStream.range(0, copyCount)
+                .mapToObj(copyIndex -> valuesByColumn.stream()
+                        .map(values -> toPositional(values.get(copyIndex)))
+                        .toList())
+                .toList();
+        return addNode(
+                new Expand(node, projections),
+                newColumns,
+                rowCount * copyCount,
+                rowCount * copyCount * Costs.EXPRESSION_WORK);
+    }
+
+    /** Brings each partition to one task, and appends the results of {@code calls}. All indexes are output positions. */
+    Subplan addWindow(List<Integer> partitionColumns, List<SortKey> orderBy, List<WindowCall> calls) {
+        List<ColumnReference> keys = partitionColumns.stream().map(columns::get).toList();
+        double partitionSize = rowCount / context.estimateGroups(keys, rowCount);
+        List<ColumnReference> newColumns = new ArrayList<>(columns);
+        for (WindowCall call : calls) {
+            newColumns.add(context.createColumn(
+                    call.resultType(), call instanceof WindowCall.Builtin ? partitionSize : rowCount));
+        }
+        Subplan input = forbidReplication().colocateGroups(keys);
+        return input.addNode(
+                new Window(input.node, partitionColumns, orderBy, calls),
+                newColumns,
+                rowCount,
+                Costs.estimateSort(rowCount, rowCount));
+    }
+
+    Subplan prepareToEvaluate(List<? extends Expression> expressions) {
+        return expressions.stream().anyMatch(Predicates::isVolatile) ? forbidReplication() : this;
+    }
+
+    /** Brings all rows to one task. */
+    Subplan gatherRows() {
+        return locality.isPartitioned()
+                ? addExchange(new Partitioning.Broadcast(), Locality.SINGLE)
+                : forbidReplication();
+    }
+
+    Subplan broadcastRows() {
+        return addExchange(new Partitioning.Broadcast(), Locality.REPLICATED);
+    }
+
+    /** Partitions the rows by the hash of {@code keys}, of which there is at least one. */
+    Subplan repartitionRows(List<? extends Expression> keys) {
+        Extension extension = addColumns(keys);
+        double consumerWork = 2 * Costs.estimateTransfer(rowCount, getRowBytes());
+        int taskCount = Costs.chooseTaskCount(consumerWork, locality.taskCount(), context.getWorkerCount());
+        return extension
+                .plan
+                .addExchange(
+                        new Partitioning.Hash(extension.positions, new int[0]),
+                        Locality.createPartitioned(Locality.FREE_SCHEME, keys, taskCount))
+                .addProjection(columns);
+    }
+
+    /** Brings rows that agree on {@code keys} to the same task, unless they already are there. */
+    Subplan colocateGroups(List<? extends Expression> keys) {
+        if (locality.keepsGroupsTogether(keys)) {
+            return this;
+        }
+        return keys.isEmpty() ? gatherRows() : repartitionRows(keys);
+    }
+
+    /** Closes the open stage, and returns its id. */
+    int finishStage(Partitioning output) {
+        double rowBytes = getRowBytes();
+        return context.addStage(new StageTemplate(
+                node,
+                output,
+                locality.hasFreeWidth(),
+                work + Costs.estimateTransfer(rowCount, rowBytes),
+                rowCount,
+                rowBytes));
+    }
+
+    private Subplan addExchange(Partitioning output, Locality newLocality) {
+        PlanNode source = new ExchangeSource(
+                finishStage(output), columns.stream().map(Expression::type).toList());
+        return new Subplan(
+                context, source, columns, newLocality, rowCount, Costs.estimateTransfer(rowCount, getRowBytes()));
+    }
+
+    private double estimateEvaluation(List<? extends Expression> expressions) {
+        return rowCount
+                * Costs.EXPRESSION_WORK
+                * expressions.stream().mapToInt(Subplan::countOperations).sum();
+    }
+
+    private static int countOperations(Expression expression) {
+        List<Expression> children = Expressions.getChildren(expression);
+        return children.isEmpty()
+                ? 0
+                : 1 + children.stream().mapToInt(Subplan::countOperations).sum();
+    }
+
+    /** Creates a projection, merged into {@code input} where that neither repeats nor drops an evaluation. */
+    private static PlanNode createProject(PlanNode input, List<Expression> expressions) {
+        boolean isSelection = areColumns(expressions) && new HashSet<>(expressions).size() == expressions.size();
+        if (input instanceof Project(PlanNode source, List<Expression> inner)
+                && (areColumns(inner) || (isSelection && inner.stream().noneMatch(Predicates::isVolatile)))) {
+            return new Project(
+                    source,
+                    expressions.stream()
+                            .map(expression -> Predicates.substituteColumns(expression, inner::get))
+                            .toList());
+        }
+        if (input instanceof Join join && isSelection) {
+            List<Integer> outputColumns = expressions.stream()
+                    .map(column -> join.outputColumns().get(((ColumnReference) column).index()))
+                    .toList();
+            return new Join(join.type(), join.probe(), join.build(), join.keys(), join.residual(), outputColumns);
+        }
+        return new Project(input, expressions);
+    }
+
+    private static boolean areColumns(List<Expression> expressions) {
+        return expressions.stream().allMatch(ColumnReference.class::isInstance);
+    }
+}

@@ -1,0 +1,125 @@
+package gangway.planner.rewrite;
+
+import gangway.expression.Expression;
+import gangway.expression.Expression.Or;
+import gangway.expression.Expressions;
+import gangway.planner.relational.RexBridge;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.apache.calcite.plan.Contexts;
+import org.apache.calcite.plan.RelOptRule;
+import org.apache.calcite.plan.RelRule;
+import org.apache.calcite.plan.hep.HepPlanner;
+import org.apache.calcite.plan.hep.HepProgram;
+import org.apache.calcite.rel.RelNode;
+import org.apache.calcite.rel.core.RelFactories;
+import org.apache.calcite.rel.logical.LogicalFilter;
+import org.apache.calcite.rel.logical.LogicalJoin;
+import org.apache.calcite.rel.logical.LogicalProject;
+import org.apache.calcite.rel.logical.LogicalUnion;
+import org.apache.calcite.rel.rules.CoreRules;
+import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.rex.RexUtil;
+import org.apache.calcite.tools.RelBuilder;
+import org.apache.calcite.tools.RelBuilderFactory;
+
+/** Applies the logical rewrites to an analyzed tree. */
+public final class LogicalRewriter {
+    /** Each round carries a predicate across one more level of nested joins. */
+    private static final int MAX_INFERENCE_ROUNDS = 3;
+
+    /** Calcite's simplifier is disabled, because it does not know the semantics of our types and functions. */
+    private static final RelBuilderFactory BUILDER_FACTORY =
+            RelBuilder.proto(Contexts.of(RelBuilder.Config.DEFAULT.withSimplify(false), (RelFactories.FilterFactory)
+                    (input, condition, _) -> Rels.createFilter(input, condition)));
+
+    private static final HepProgram PUSHDOWN = HepProgram.builder()
+            .addRuleCollection(List.of(
+                    configureRule(CoreRules.FILTER_INTO_JOIN.config, LogicalJoin.class),
+                    CoreRules.JOIN_CONDITION_PUSH
+                            .config
+                            .withRelBuilderFactory(BUILDER_FACTORY)
+                            .withOperandSupplier(join -> join.operand(LogicalJoin.class)
+                                    .predicate(Rels::isDeterministic)
+                                    .anyInputs())
+                            .toRule(),
+                    configureRule(CoreRules.FILTER_MERGE.config, LogicalFilter.class),
+                    configureRule(CoreRules.FILTER_PROJECT_TRANSPOSE.config, LogicalProject.class),
+                    configureRule(CoreRules.FILTER_SET_OP_TRANSPOSE.config, LogicalUnion.class),
+                    new FilterPushdownRule()))
+            .build();
+
+    private LogicalRewriter() {}
+
+    /** Returns an equivalent tree in which each predicate is as close to the scans as it can be. */
+    public static RelNode rewriteTree(RelNode root) {
+        RelNode rel = pushPredicates(normalizeConditions(root));
+        for (int round = 0; round < MAX_INFERENCE_ROUNDS; round++) {
+            RelNode inferred = PredicateInference.inferFilters(rel);
+            if (inferred == null) {
+                break;
+            }
+            rel = pushPredicates(inferred);
+        }
+        return rel;
+    }
+
+    private static RelNode pushPredicates(RelNode root) {
+        HepPlanner planner = new HepPlanner(PUSHDOWN);
+        planner.setRoot(root);
+        return planner.findBestExp();
+    }
+
+    /**
+     * Extracts the common factors of disjunctions, which may be join keys, and moves volatile conjuncts to a filter of
+     * their own, so that the others can be pushed.
+     */
+    private static RelNode normalizeConditions(RelNode rel) {
+        List<RelNode> inputs = rel.getInputs().stream()
+                .map(LogicalRewriter::normalizeConditions)
+                .toList();
+        return switch (rel) {
+            case LogicalFilter filter -> {
+                List<Expression> conjuncts = factorConjuncts(filter.getCondition());
+                RelNode filtered = Rels.addFilter(
+                        inputs.getFirst(),
+                        conjuncts.stream()
+                                .filter(Predicate.not(Predicates::isVolatile))
+                                .toList());
+                yield Rels.addFilter(
+                        filtered,
+                        conjuncts.stream().filter(Predicates::isVolatile).toList());
+            }
+            case LogicalJoin join -> {
+                RexNode condition =
+                        RexBridge.toCondition(Expressions.combineConjuncts(factorConjuncts(join.getCondition())));
+                yield join.copy(join.getTraitSet(), condition, inputs.get(0), inputs.get(1), join.getJoinType(), false);
+            }
+            default -> inputs.isEmpty() ? rel : rel.copy(rel.getTraitSet(), inputs);
+        };
+    }
+
+    private static List<Expression> factorConjuncts(RexNode condition) {
+        List<Expression> conjuncts = new ArrayList<>();
+        for (Expression conjunct : Rels.getConjuncts(condition)) {
+            boolean isFactorable = conjunct instanceof Or && !Predicates.isVolatile(conjunct);
+            conjuncts.addAll(
+                    isFactorable
+                            ? Rels.getConjuncts(RexUtil.pullFactors(RexBridge.REX_BUILDER, RexBridge.toRex(conjunct)))
+                            : List.of(conjunct));
+        }
+        return conjuncts;
+    }
+
+    /** Restricts a rule for a filter over {@code inputClass} to nodes without volatile expressions. */
+    private static RelOptRule configureRule(RelRule.Config config, Class<? extends RelNode> inputClass) {
+        return config.withRelBuilderFactory(BUILDER_FACTORY)
+                .withOperandSupplier(filter -> filter.operand(LogicalFilter.class)
+                        .predicate(Rels::isDeterministic)
+                        .oneInput(input -> input.operand(inputClass)
+                                .predicate(Rels::isDeterministic)
+                                .anyInputs()))
+                .toRule();
+    }
+}

@@ -1,0 +1,124 @@
+package gangway.planner.scheduling;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.primitives.Ints;
+import gangway.plan.Partitioning;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/**
+ * Chooses one worker for each partition among the partition's candidates. Ties are broken at random, so that repeated
+ * queries use all replicas.
+ */
+final class ReplicaChooser {
+    private final int[][] candidatesByPartition;
+    private final int[] workerByPartition;
+    private final int[] activePartitions;
+    private final BitSet allCandidates = new BitSet();
+    private final int rotation;
+
+    /** Creates a chooser for one use. A partition without candidates gets {@link Partitioning#NO_WORKER}. */
+    ReplicaChooser(int[][] candidatesByPartition, RandomGenerator random) {
+        this.candidatesByPartition = candidatesByPartition;
+        workerByPartition = new int[candidatesByPartition.length];
+        Arrays.fill(workerByPartition, Partitioning.NO_WORKER);
+        BitSet partitions = new BitSet();
+        for (int partition = 0; partition < candidatesByPartition.length; partition++) {
+            for (int worker : candidatesByPartition[partition]) {
+                partitions.set(partition);
+                allCandidates.set(worker);
+            }
+        }
+        activePartitions = partitions.stream().toArray();
+        rotation = random.nextInt(1 << 20);
+    }
+
+    /** Uses few workers besides {@code usedWorkers}, by a greedy set cover. */
+    int[] chooseFewestWorkers(BitSet usedWorkers) {
+        int[] coverCounts = new int[allCandidates.length()];
+        for (int worker = findBestCover(usedWorkers, coverCounts);
+                worker != Partitioning.NO_WORKER;
+                worker = findBestCover(usedWorkers, coverCounts)) {
+            for (int partition : activePartitions) {
+                if (workerByPartition[partition] == Partitioning.NO_WORKER
+                        && Ints.contains(candidatesByPartition[partition], worker)) {
+                    workerByPartition[partition] = worker;
+                }
+            }
+        }
+        return workerByPartition;
+    }
+
+    /** Minimizes the greatest number of partitions on one worker, by augmenting paths. */
+    int[] chooseEvenLoad() {
+        ListMultimap<Integer, Integer> partitionsByWorker = ArrayListMultimap.create();
+        int maxLoad = Math.ceilDiv(activePartitions.length, allCandidates.cardinality());
+        for (int partition : activePartitions) {
+            while (!assignPartition(partition, maxLoad, partitionsByWorker, new BitSet())) {
+                maxLoad++;
+            }
+        }
+        return workerByPartition;
+    }
+
+    /** Returns the worker that can take the most unassigned partitions; any used worker ranks above an unused one. */
+    private int findBestCover(BitSet usedWorkers, int[] coverCounts) {
+        Arrays.fill(coverCounts, 0);
+        int bestWorker = Partitioning.NO_WORKER;
+        int bestScore = 0;
+        for (int partition : activePartitions) {
+            if (workerByPartition[partition] != Partitioning.NO_WORKER) {
+                continue;
+            }
+            int[] candidates = candidatesByPartition[partition];
+            for (int index = 0; index < candidates.length; index++) {
+                int worker = candidates[(index + rotation) % candidates.length];
+                int score = ++coverCounts[worker] + (usedWorkers.get(worker) ? activePartitions.length : 0);
+                if (score > bestScore) {
+                    bestScore = score;
+                    bestWorker = worker;
+                }
+            }
+        }
+        return bestWorker;
+    }
+
+    /** Assigns {@code partition} to a worker below {@code maxLoad}, moving other partitions if that makes room. */
+    private boolean assignPartition(
+            int partition, int maxLoad, ListMultimap<Integer, Integer> partitionsByWorker, BitSet visitedWorkers) {
+        int[] candidates = candidatesByPartition[partition];
+        int bestWorker = Partitioning.NO_WORKER;
+        int bestLoad = maxLoad;
+        for (int index = 0; index < candidates.length; index++) {
+            int worker = candidates[(index + rotation) % candidates.length];
+            int load = partitionsByWorker.get(worker).size();
+            if (load < bestLoad) {
+                bestLoad = load;
+                bestWorker = worker;
+            }
+        }
+        if (bestWorker != Partitioning.NO_WORKER) {
+            partitionsByWorker.put(bestWorker, partition);
+            workerByPartition[partition] = bestWorker;
+            return true;
+        }
+        for (int worker : candidates) {
+            if (visitedWorkers.get(worker)) {
+                continue;
+            }
+            visitedWorkers.set(worker);
+            List<Integer> assignedPartitions = partitionsByWorker.get(worker);
+            for (int index = 0; index < assignedPartitions.size(); index++) {
+                if (assignPartition(assignedPartitions.get(index), maxLoad, partitionsByWorker, visitedWorkers)) {
+                    assignedPartitions.set(index, partition);
+                    workerByPartition[partition] = worker;
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+}

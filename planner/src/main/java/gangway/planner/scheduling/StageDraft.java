@@ -1,0 +1,96 @@
+package gangway.planner.scheduling;
+
+import com.google.common.primitives.Ints;
+import gangway.plan.Partitioning;
+import gangway.plan.ScanAssignment;
+import gangway.plan.Stage;
+import gangway.plan.node.PlanNode;
+import gangway.planner.template.StageTemplate;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * A stage while it is being scheduled.
+ *
+ * <p>A stage is divided into partitions. If it accesses tables with several shards, those have the same shard count, and
+ * partition i consists of shard i of each. A table with one shard is read in full by every task.
+ */
+final class StageDraft {
+    final StageTemplate template;
+    final List<StageDraft> producers = new ArrayList<>();
+    final List<ShardAccess> accesses = new ArrayList<>();
+    PlanNode root;
+    double work;
+
+    /** Whether a task must have exactly one thread. */
+    boolean isSerial;
+
+    /** Whether the stage calls {@code pg_sleep}, so that its duration does not follow from its work. */
+    boolean isSleeping;
+
+    /** The worker of each partition of the stage that reads this one. */
+    int[] consumerWorkerMap = {};
+
+    int[] workers = {};
+
+    /** The scans of each task, in the order of {@link #workers}. */
+    final List<List<ScanAssignment>> scansByTask = new ArrayList<>();
+
+    int id;
+    int consumerId = Stage.COORDINATOR;
+    int phase;
+
+    StageDraft(StageTemplate template) {
+        this.template = template;
+        root = template.root();
+        work = template.work();
+    }
+
+    /** Returns the shard count of the stage's tables, or 1 if it has none. */
+    int getShardCount() {
+        int shardCount = 1;
+        for (ShardAccess access : accesses) {
+            shardCount = Math.max(shardCount, access.table().getShardCount());
+        }
+        return shardCount;
+    }
+
+    /** Creates one task on each of {@code taskWorkers}, and gives it the shards of its partitions. */
+    void assignWorkers(int[] workerByPartition, BitSet taskWorkers) {
+        producers.forEach(producer -> producer.consumerWorkerMap = workerByPartition);
+        workers = taskWorkers.stream().toArray();
+        for (int taskIndex = 0; taskIndex < workers.length; taskIndex++) {
+            scansByTask.add(new ArrayList<>(accesses.size()));
+        }
+        for (ShardAccess access : accesses) {
+            if (access.scanId() != ShardAccess.WRITE) {
+                int[][] shardsByTask = divideShards(access, workerByPartition);
+                for (int taskIndex = 0; taskIndex < workers.length; taskIndex++) {
+                    scansByTask
+                            .get(taskIndex)
+                            .add(new ScanAssignment(
+                                    access.scanId(), access.table().id(), shardsByTask[taskIndex]));
+                }
+            }
+        }
+    }
+
+    private int[][] divideShards(ShardAccess access, int[] workerByPartition) {
+        int[][] shardsByTask = new int[workers.length][];
+        BitSet shards = access.shards();
+        if (access.table().getShardCount() == 1) {
+            Arrays.fill(shardsByTask, shards.stream().toArray());
+            return shardsByTask;
+        }
+        Arrays.fill(shardsByTask, new int[0]);
+        for (int shard = shards.nextSetBit(0); shard >= 0; shard = shards.nextSetBit(shard + 1)) {
+            if (workerByPartition[shard] != Partitioning.NO_WORKER) {
+                int taskIndex = Arrays.binarySearch(workers, workerByPartition[shard]);
+                shardsByTask[taskIndex] = Ints.concat(shardsByTask[taskIndex], new int[] {shard});
+            }
+        }
+        return shardsByTask;
+    }
+}

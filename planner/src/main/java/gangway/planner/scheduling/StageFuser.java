@@ -1,0 +1,75 @@
+package gangway.planner.scheduling;
+
+import gangway.plan.node.PlanNode;
+import gangway.plan.node.PlanNode.Aggregate;
+import gangway.plan.node.PlanNode.ExchangeSource;
+import gangway.plan.node.PlanNode.TopN;
+import gangway.plan.node.PlanNodes;
+import gangway.planner.cost.Costs;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Removes each exchange whose producer and consumer both run on the same single worker, and numbers the stages. */
+final class StageFuser {
+    private final List<StageDraft> originalStages;
+    private final List<StageDraft> fusedStages = new ArrayList<>();
+
+    private StageFuser(List<StageDraft> originalStages) {
+        this.originalStages = originalStages;
+    }
+
+    /** Returns the remaining stages in order of their new ids, which is a post-order of the tree. */
+    static List<StageDraft> fuseStages(List<StageDraft> stages) {
+        StageFuser fuser = new StageFuser(stages);
+        fuser.addStage(stages.getLast());
+        return fuser.fusedStages;
+    }
+
+    private void addStage(StageDraft stage) {
+        stage.producers.clear();
+        stage.root = rewriteNode(stage.root, stage);
+        stage.id = fusedStages.size();
+        stage.producers.forEach(producer -> producer.consumerId = stage.id);
+        fusedStages.add(stage);
+    }
+
+    private PlanNode rewriteNode(PlanNode node, StageDraft consumer) {
+        if (!(node instanceof ExchangeSource source)) {
+            return mergeSteps(PlanNodes.mapInputs(node, input -> rewriteNode(input, consumer)));
+        }
+        StageDraft producer = originalStages.get(source.sourceStageId());
+        if (!canFuse(producer, consumer)) {
+            addStage(producer);
+            consumer.producers.add(producer);
+            return new ExchangeSource(producer.id, source.types());
+        }
+        consumer.work += producer.work;
+        consumer.isSleeping |= producer.isSleeping;
+        consumer.scansByTask.getFirst().addAll(producer.scansByTask.getFirst());
+        return rewriteNode(producer.root, consumer);
+    }
+
+    private static boolean canFuse(StageDraft producer, StageDraft consumer) {
+        boolean losesThreads = consumer.isSerial
+                && !producer.isSerial
+                && Costs.chooseThreadCount(producer.work, Integer.MAX_VALUE) > 1;
+        return consumer.workers.length == 1 && Arrays.equals(producer.workers, consumer.workers) && !losesThreads;
+    }
+
+    /** Merges the two steps of an operator that no exchange separates any longer. */
+    private static PlanNode mergeSteps(PlanNode node) {
+        if (node instanceof Aggregate last
+                && last.step() == Aggregate.Step.FINAL
+                && last.input() instanceof Aggregate first
+                && first.step() == Aggregate.Step.PARTIAL) {
+            return new Aggregate(first.input(), Aggregate.Step.SINGLE, first.groupColumns(), first.calls());
+        }
+        if (node instanceof TopN last
+                && last.input() instanceof TopN first
+                && last.keys().equals(first.keys())) {
+            return new TopN(first.input(), first.keys(), Math.min(first.rowCount(), last.rowCount()));
+        }
+        return node;
+    }
+}

@@ -1,0 +1,172 @@
+package gangway.planner.scheduling;
+
+import static java.util.Objects.requireNonNull;
+
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.expression.Expression;
+import gangway.expression.Expression.Call;
+import gangway.expression.Expressions;
+import gangway.plan.DistributedPlan;
+import gangway.plan.Partitioning;
+import gangway.plan.ScanAssignment;
+import gangway.plan.Stage;
+import gangway.plan.catalog.DataLayout;
+import gangway.plan.catalog.Distribution;
+import gangway.plan.catalog.TableDefinition;
+import gangway.plan.node.PlanNode;
+import gangway.plan.node.PlanNode.ClientInput;
+import gangway.plan.node.PlanNode.ExchangeSource;
+import gangway.plan.node.PlanNode.Filter;
+import gangway.plan.node.PlanNode.Project;
+import gangway.plan.node.PlanNode.TableScan;
+import gangway.plan.node.PlanNode.TableWrite;
+import gangway.plan.node.PlanNodes;
+import gangway.planner.scan.ShardPruner;
+import gangway.planner.template.BoundPlan;
+import gangway.planner.template.BoundScan;
+import gangway.planner.template.StageTemplate;
+import gangway.planner.template.WriteTemplate;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Schedules one attempt of a bound plan. An instance is used once. */
+public final class StageScheduler {
+    private final DataLayout layout;
+    private final int threadLimit;
+    private final WorkerAssigner workerAssigner;
+    private final List<StageDraft> drafts = new ArrayList<>();
+    private final Map<Long, TableDefinition> tablesById = new LinkedHashMap<>();
+    private final List<ScanAssignment> skippedShards = new ArrayList<>();
+
+    /**
+     * Creates a scheduler.
+     *
+     * @param avoidedWorkers workers that get a task only if no other worker can run it
+     */
+    public StageScheduler(DataLayout layout, int threadLimit, Set<Integer> avoidedWorkers, RandomGenerator random) {
+        this.layout = layout;
+        this.threadLimit = threadLimit;
+        workerAssigner = new WorkerAssigner(layout, avoidedWorkers, random);
+    }
+
+    /** Returns the schedule, or null if shards that the plan joins without an exchange have no common replica. */
+    public @Nullable Schedule schedulePlan(BoundPlan plan) {
+        WriteTemplate write = plan.write();
+        if (write != null) {
+            return scheduleWrite(
+                    plan, write, ShardPruner.getAllShards(write.table().getShardCount()));
+        }
+        plan.stages().forEach(stage -> addDraft(stage, plan));
+        return scheduleDrafts();
+    }
+
+    /**
+     * Schedules the insertion of rows that the coordinator sends.
+     *
+     * @param rowCount an upper bound of the number of rows
+     * @param shards for a hashed table, the shards to which the rows may belong
+     */
+    public DistributedPlan scheduleClientInput(TableDefinition table, double rowCount, BitSet shards) {
+        double rowBytes = (double) Long.BYTES * table.columns().size();
+        StageTemplate input = new StageTemplate(
+                new ClientInput(table.getColumnTypes()), new Partitioning.Result(), false, 0, rowCount, rowBytes);
+        WriteTemplate write = new WriteTemplate(table, TableWrite.Operation.INSERT, false);
+        return requireNonNull(scheduleWrite(new BoundPlan(List.of(input), List.of(), write), write, shards))
+                .plan();
+    }
+
+    private @Nullable Schedule scheduleWrite(BoundPlan plan, WriteTemplate write, BitSet insertedShards) {
+        addTable(write.table());
+        WriteStages stages = WriteStages.create(plan, write, insertedShards, layout);
+        plan.stages().subList(0, plan.stages().size() - 1).forEach(stage -> addDraft(stage, plan));
+        addDraft(stages.source(), plan);
+        addDraft(stages.writer(), plan);
+        drafts.getLast().accesses.add(stages.access());
+        return scheduleDrafts();
+    }
+
+    private void addDraft(StageTemplate template, BoundPlan plan) {
+        StageDraft draft = new StageDraft(template);
+        for (PlanNode node : PlanNodes.findNodes(template.root(), PlanNode.class)) {
+            switch (node) {
+                case TableScan scan ->
+                    draft.accesses.add(createAccess(plan.scans().get(scan.scanId())));
+                case ExchangeSource source -> draft.producers.add(drafts.get(source.sourceStageId()));
+                case ClientInput _, TableWrite _ -> draft.isSerial = true;
+                case Project project ->
+                    project.expressions().forEach(expression -> draft.isSleeping |= callsSleep(expression));
+                case Filter filter -> draft.isSleeping |= callsSleep(filter.condition());
+                default -> {}
+            }
+        }
+        drafts.add(draft);
+    }
+
+    private static boolean callsSleep(Expression expression) {
+        return Expressions.containsNode(
+                expression,
+                node -> node instanceof Call call && call.signature().startsWith("pg_sleep"));
+    }
+
+    private ShardAccess createAccess(BoundScan scan) {
+        TableDefinition table = scan.template().table();
+        int scanId = scan.template().scanId();
+        addTable(table);
+        BitSet shards = (BitSet) scan.shards().clone();
+        if (table.distribution() instanceof Distribution.Unkeyed) {
+            // Shard 0 receives a table's first rows. Scanning it always keeps plans valid while the table is small.
+            int[] emptyShards = shards.stream()
+                    .filter(shard -> shard > 0 && layout.getShardRowCount(table.id(), shard) == 0)
+                    .toArray();
+            Arrays.stream(emptyShards).forEach(shards::clear);
+            skippedShards.add(new ScanAssignment(scanId, table.id(), emptyShards));
+        }
+        return new ShardAccess(scanId, table, shards);
+    }
+
+    private void addTable(TableDefinition table) {
+        if (!Objects.equals(table, layout.findTable(table.id()))) {
+            throw new SqlException(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "table \"%s\" was altered or dropped while the statement was waiting".formatted(table.name()));
+        }
+        tablesById.put(table.id(), table);
+    }
+
+    private @Nullable Schedule scheduleDrafts() {
+        if (!workerAssigner.assignWorkers(drafts)) {
+            return null;
+        }
+        List<StageDraft> fusedDrafts = StageFuser.fuseStages(drafts);
+        ThreadAllocator.Allocation allocation = new ThreadAllocator(fusedDrafts, layout, threadLimit).allocateThreads();
+        List<Stage> stages = new ArrayList<>();
+        List<Double> rowCounts = new ArrayList<>();
+        for (StageDraft draft : fusedDrafts) {
+            Partitioning output = switch (draft.template.output()) {
+                case Partitioning.Hash hash -> new Partitioning.Hash(hash.keyColumns(), draft.consumerWorkerMap);
+                case Partitioning.ByShard byShard ->
+                    new Partitioning.ByShard(byShard.shardColumn(), draft.consumerWorkerMap);
+                case Partitioning.Result _, Partitioning.Broadcast _ -> draft.template.output();
+            };
+            stages.add(new Stage(draft.id, draft.phase, draft.root, output, draft.consumerId, draft.workers));
+            rowCounts.add(draft.template.rowCount());
+        }
+        return new Schedule(
+                new DistributedPlan(
+                        stages,
+                        allocation.tasks(),
+                        allocation.vector(),
+                        List.copyOf(tablesById.values()),
+                        skippedShards),
+                rowCounts);
+    }
+}

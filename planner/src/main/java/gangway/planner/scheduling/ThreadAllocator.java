@@ -1,0 +1,128 @@
+package gangway.planner.scheduling;
+
+import com.google.common.primitives.Ints;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.plan.Partitioning;
+import gangway.plan.ResourceVector;
+import gangway.plan.Stage;
+import gangway.plan.Task;
+import gangway.plan.catalog.DataLayout;
+import gangway.planner.cost.Costs;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** Groups stages into phases, and gives each task as many threads as its work justifies and the limit allows. */
+final class ThreadAllocator {
+    /**
+     * An exchange that delivers at most this much to each task is buffered, so that its consumer runs in a later phase
+     * and reuses the producer's threads.
+     */
+    private static final double MAX_BUFFERED_BYTES = 1 << 20;
+
+    private final List<StageDraft> stages;
+    private final DataLayout layout;
+    private final int threadLimit;
+    private final int workerBound;
+
+    /** Creates an allocator for {@code stages}, which are in order of their ids. */
+    ThreadAllocator(List<StageDraft> stages, DataLayout layout, int threadLimit) {
+        if (threadLimit < 1) {
+            throw new SqlException(
+                    SqlState.CONFIGURATION_LIMIT_EXCEEDED,
+                    "query requires 1 thread on each of its workers, but thread_limit is " + threadLimit,
+                    "Increase thread_limit with ALTER TEAM.");
+        }
+        this.stages = stages;
+        this.layout = layout;
+        this.threadLimit = threadLimit;
+        int maxWorker = 0;
+        for (StageDraft stage : stages) {
+            maxWorker = Math.max(maxWorker, Ints.max(stage.workers));
+        }
+        workerBound = maxWorker + 1;
+    }
+
+    record Allocation(List<Task> tasks, ResourceVector vector) {}
+
+    /** Sets the phase of each stage, and returns the tasks in order of stage id. */
+    Allocation allocateThreads() {
+        List<List<StageDraft>> phases = groupIntoPhases();
+        List<Task> tasks = new ArrayList<>();
+        int[] peakThreads = new int[workerBound];
+        for (int phase = 0; phase < phases.size(); phase++) {
+            int[] phaseThreads = new int[workerBound];
+            for (Task task : createTasks(phases.get(phase))) {
+                stages.get(task.stageId()).phase = phase;
+                phaseThreads[task.worker()] += task.threadCount();
+                peakThreads[task.worker()] = Math.max(peakThreads[task.worker()], phaseThreads[task.worker()]);
+                tasks.add(task);
+            }
+        }
+        tasks.sort(Comparator.comparingInt(Task::stageId));
+        return new Allocation(tasks, ResourceVector.of(peakThreads));
+    }
+
+    /**
+     * Puts each stage into the latest phase that its exchange allows and that has fewer than {@code threadLimit} stages,
+     * so that every task can have a thread.
+     */
+    private List<List<StageDraft>> groupIntoPhases() {
+        List<List<StageDraft>> phasesFromLast = new ArrayList<>();
+        int[] depths = new int[stages.size()];
+        for (StageDraft stage : stages.reversed()) {
+            int depth =
+                    stage.consumerId == Stage.COORDINATOR ? 0 : depths[stage.consumerId] + (isBuffered(stage) ? 1 : 0);
+            while (depth < phasesFromLast.size() && phasesFromLast.get(depth).size() >= threadLimit) {
+                depth++;
+            }
+            if (depth == phasesFromLast.size()) {
+                phasesFromLast.add(new ArrayList<>());
+            }
+            phasesFromLast.get(depth).add(stage);
+            depths[stage.id] = depth;
+        }
+        return phasesFromLast.reversed();
+    }
+
+    private boolean isBuffered(StageDraft stage) {
+        int receiverCount = stage.template.output() instanceof Partitioning.Broadcast
+                ? 1
+                : stages.get(stage.consumerId).workers.length;
+        return stage.template.rowCount() * stage.template.rowBytes() / receiverCount <= MAX_BUFFERED_BYTES;
+    }
+
+    /** Each task gets one thread. The further threads that a worker's tasks prefer are scaled down to fit the limit. */
+    private List<Task> createTasks(List<StageDraft> phaseStages) {
+        List<Task> tasks = new ArrayList<>();
+        int[] taskCounts = new int[workerBound];
+        int[] extraThreads = new int[workerBound];
+        for (StageDraft stage : phaseStages) {
+            for (int taskIndex = 0; taskIndex < stage.workers.length; taskIndex++) {
+                int worker = stage.workers[taskIndex];
+                int threadCount = choosePreferredThreads(stage, taskIndex);
+                tasks.add(new Task(stage.id, worker, threadCount, stage.scansByTask.get(taskIndex)));
+                taskCounts[worker]++;
+                extraThreads[worker] += threadCount - 1;
+            }
+        }
+        tasks.replaceAll(task -> {
+            int availableThreads = threadLimit - taskCounts[task.worker()];
+            if (extraThreads[task.worker()] <= availableThreads) {
+                return task;
+            }
+            int threadCount = 1 + (task.threadCount() - 1) * availableThreads / extraThreads[task.worker()];
+            return new Task(task.stageId(), task.worker(), threadCount, task.scans());
+        });
+        return tasks;
+    }
+
+    private int choosePreferredThreads(StageDraft stage, int taskIndex) {
+        if (stage.isSerial) {
+            return 1;
+        }
+        return Costs.chooseThreadCount(
+                stage.work / stage.workers.length, layout.getCoreCount(stage.workers[taskIndex]));
+    }
+}

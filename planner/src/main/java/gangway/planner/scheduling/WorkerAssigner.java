@@ -1,0 +1,190 @@
+package gangway.planner.scheduling;
+
+import com.google.common.primitives.Ints;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.plan.Partitioning;
+import gangway.plan.catalog.DataLayout;
+import gangway.plan.catalog.TableDefinition;
+import gangway.planner.cost.Costs;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the workers of each stage. A stage without sharded tables runs on workers that the query uses anyway. */
+final class WorkerAssigner {
+    /** Below this work, starting further tasks costs more than their parallelism saves. */
+    private static final double SMALL_STAGE_WORK = 1_500_000;
+
+    private static final int[] NO_CANDIDATES = {};
+
+    private final DataLayout layout;
+    private final Set<Integer> avoidedWorkers;
+    private final RandomGenerator random;
+    private final BitSet usedWorkers = new BitSet();
+
+    WorkerAssigner(DataLayout layout, Set<Integer> avoidedWorkers, RandomGenerator random) {
+        this.layout = layout;
+        this.avoidedWorkers = avoidedWorkers;
+        this.random = random;
+    }
+
+    /** Returns false if shards that one task must read have no common replica. Throws 58030 if one has no replica. */
+    boolean assignWorkers(List<StageDraft> stages) {
+        List<StageDraft> orderedStages = new ArrayList<>(stages);
+        // The sort is stable, so each stage without sharded tables still follows its producers.
+        orderedStages.sort(Comparator.comparingDouble(stage -> isBoundToShards(stage) ? -stage.work : 1));
+        for (StageDraft stage : orderedStages) {
+            BitSet eligibleWorkers = findEligibleWorkers(stage);
+            if (eligibleWorkers.isEmpty()) {
+                return false;
+            }
+            if (!isBoundToShards(stage)) {
+                int[] workers = chooseWorkers(eligibleWorkers, chooseTaskCount(stage));
+                stage.assignWorkers(workers, toBitSet(workers));
+            } else if (!assignShards(stage, eligibleWorkers)) {
+                return false;
+            }
+            usedWorkers.or(toBitSet(stage.workers));
+        }
+        return true;
+    }
+
+    private static boolean isBoundToShards(StageDraft stage) {
+        for (ShardAccess access : stage.accesses) {
+            if (!access.table().isReplicated()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns the workers that hold all tables that each task of {@code stage} reads in full. */
+    private BitSet findEligibleWorkers(StageDraft stage) {
+        BitSet workers = toBitSet(layout.getLiveWorkers());
+        if (workers.isEmpty()) {
+            throw new SqlException(SqlState.IO_ERROR, "the cluster has no live worker");
+        }
+        for (ShardAccess access : stage.accesses) {
+            if (access.table().getShardCount() == 1 && !access.shards().isEmpty()) {
+                workers.and(toBitSet(requireReplicas(access.table(), 0)));
+            }
+        }
+        return workers;
+    }
+
+    private boolean assignShards(StageDraft stage, BitSet eligibleWorkers) {
+        BitSet partitions = ActivePartitions.findPartitions(stage);
+        int[][] candidatesByPartition = new int[stage.getShardCount()][];
+        Arrays.fill(candidatesByPartition, NO_CANDIDATES);
+        BitSet unconstrainedPartitions = new BitSet();
+        for (int partition = partitions.nextSetBit(0);
+                partition >= 0;
+                partition = partitions.nextSetBit(partition + 1)) {
+            int[] replicas = findCommonReplicas(stage, partition);
+            if (replicas == null) {
+                unconstrainedPartitions.set(partition);
+                continue;
+            }
+            candidatesByPartition[partition] = removeAvoidedWorkers(filterWorkers(replicas, eligibleWorkers::get));
+            if (candidatesByPartition[partition].length == 0) {
+                return false;
+            }
+        }
+        ReplicaChooser chooser = new ReplicaChooser(candidatesByPartition, random);
+        boolean isSmall =
+                (stage.work < SMALL_STAGE_WORK && !stage.isSleeping) || partitions.equals(unconstrainedPartitions);
+        int[] workerByPartition = isSmall ? chooser.chooseFewestWorkers(usedWorkers) : chooser.chooseEvenLoad();
+        BitSet workers = toBitSet(workerByPartition);
+        if (workers.isEmpty()) {
+            workers = toBitSet(chooseWorkers(eligibleWorkers, 1));
+        }
+        if (!unconstrainedPartitions.isEmpty()) {
+            int[] taskWorkers = workers.stream().toArray();
+            unconstrainedPartitions.stream()
+                    .forEach(partition -> workerByPartition[partition] = taskWorkers[partition % taskWorkers.length]);
+        }
+        stage.assignWorkers(workerByPartition, workers);
+        return true;
+    }
+
+    /** Returns the workers that hold every accessed shard of {@code partition}, or null if it has no such shard. */
+    private int @Nullable [] findCommonReplicas(StageDraft stage, int partition) {
+        int[] commonReplicas = null;
+        for (ShardAccess access : stage.accesses) {
+            if (!access.table().isReplicated() && access.shards().get(partition)) {
+                int[] replicas = requireReplicas(access.table(), partition);
+                commonReplicas = commonReplicas == null
+                        ? replicas
+                        : filterWorkers(commonReplicas, worker -> Ints.contains(replicas, worker));
+            }
+        }
+        return commonReplicas;
+    }
+
+    private int[] requireReplicas(TableDefinition table, int shard) {
+        int[] replicas = layout.getReadableReplicas(table.id(), shard);
+        if (replicas.length == 0) {
+            throw new SqlException(
+                    SqlState.IO_ERROR,
+                    "shard %s of table \"%s\" has no readable replica".formatted(shard, table.name()),
+                    "See gangway.shards and gangway.nodes for the workers that hold it.");
+        }
+        return replicas;
+    }
+
+    private static int chooseTaskCount(StageDraft stage) {
+        if (!stage.template.hasFreeWidth()) {
+            return 1;
+        }
+        int producerCount = 1;
+        for (StageDraft producer : stage.producers) {
+            producerCount = Math.max(producerCount, producer.workers.length);
+        }
+        return Costs.chooseTaskCount(stage.work, producerCount, Integer.MAX_VALUE);
+    }
+
+    /** Returns between 1 and {@code maxCount} workers. They are consecutive candidates, which keeps the vector short. */
+    private int[] chooseWorkers(BitSet eligibleWorkers, int maxCount) {
+        BitSet preferredWorkers = (BitSet) eligibleWorkers.clone();
+        if (preferredWorkers.intersects(usedWorkers)) {
+            preferredWorkers.and(usedWorkers);
+        }
+        int[] candidates = removeAvoidedWorkers(preferredWorkers.stream().toArray());
+        Ints.rotate(candidates, random.nextInt(candidates.length));
+        return Arrays.copyOf(candidates, Math.min(maxCount, candidates.length));
+    }
+
+    private int[] removeAvoidedWorkers(int[] workers) {
+        int[] remainingWorkers =
+                avoidedWorkers.isEmpty() ? workers : filterWorkers(workers, worker -> !avoidedWorkers.contains(worker));
+        return remainingWorkers.length == 0 ? workers : remainingWorkers;
+    }
+
+    private static int[] filterWorkers(int[] workers, IntPredicate predicate) {
+        int[] acceptedWorkers = new int[workers.length];
+        int acceptedCount = 0;
+        for (int worker : workers) {
+            if (predicate.test(worker)) {
+                acceptedWorkers[acceptedCount++] = worker;
+            }
+        }
+        return acceptedCount == workers.length ? workers : Arrays.copyOf(acceptedWorkers, acceptedCount);
+    }
+
+    private static BitSet toBitSet(int[] workers) {
+        BitSet workerSet = new BitSet();
+        for (int worker : workers) {
+            if (worker != Partitioning.NO_WORKER) {
+                workerSet.set(worker);
+            }
+        }
+        return workerSet;
+    }
+}

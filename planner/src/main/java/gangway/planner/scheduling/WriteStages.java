@@ -1,0 +1,111 @@
+package gangway.planner.scheduling;
+
+import gangway.columnar.Batch;
+import gangway.columnar.DataType;
+import gangway.expression.Expression;
+import gangway.expression.Expression.ColumnReference;
+import gangway.expression.Expression.Constant;
+import gangway.plan.Partitioning;
+import gangway.plan.catalog.ColumnDefinition;
+import gangway.plan.catalog.DataLayout;
+import gangway.plan.catalog.Distribution;
+import gangway.plan.catalog.TableDefinition;
+import gangway.plan.node.PlanNode;
+import gangway.plan.node.PlanNode.AssignShard;
+import gangway.plan.node.PlanNode.ClientInput;
+import gangway.plan.node.PlanNode.ExchangeSource;
+import gangway.plan.node.PlanNode.Expand;
+import gangway.plan.node.PlanNode.TableWrite;
+import gangway.plan.node.ShardRule;
+import gangway.planner.template.BoundPlan;
+import gangway.planner.template.StageTemplate;
+import gangway.planner.template.WriteTemplate;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * The two stages that end a write.
+ *
+ * @param source computes the rows and their shards
+ * @param writer runs where the shards are
+ * @param access the shards that may receive rows
+ */
+record WriteStages(StageTemplate source, StageTemplate writer, ShardAccess access) {
+    /** An unkeyed table takes another shard into use for each this many rows. */
+    private static final int SHARD_FILL_ROW_COUNT = 1 << 17;
+
+    /** The work of encoding and storing one byte. */
+    private static final double BYTE_WORK = 5;
+
+    /**
+     * Extends the last stage of {@code plan}.
+     *
+     * @param insertedShards the shards of a hashed table into which rows may be inserted
+     */
+    static WriteStages create(BoundPlan plan, WriteTemplate write, BitSet insertedShards, DataLayout layout) {
+        TableDefinition table = write.table();
+        StageTemplate query = plan.stages().getLast();
+        PlanNode rows = query.root();
+        BitSet shards = new BitSet();
+        if (write.keepsShards()) {
+            plan.scans().stream()
+                    .filter(scan -> scan.template().readsRowId())
+                    .forEach(scan -> shards.or(scan.shards()));
+        } else if (table.distribution() instanceof Distribution.Hashed) {
+            shards.or(insertedShards);
+            rows = new AssignShard(
+                    rows, new ShardRule.ByKey(table.getDistributionColumnIndexes(), table.getShardCount()));
+        } else {
+            ShardRule.RoundRobin rule = createRoundRobin(table, query, layout);
+            rule.shards().forEach(shards::set);
+            rows = new AssignShard(rows, rule);
+        }
+        if (write.operation() == TableWrite.Operation.UPDATE) {
+            rows = splitUpdates(rows, write);
+        }
+        TableWrite tableWrite = new TableWrite(
+                new ExchangeSource(plan.stages().size() - 1, rows.getOutputTypes()), table, write.operation());
+        Partitioning byShard = new Partitioning.ByShard(tableWrite.getShardColumn(), new int[0]);
+        double writeWork = BYTE_WORK * query.rowCount() * query.rowBytes();
+        return new WriteStages(
+                new StageTemplate(
+                        rows, byShard, query.hasFreeWidth(), query.work(), query.rowCount(), query.rowBytes()),
+                new StageTemplate(tableWrite, new Partitioning.Result(), false, writeWork, 0, 0),
+                new ShardAccess(ShardAccess.WRITE, table, shards));
+    }
+
+    /**
+     * Continues at the shard that the table's size indicates. One producer fills a shard before it takes the next, so a
+     * stream of unknown length uses few shards if it is short. Parallel producers alternate between the shards.
+     */
+    private static ShardRule.RoundRobin createRoundRobin(
+            TableDefinition table, StageTemplate query, DataLayout layout) {
+        int shardCount = table.getShardCount();
+        int firstShard = (int) (layout.getRowCount(table.id()) / SHARD_FILL_ROW_COUNT % shardCount);
+        int usedShardCount = Math.clamp((long) Math.ceil(query.rowCount() / SHARD_FILL_ROW_COUNT), 1, shardCount);
+        List<Integer> shards = IntStream.range(0, usedShardCount)
+                .mapToObj(index -> (firstShard + index) % shardCount)
+                .toList();
+        return new ShardRule.RoundRobin(
+                shards, query.root() instanceof ClientInput ? SHARD_FILL_ROW_COUNT : Batch.MAX_ROW_COUNT);
+    }
+
+    /** Turns each row of new values, row id and possibly new shard into an insertion and a deletion. */
+    private static PlanNode splitUpdates(PlanNode rows, WriteTemplate write) {
+        List<DataType> types = rows.getOutputTypes();
+        int columnCount = write.table().columns().size();
+        int endIndex = columnCount + ColumnDefinition.ROW_ID.size();
+        List<Expression> insertion = new ArrayList<>();
+        List<Expression> deletion = new ArrayList<>();
+        for (int index = 0; index < endIndex; index++) {
+            Expression value = new ColumnReference(index, types.get(index));
+            Expression absent = new Constant(null, types.get(index));
+            insertion.add(index < columnCount ? value : absent);
+            deletion.add(index < columnCount ? absent : value);
+        }
+        insertion.set(columnCount, new ColumnReference(write.keepsShards() ? columnCount : endIndex, DataType.BIGINT));
+        return new Expand(rows, List.of(insertion, deletion));
+    }
+}

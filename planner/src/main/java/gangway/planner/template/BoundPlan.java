@@ -1,0 +1,35 @@
+package gangway.planner.template;
+
+import gangway.plan.node.PlanNode;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stages of one execution, without parameters and before workers are chosen.
+ *
+ * @param stages indexed by stage id; a stage precedes its consumer
+ * @param scans indexed by scan id
+ */
+public record BoundPlan(
+        List<StageTemplate> stages,
+        List<BoundScan> scans,
+        @Nullable WriteTemplate write) {
+    public double getTotalWork() {
+        return stages.stream().mapToDouble(StageTemplate::work).sum();
+    }
+
+    /** Applies {@code mapper} to the root node of each stage. */
+    public BoundPlan mapRoots(UnaryOperator<PlanNode> mapper) {
+        List<StageTemplate> mappedStages = stages.stream()
+                .map(stage -> new StageTemplate(
+                        mapper.apply(stage.root()),
+                        stage.output(),
+                        stage.hasFreeWidth(),
+                        stage.work(),
+                        stage.rowCount(),
+                        stage.rowBytes()))
+                .toList();
+        return new BoundPlan(mappedStages, scans, write);
+    }
+}

@@ -1,0 +1,92 @@
+package gangway.planner.template;
+
+import gangway.expression.Expression;
+import gangway.plan.catalog.DataLayout;
+import gangway.plan.node.PlanNode;
+import gangway.plan.node.PlanNode.Project;
+import gangway.plan.node.PlanNode.TableScan;
+import gangway.plan.node.PlanNodes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An optimized plan whose expressions still hold parameters.
+ *
+ * @param stages indexed by stage id; a stage precedes its consumer
+ * @param plannedScans indexed by scan id, as bound to the values for which the plan was optimized
+ * @param pinnedValues the expressions whose values are built into the plan
+ */
+public record PlanTemplate(
+        List<StageTemplate> stages,
+        List<BoundScan> plannedScans,
+        List<PinnedValue> pinnedValues,
+        @Nullable WriteTemplate write) {
+    /** A scan whose estimate changes by more than this factor may need another join order or distribution. */
+    private static final double MAX_ESTIMATE_RATIO = 4;
+    /** Added to both estimates before they are compared, because differences between small scans do not matter. */
+    private static final double NEGLIGIBLE_ROW_COUNT = 300;
+
+    /** An expression without columns, such as the argument of {@code LIMIT}, and its boxed value. */
+    public record PinnedValue(
+            Expression expression, @Nullable Object value) {}
+
+    /** Returns the plan of one execution, or null if the template is wrong or probably slow for {@code bindings}. */
+    public @Nullable BoundPlan bindIfSuitable(Bindings bindings, DataLayout layout) {
+        for (PinnedValue pinned : pinnedValues) {
+            if (!Objects.equals(pinned.value(), bindings.evaluateConstant(pinned.expression()))) {
+                return null;
+            }
+        }
+        List<BoundScan> scans = new ArrayList<>();
+        for (BoundScan plannedScan : plannedScans) {
+            BoundScan scan = plannedScan.template().bindValues(bindings, layout);
+            double ratio = computeRatio(scan.rowCount(), plannedScan.rowCount());
+            if (ratio > MAX_ESTIMATE_RATIO || ratio < 1 / MAX_ESTIMATE_RATIO) {
+                return null;
+            }
+            scans.add(scan);
+        }
+        return bindStages(bindings, scans);
+    }
+
+    /** Returns the plan of the execution for whose {@code bindings} the template was optimized. */
+    public BoundPlan bindPlannedValues(Bindings bindings) {
+        return bindStages(bindings, plannedScans);
+    }
+
+    private BoundPlan bindStages(Bindings bindings, List<BoundScan> scans) {
+        double workRatio = computeRatio(sumRowCounts(scans), sumRowCounts(plannedScans));
+        List<StageTemplate> boundStages = new ArrayList<>();
+        for (StageTemplate stage : stages) {
+            boundStages.add(new StageTemplate(
+                    bindNode(stage.root(), bindings, scans),
+                    stage.output(),
+                    stage.hasFreeWidth(),
+                    stage.work() * workRatio,
+                    stage.rowCount(),
+                    stage.rowBytes()));
+        }
+        return new BoundPlan(boundStages, scans, write);
+    }
+
+    private static PlanNode bindNode(PlanNode template, Bindings bindings, List<BoundScan> scans) {
+        PlanNode node = PlanNodes.mapExpressions(template, bindings::foldConstants);
+        return node instanceof Project(TableScan scan, List<Expression> outputs)
+                ? scans.get(scan.scanId()).createNodes(outputs)
+                : PlanNodes.mapInputs(node, input -> bindNode(input, bindings, scans));
+    }
+
+    private static double computeRatio(double rowCount, double plannedRowCount) {
+        return (rowCount + NEGLIGIBLE_ROW_COUNT) / (plannedRowCount + NEGLIGIBLE_ROW_COUNT);
+    }
+
+    private static double sumRowCounts(List<BoundScan> scans) {
+        double rowCount = 0;
+        for (BoundScan scan : scans) {
+            rowCount += scan.rowCount();
+        }
+        return rowCount;
+    }
+}

@@ -1,0 +1,66 @@
+package gangway.planner.template;
+
+import gangway.columnar.Batch;
+import gangway.expression.Expression;
+import gangway.plan.catalog.DataLayout;
+import gangway.plan.catalog.TableDefinition;
+import gangway.plan.node.ColumnDomain;
+import gangway.plan.node.ScanColumn;
+import gangway.planner.cost.Cardinality;
+import gangway.planner.cost.ColumnEstimate;
+import gangway.planner.cost.Costs;
+import gangway.planner.cost.Selectivity;
+import gangway.planner.scan.ShardPruner;
+import gangway.planner.scan.SplitPredicate;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A scan of a stored table. In a stage template it is a {@code TableScan} directly below a {@code Project}.
+ *
+ * @param predicate over {@code columns}; the stage template has no node for it
+ */
+public record ScanTemplate(int scanId, TableDefinition table, List<ScanColumn> columns, Expression predicate) {
+    /** Derives the domains, the shards and the estimates of one execution. */
+    public BoundScan bindValues(Bindings bindings, DataLayout layout) {
+        SplitPredicate split = SplitPredicate.split(bindings.foldConstants(predicate));
+        if (split.isContradiction()) {
+            return new BoundScan(this, List.of(), List.of(), new BitSet(), 1, 0);
+        }
+        List<ColumnDomain> domains = new ArrayList<>();
+        split.domains().forEach((index, domain) -> domains.add(new ColumnDomain(columns.get(index), domain)));
+        BitSet shards = ShardPruner.findShards(table, domains);
+
+        double tableRowCount = (double) layout.getRowCount(table.id());
+        Selectivity selectivity = new Selectivity(index -> estimateColumn(index, layout));
+        double emittedRowCount =
+                tableRowCount * selectivity.estimatePredicate(new SplitPredicate(split.domains(), List.of()));
+        double rowCount =
+                emittedRowCount * selectivity.estimatePredicate(new SplitPredicate(Map.of(), split.residual()));
+        // Zone maps are taken to skip the batches in which no row matches.
+        double testedRowCount = Math.min(
+                tableRowCount * shards.cardinality() / table.getShardCount(), emittedRowCount * Batch.MAX_ROW_COUNT);
+        double work = Costs.estimateScan(
+                testedRowCount,
+                emittedRowCount,
+                columns.size() + split.residual().size());
+        return new BoundScan(this, domains, split.residual(), shards, Cardinality.clampRowCount(rowCount), work);
+    }
+
+    /** Estimates the column at {@code index} before the predicate. */
+    public ColumnEstimate estimateColumn(int index, DataLayout layout) {
+        ScanColumn column = columns.get(index);
+        long rowCount = layout.getRowCount(table.id());
+        return column.id() < 0
+                ? ColumnEstimate.fromDistinctCount((double) rowCount, column.type())
+                : ColumnEstimate.fromStatistics(
+                        layout.getColumnStatistics(table.id(), column.id()), column.type(), rowCount);
+    }
+
+    /** Returns whether the scan finds the rows that an {@code UPDATE} or {@code DELETE} modifies. */
+    public boolean readsRowId() {
+        return columns.stream().anyMatch(column -> column.id() < 0);
+    }
+}
