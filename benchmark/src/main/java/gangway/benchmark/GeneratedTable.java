@@ -1,0 +1,19 @@
+package gangway.benchmark;
+
+import java.io.IOException;
+import java.io.Writer;
+
+/**
+ * A table whose rows are generated in independent parts.
+ *
+ * @param columnDefinitions the text between the parentheses of {@code CREATE TABLE}
+ * @param distributionClause Gangway's text after those parentheses
+ */
+public record GeneratedTable(
+        String name, String columnDefinitions, String distributionClause, int partCount, PartGenerator generator) {
+
+    public interface PartGenerator {
+        /** Writes one part as CSV without a header. An empty unquoted field is NULL. */
+        void writePart(int partIndex, Writer output) throws IOException;
+    }
+}

@@ -1,0 +1,54 @@
+package gangway.benchmark.monthend;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableMap;
+import gangway.benchmark.GeneratedTable;
+import gangway.benchmark.ParallelTasks;
+import gangway.benchmark.ProgressListener;
+import gangway.benchmark.QueryResult;
+import gangway.benchmark.TableLoader;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import org.duckdb.DuckDBConnection;
+
+/** Holds DuckDB's answer to every query of a trace. Thread-safe. */
+public final class AnswerChecker {
+    private final ImmutableMap<String, QueryResult> expectedResultsBySql;
+
+    private AnswerChecker(ImmutableMap<String, QueryResult> expectedResultsBySql) {
+        this.expectedResultsBySql = expectedResultsBySql;
+    }
+
+    /** Generates {@code tables} again in an in-memory DuckDB, and runs {@code trace} there. */
+    public static AnswerChecker computeAnswers(
+            List<GeneratedTable> tables, List<TraceQuery> trace, ProgressListener listener)
+            throws SQLException, ExecutionException, InterruptedException {
+        try (DuckDBConnection database = (DuckDBConnection) DriverManager.getConnection("jdbc:duckdb:;threads=1")) {
+            TableLoader.DUCKDB.loadTables(database::duplicate, tables, listener);
+            List<Callable<Map.Entry<String, QueryResult>>> tasks = new ArrayList<>();
+            trace.stream()
+                    .map(TraceQuery::sql)
+                    .distinct()
+                    .forEach(sql -> tasks.add(() -> {
+                        try (Connection connection = database.duplicate()) {
+                            return Map.entry(sql, QueryResult.executeQuery(connection, sql));
+                        }
+                    }));
+            return new AnswerChecker(
+                    ImmutableMap.copyOf(ParallelTasks.runTasks("Computing expected answers", tasks, listener)));
+        }
+    }
+
+    /** Describes how {@code result} differs from the expected answer to {@code query}, if it does. */
+    public Optional<String> findDifference(TraceQuery query, QueryResult result) {
+        return result.findDifference(requireNonNull(expectedResultsBySql.get(query.sql())), query.isOrdered());
+    }
+}
