@@ -1,6 +1,7 @@
 package gangway.cli;
 
 import gangway.cli.cluster.ClusterCommand;
+import gangway.cli.demo.DemoCommand;
 import gangway.rpc.node.NodeCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -15,7 +16,7 @@ import picocli.CommandLine.ScopeType;
         versionProvider = GangwayMain.class,
         scope = ScopeType.INHERIT,
         sortOptions = false,
-        subcommands = {ClusterCommand.class})
+        subcommands = {DemoCommand.class, ClusterCommand.class})
 public final class GangwayMain implements IVersionProvider {
     public static void main(String[] arguments) {
         CommandLine commandLine = NodeCommand.configureErrorReporting(new CommandLine(new GangwayMain()));

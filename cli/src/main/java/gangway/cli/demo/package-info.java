@@ -1,0 +1,5 @@
+/** {@code gangway demo}: month-end close on a temporary local cluster. */
+@NullMarked
+package gangway.cli.demo;
+
+import org.jspecify.annotations.NullMarked;
