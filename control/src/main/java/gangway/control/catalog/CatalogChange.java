@@ -5,6 +5,7 @@ import gangway.plan.catalog.TableDefinition;
 import gangway.plan.catalog.ViewDefinition;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** A change of the {@link Catalog}. The issuer checks privileges; the catalog checks existence and conflicts. */
 public sealed interface CatalogChange {
@@ -58,6 +59,12 @@ public sealed interface CatalogChange {
             List<ShardWrite> shards,
             Map<Integer, ColumnStatistics> statistics)
             implements StorageChange {}
+
+    /**
+     * Changes nothing, but fails with SQLSTATE 40001 if the table has a write that is not in {@code writeIds}. It guards
+     * a change that depends on every row, such as {@code SET NOT NULL}.
+     */
+    record RequireWrites(long tableId, Set<Long> writeIds) implements StorageChange {}
 
     record TruncateTable(long tableId) implements StorageChange {}
 

@@ -28,6 +28,15 @@ final class StorageEditor {
     void applyChange(CatalogChange.StorageChange change) {
         switch (change) {
             case CatalogChange.AppendWrite write -> appendWrite(write);
+            case CatalogChange.RequireWrites(long tableId, Set<Long> writeIds) -> {
+                Table table = draft.requireTable(tableId);
+                if (!table.shards().stream().allMatch(shard -> writeIds.containsAll(shard.getWriteIdSet()))) {
+                    throw new SqlException(
+                            SqlState.SERIALIZATION_FAILURE,
+                            "could not serialize access due to a concurrent write to table "
+                                    + table.definition().name());
+                }
+            }
             case CatalogChange.TruncateTable(long tableId) -> {
                 Table table = draft.requireTable(tableId);
                 List<Shard> shards = table.shards().stream()
