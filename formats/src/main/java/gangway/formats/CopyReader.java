@@ -1,29 +1,235 @@
 package gangway.formats;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Ascii;
 import gangway.columnar.Batch;
 import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.columnar.Vector;
+import gangway.columnar.VectorBuilder;
 import gangway.expression.SessionValues;
+import gangway.expression.text.TextCodec;
+import gangway.expression.text.Utf8Text;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 
 /** Parses a {@code COPY FROM} stream into batches, in input order. Errors name the line and column. Not thread-safe. */
-@SuppressWarnings("DoNotCallSuggester")
 public final class CopyReader {
+    /** A batch is emitted early when its records exceed this length. */
+    private static final int MAX_BATCH_BYTES = 4 << 20;
+
+    private static final int MAX_QUOTED_LENGTH = 100;
+
+    private final String tableName;
+    private final List<CopyColumn> columns;
+    private final CopyOptions options;
+    private final Consumer<Batch> consumer;
+    private final RecordScanner scanner;
+    private final TextCodec[] codecs;
+    private final VectorBuilder[] builders;
+    private final boolean[] forcesNotNull;
+    private final boolean[] forcesNull;
+    private boolean expectsHeader;
+    /** Whether the last record was {@code \.}, whose meaning depends on whether another record follows. */
+    private boolean hasPendingMarker;
+
+    private int batchRowCount;
+    private int batchBytes;
+    private long totalRowCount;
+    private long skippedRowCount;
+
     /** Creates a reader that passes borrowed batches of at most {@link Batch#MAX_ROW_COUNT} rows to {@code consumer}. */
     public CopyReader(
             String tableName,
             List<CopyColumn> columns,
             CopyOptions options,
             SessionValues session,
-            Consumer<Batch> consumer) {}
+            Consumer<Batch> consumer) {
+        this.tableName = tableName;
+        this.columns = List.copyOf(columns);
+        this.options = options;
+        this.consumer = consumer;
+        scanner = RecordScanner.create(options);
+        codecs = columns.stream()
+                .map(column -> TextCodec.forType(column.type(), session))
+                .toArray(TextCodec[]::new);
+        builders =
+                columns.stream().map(column -> new VectorBuilder(column.type())).toArray(VectorBuilder[]::new);
+        forcesNotNull = options.getColumnFlags("force_not_null", columns);
+        forcesNull = options.getColumnFlags("force_null", columns);
+        expectsHeader = options.hasHeader;
+    }
 
     /** Consumes the next chunk, which may end anywhere. */
     public void readChunk(byte[] bytes, int offset, int length) {
-        throw SqlException.createUnsupported("COPY");
+        scanner.appendChunk(options.encoding.convertToUtf8(ByteBuffer.wrap(bytes, offset, length)));
+        readRecords();
     }
 
     /** Ends the input, emits the last batch, and returns the total row count. */
     public long finish() {
-        throw SqlException.createUnsupported("COPY");
+        scanner.endInput();
+        readRecords();
+        emitBatch();
+        return totalRowCount;
+    }
+
+    /** Returns the number of rows that {@code ON_ERROR ignore} has skipped, which the client must be told. */
+    public long getSkippedRowCount() {
+        return skippedRowCount;
+    }
+
+    private void readRecords() {
+        while (scanRecord()) {
+            if (scanner.isEmptyLine
+                    && (options.format == CopyOptions.Format.CSV ? builders.length > 1 : hasPendingMarker)) {
+                continue;
+            }
+            if (hasPendingMarker) {
+                readMarkerAsData();
+            }
+            hasPendingMarker = scanner.isEndMarker;
+            if (hasPendingMarker) {
+                continue;
+            }
+            if (expectsHeader) {
+                readHeader();
+            } else {
+                readRow();
+            }
+        }
+    }
+
+    private boolean scanRecord() {
+        try {
+            return scanner.scanRecord();
+        } catch (SqlException exception) {
+            throw addContext(exception, "");
+        }
+    }
+
+    private void readMarkerAsData() {
+        if (options.format != CopyOptions.Format.CSV || builders.length != 1) {
+            throw createFormatError("data after the end-of-copy marker");
+        }
+        codecs[0].parseInto(DelimitedScanner.END_MARKER, 0, DelimitedScanner.END_MARKER.length, builders[0]);
+        countRow();
+    }
+
+    private void readHeader() {
+        expectsHeader = false;
+        if (!options.matchesHeader) {
+            return;
+        }
+        if (scanner.getFieldCount() != builders.length) {
+            throw createFormatError("wrong number of fields in header line: got %s, expected %s"
+                    .formatted(scanner.getFieldCount(), builders.length));
+        }
+        for (int index = 0; index < builders.length; index++) {
+            String expectedName = columns.get(index).name();
+            if (!getFieldText(index).equals(expectedName)) {
+                throw createFormatError("column name mismatch in header line field %s: got \"%s\", expected \"%s\""
+                        .formatted(index + 1, getFieldText(index), expectedName));
+            }
+        }
+    }
+
+    private void readRow() {
+        int fieldCount = builders.length == 0 && scanner.isEmptyLine ? 0 : scanner.getFieldCount();
+        if (fieldCount != builders.length) {
+            throw createFormatError(
+                    fieldCount > builders.length
+                            ? "extra data after last expected column"
+                            : "missing data for column \"%s\""
+                                    .formatted(columns.get(fieldCount).name()));
+        }
+        for (int index = 0; index < fieldCount; index++) {
+            try {
+                readField(index);
+            } catch (SqlException exception) {
+                rejectRow(index, exception);
+                return;
+            }
+        }
+        countRow();
+    }
+
+    private void readField(int index) {
+        byte[] bytes = scanner.getBytes();
+        int start = scanner.getStart(index);
+        int end = scanner.getEnd(index);
+        byte[] nullText = options.nullText;
+        if (scanner.isNull(index) && forcesNotNull[index]) {
+            codecs[index].parseInto(nullText, 0, nullText.length, builders[index]);
+        } else if (scanner.isNull(index)
+                || (forcesNull[index] && Arrays.equals(bytes, start, end, nullText, 0, nullText.length))) {
+            if (!columns.get(index).isNullable()) {
+                throw new SqlException(
+                        SqlState.NOT_NULL_VIOLATION,
+                        "null value in column \"%s\" of relation \"%s\" violates not-null constraint"
+                                .formatted(columns.get(index).name(), tableName));
+            }
+            builders[index].appendNull();
+        } else if (options.isBinary()) {
+            builders[index].appendValue(BinaryCodec.decodeValue(builders[index].getType(), bytes, start, end));
+        } else {
+            codecs[index].parseInto(bytes, start, end, builders[index]);
+        }
+    }
+
+    private void rejectRow(int columnIndex, SqlException exception) {
+        if (skippedRowCount >= options.rejectLimit
+                || !exception.getState().getCode().startsWith("22")) {
+            String value = scanner.isNull(columnIndex) || options.isBinary()
+                    ? ""
+                    : ": \"" + Ascii.truncate(getFieldText(columnIndex), MAX_QUOTED_LENGTH, "...") + "\"";
+            throw addContext(exception, ", column " + columns.get(columnIndex).name() + value);
+        }
+        skippedRowCount++;
+        // Ending the batch here discards the values that the row has already appended.
+        emitBatch();
+    }
+
+    private void countRow() {
+        batchRowCount++;
+        batchBytes += scanner.getRecordLength();
+        if (batchRowCount == Batch.MAX_ROW_COUNT || batchBytes > MAX_BATCH_BYTES) {
+            emitBatch();
+        }
+    }
+
+    private void emitBatch() {
+        if (batchRowCount > 0) {
+            consumer.accept(new Batch(
+                    batchRowCount,
+                    Arrays.stream(builders).map(VectorBuilder::build).toArray(Vector[]::new)));
+        }
+        for (VectorBuilder builder : builders) {
+            builder.clear();
+        }
+        totalRowCount += batchRowCount;
+        batchRowCount = 0;
+        batchBytes = 0;
+    }
+
+    private String getFieldText(int index) {
+        return scanner.isNull(index)
+                ? new String(options.nullText, UTF_8)
+                : Utf8Text.decode(scanner.getBytes(), scanner.getStart(index), scanner.getEnd(index));
+    }
+
+    private SqlException createFormatError(String message) {
+        return addContext(RecordScanner.createFormatError(message), "");
+    }
+
+    private SqlException addContext(SqlException exception, String suffix) {
+        return new SqlException(
+                exception
+                        .getError()
+                        .withContext("COPY %s, line %s%s".formatted(tableName, scanner.getLineNumber(), suffix)),
+                exception);
     }
 }

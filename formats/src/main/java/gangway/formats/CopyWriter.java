@@ -1,28 +1,148 @@
 package gangway.formats;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import gangway.columnar.Batch;
-import gangway.columnar.SqlException;
+import gangway.columnar.DataType;
+import gangway.columnar.Values;
+import gangway.columnar.Vector;
 import gangway.expression.SessionValues;
 import gangway.expression.text.OutputBuffer;
+import gangway.expression.text.TextCodec;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 
 /** Formats rows for {@code COPY TO}. Not thread-safe. */
-@SuppressWarnings("DoNotCallSuggester")
 public final class CopyWriter {
-    public CopyWriter(List<CopyColumn> columns, CopyOptions options, SessionValues session) {}
+    private final List<CopyColumn> columns;
+    private final CopyOptions options;
+    private final boolean isCsv;
+    private final TextCodec[] codecs;
+    private final boolean[] forcesQuotes;
+    /** The bytes that make a field need quotes or backslashes. */
+    private final boolean[] isSpecial = new boolean[256];
+
+    public CopyWriter(List<CopyColumn> columns, CopyOptions options, SessionValues session) {
+        this.columns = List.copyOf(columns);
+        this.options = options;
+        isCsv = options.format == CopyOptions.Format.CSV;
+        codecs = columns.stream()
+                .map(column -> TextCodec.forType(column.type(), session))
+                .toArray(TextCodec[]::new);
+        forcesQuotes = options.getColumnFlags("force_quote", columns);
+        isSpecial[options.delimiter] = true;
+        for (byte value :
+                (isCsv ? "\r\n" + (char) options.quote : DelimitedScanner.ESCAPED_CHARACTERS + '\\').getBytes(UTF_8)) {
+            isSpecial[value] = true;
+        }
+    }
 
     /** Writes what precedes the first row, which may be nothing. */
     public void writeHeader(OutputBuffer output) {
-        throw SqlException.createUnsupported("COPY");
+        if (options.isBinary()) {
+            output.writeBytes(BinaryScanner.SIGNATURE);
+            output.writeLong(0);
+        } else if (options.hasHeader) {
+            int lineStart = output.getLength();
+            for (int index = 0; index < codecs.length; index++) {
+                int start = startField(index, output);
+                output.writeUtf8(columns.get(index).name());
+                escapeField(start, false, output);
+            }
+            endLine(lineStart, output);
+        }
     }
 
     /** Writes one row with its terminator. */
     public void writeRow(Batch batch, int rowIndex, OutputBuffer output) {
-        throw SqlException.createUnsupported("COPY");
+        if (options.isBinary()) {
+            output.writeShort(codecs.length);
+            for (int index = 0; index < codecs.length; index++) {
+                DataType type = columns.get(index).type();
+                BinaryCodec.encodeWithLength(type, Values.getValue(type, batch.getColumn(index), rowIndex), output);
+            }
+            return;
+        }
+        int lineStart = output.getLength();
+        for (int index = 0; index < codecs.length; index++) {
+            int start = startField(index, output);
+            Vector column = batch.getColumn(index);
+            if (column.isNull(rowIndex)) {
+                output.writeBytes(options.nullText);
+            } else {
+                codecs[index].formatRow(column, rowIndex, output);
+                escapeField(start, forcesQuotes[index], output);
+            }
+        }
+        endLine(lineStart, output);
     }
 
     /** Writes what follows the last row, which may be nothing. */
     public void writeTrailer(OutputBuffer output) {
-        throw SqlException.createUnsupported("COPY");
+        if (options.isBinary()) {
+            output.writeShort(-1);
+        }
+    }
+
+    private int startField(int index, OutputBuffer output) {
+        if (index > 0) {
+            output.writeByte(options.delimiter);
+        }
+        return output.getLength();
+    }
+
+    /** Rewrites the value that occupies {@code output} from {@code start} on, if a reader would mistake it. */
+    private void escapeField(int start, boolean isForced, OutputBuffer output) {
+        byte[] bytes = output.getBytes();
+        int end = output.getLength();
+        boolean needsRewrite = isForced
+                || (isCsv
+                        && (Arrays.equals(bytes, start, end, options.nullText, 0, options.nullText.length)
+                                || (codecs.length == 1
+                                        && Arrays.equals(bytes, start, end, DelimitedScanner.END_MARKER, 0, 2))));
+        for (int offset = start; offset < end; offset++) {
+            needsRewrite |= isSpecial[bytes[offset] & 0xFF];
+        }
+        if (needsRewrite) {
+            byte[] value = Arrays.copyOfRange(bytes, start, end);
+            output.truncate(start);
+            if (isCsv) {
+                writeQuoted(value, output);
+            } else {
+                writeBackslashed(value, output);
+            }
+        }
+    }
+
+    private void writeQuoted(byte[] text, OutputBuffer output) {
+        output.writeByte(options.quote);
+        for (byte value : text) {
+            if (value == options.quote || value == options.escape) {
+                output.writeByte(options.escape);
+            }
+            output.writeByte(value);
+        }
+        output.writeByte(options.quote);
+    }
+
+    private void writeBackslashed(byte[] text, OutputBuffer output) {
+        for (byte value : text) {
+            if (isSpecial[value & 0xFF]) {
+                output.writeByte('\\');
+            }
+            int letterIndex = DelimitedScanner.ESCAPED_CHARACTERS.indexOf(value);
+            output.writeByte(letterIndex < 0 ? value : DelimitedScanner.ESCAPE_LETTERS.charAt(letterIndex));
+        }
+    }
+
+    private void endLine(int lineStart, OutputBuffer output) {
+        output.writeByte('\n');
+        if (!options.encoding.isUtf8()) {
+            ByteBuffer line = options.encoding.convertFromUtf8(
+                    ByteBuffer.wrap(output.getBytes(), lineStart, output.getLength() - lineStart));
+            output.truncate(lineStart);
+            output.writeBytes(line.array(), line.arrayOffset(), line.limit());
+        }
     }
 }

@@ -1,15 +1,39 @@
 package gangway.expression.evaluation;
 
+import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
+import gangway.expression.ComparisonOperator;
 import gangway.expression.EvaluationContext;
 import gangway.expression.Expression;
+import gangway.expression.Expression.And;
+import gangway.expression.Expression.ArrayComparison;
+import gangway.expression.Expression.Call;
+import gangway.expression.Expression.Case;
+import gangway.expression.Expression.Coalesce;
+import gangway.expression.Expression.ColumnReference;
+import gangway.expression.Expression.Comparison;
+import gangway.expression.Expression.Constant;
+import gangway.expression.Expression.InList;
+import gangway.expression.Expression.Not;
+import gangway.expression.Expression.Or;
+import gangway.expression.Expression.Parameter;
+import gangway.expression.Expressions;
+import gangway.expression.Volatility;
+import gangway.expression.library.FunctionCatalog;
+import gangway.expression.library.FunctionDefinition;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Prepares an expression of a cached plan for one execution. */
-@SuppressWarnings("DoNotCallSuggester")
 public final class ConstantFolder {
-    private ConstantFolder() {}
+    private final List<? extends @Nullable Object> parameterValues;
+    private final EvaluationContext context;
+
+    private ConstantFolder(List<? extends @Nullable Object> parameterValues, EvaluationContext context) {
+        this.parameterValues = parameterValues;
+        this.context = context;
+    }
 
     /**
      * Replaces parameters by {@code parameterValues}, which are boxed values of the parameters' types, and evaluates
@@ -20,6 +44,88 @@ public final class ConstantFolder {
      */
     public static Expression foldConstants(
             Expression expression, List<? extends @Nullable Object> parameterValues, EvaluationContext context) {
-        throw SqlException.createUnsupported("foldConstants");
+        return new ConstantFolder(parameterValues, context).foldNode(expression, false);
+    }
+
+    /** {@code isConditional} tells that evaluation may never reach this node, so its error must wait until it does. */
+    private Expression foldNode(Expression expression, boolean isConditional) {
+        if (expression instanceof ColumnReference || expression instanceof Constant) {
+            return expression;
+        }
+        if (expression instanceof Parameter(int index, DataType type)) {
+            return new Constant(parameterValues.get(index), type);
+        }
+        boolean areChildrenConditional = isConditional
+                || expression instanceof Case
+                || expression instanceof Coalesce
+                || expression instanceof And
+                || expression instanceof Or;
+        Expression folded = Expressions.mapChildren(expression, child -> foldNode(child, areChildrenConditional));
+        if (!isFoldable(folded)) {
+            return simplifyNode(folded);
+        }
+        try {
+            return new Constant(Evaluator.evaluateConstant(folded, context), folded.type());
+        } catch (SqlException exception) {
+            if (isConditional) {
+                return folded;
+            }
+            throw exception;
+        }
+    }
+
+    private static boolean isFoldable(Expression expression) {
+        for (Expression child : Expressions.getChildren(expression)) {
+            if (!(child instanceof Constant)) {
+                return false;
+            }
+        }
+        if (expression instanceof Call call) {
+            FunctionDefinition definition = FunctionCatalog.getDefinition(call.signature());
+            return definition.getVolatility() != Volatility.VOLATILE && !definition.returnsSet();
+        }
+        return true;
+    }
+
+    private Expression simplifyNode(Expression expression) {
+        return switch (expression) {
+            case And and -> simplifyLogical(and, false);
+            case Or or -> simplifyLogical(or, true);
+            case Case choice -> simplifyCase(choice);
+            case Not(Not(Expression operand)) -> operand;
+            case Not(Comparison(ComparisonOperator operator, Expression left, Expression right)) ->
+                new Comparison(operator.negate(), left, right);
+            case Comparison comparison -> PredicateNormalizer.normalizeComparison(comparison, context.getSession());
+            case InList inList -> PredicateNormalizer.normalizeInList(inList, context.getSession());
+            case ArrayComparison comparison ->
+                PredicateNormalizer.normalizeArrayComparison(comparison, context.getSession());
+            default -> expression;
+        };
+    }
+
+    private static Expression simplifyLogical(Expression logical, boolean decidingValue) {
+        List<Expression> operands = new ArrayList<>();
+        for (Expression operand : Expressions.getChildren(logical)) {
+            if (!(operand instanceof Constant(Boolean value, DataType _))) {
+                operands.add(operand);
+            } else if (value == decidingValue) {
+                return operand;
+            }
+        }
+        return operands.size() == 1 ? operands.getFirst() : Expressions.withChildren(logical, operands);
+    }
+
+    private static Expression simplifyCase(Case choice) {
+        List<Case.Branch> branches = new ArrayList<>();
+        Expression otherwise = choice.otherwise();
+        for (Case.Branch branch : choice.branches()) {
+            if (!(branch.condition() instanceof Constant condition)) {
+                branches.add(branch);
+            } else if (condition.value() instanceof Boolean isTrue && isTrue) {
+                otherwise = branch.result();
+                break;
+            }
+        }
+        return branches.isEmpty() ? otherwise : new Case(List.copyOf(branches), otherwise, choice.type());
     }
 }

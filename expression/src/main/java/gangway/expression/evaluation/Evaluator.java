@@ -1,37 +1,43 @@
 package gangway.expression.evaluation;
 
 import gangway.columnar.Batch;
-import gangway.columnar.SqlException;
+import gangway.columnar.Values;
 import gangway.columnar.Vector;
 import gangway.expression.EvaluationContext;
 import gangway.expression.Expression;
 import gangway.expression.Expression.Call;
+import gangway.expression.library.FunctionCatalog;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Computes one expression for each row of a batch. Confined to one driver. */
-@SuppressWarnings("DoNotCallSuggester")
 public final class Evaluator {
-    private Evaluator() {}
+    private static final Batch SINGLE_ROW = new Batch(1);
+
+    private final Node root;
+
+    private Evaluator(Node root) {
+        this.root = root;
+    }
 
     public static Evaluator compile(Expression expression, EvaluationContext context) {
-        throw SqlException.createUnsupported("compile");
+        return new Evaluator(new NodeCompiler(context).compileValue(expression));
     }
 
     /** Returns the boxed value of an expression that has no column references. */
     public static @Nullable Object evaluateConstant(Expression expression, EvaluationContext context) {
-        throw SqlException.createUnsupported("evaluateConstant");
+        return Values.getValue(expression.type(), compile(expression, context).evaluate(SINGLE_ROW), 0);
     }
 
     /** Returns the boxed rows of a set-returning {@code call} for the boxed values of its arguments, lazily. */
     public static Iterator<@Nullable Object> generateRows(
             Call call, List<@Nullable Object> arguments, EvaluationContext context) {
-        throw SqlException.createUnsupported("generateRows");
+        return FunctionCatalog.getDefinition(call.signature()).generateRows(call, arguments, context);
     }
 
     /** Returns a borrowed vector that may share arrays with {@code batch} and is valid until the next call. */
     public Vector evaluate(Batch batch) {
-        throw SqlException.createUnsupported("evaluate");
+        return root.evaluate(batch, null);
     }
 }

@@ -1,17 +1,20 @@
 package gangway.expression.evaluation;
 
 import gangway.columnar.Batch;
-import gangway.columnar.SqlException;
+import gangway.columnar.LongVector;
 import gangway.expression.EvaluationContext;
 import gangway.expression.Expression;
 
 /** Selects the rows for which a predicate is true. Confined to one driver. */
-@SuppressWarnings("DoNotCallSuggester")
 public final class Filter {
-    private Filter() {}
+    private final Node root;
+
+    private Filter(Node root) {
+        this.root = root;
+    }
 
     public static Filter compile(Expression predicate, EvaluationContext context) {
-        throw SqlException.createUnsupported("compile");
+        return new Filter(new NodeCompiler(context).compileCondition(predicate));
     }
 
     /**
@@ -20,6 +23,17 @@ public final class Filter {
      * @param selection an array of at least {@code batch.rowCount()} elements
      */
     public int selectRows(Batch batch, int[] selection) {
-        throw SqlException.createUnsupported("selectRows");
+        LongVector result = (LongVector) root.evaluate(batch, null);
+        long[] values = result.values();
+        boolean[] nulls = result.nulls();
+        int rowCount = batch.rowCount();
+        int selectedCount = 0;
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            // The store is unconditional so that the loop has no branch on the predicate's result.
+            selection[selectedCount] = rowIndex;
+            selectedCount +=
+                    nulls == null ? (int) values[rowIndex] : (int) values[rowIndex] & (nulls[rowIndex] ? 0 : 1);
+        }
+        return selectedCount;
     }
 }

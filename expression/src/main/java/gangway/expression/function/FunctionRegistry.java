@@ -1,22 +1,52 @@
 package gangway.expression.function;
 
-import gangway.columnar.SqlException;
+import com.google.common.collect.Comparators;
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
+import gangway.columnar.DataType;
+import gangway.columnar.TypeKind;
 import gangway.expression.AggregateFunction;
+import gangway.expression.ComparisonOperator;
 import gangway.expression.Expression;
 import gangway.expression.Expression.Call;
+import gangway.expression.Expression.Cast;
+import gangway.expression.Expression.Comparison;
+import gangway.expression.Expressions;
 import gangway.expression.Volatility;
 import gangway.expression.WindowFunction;
+import gangway.expression.kernel.Casts;
+import gangway.expression.library.FunctionCatalog;
+import gangway.expression.library.FunctionDefinition;
+import gangway.expression.library.FunctionSignature;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 
 /** Resolves calls by name. Errors are 42883 (no such overload) and 42725 (ambiguous), without a position. */
-@SuppressWarnings("DoNotCallSuggester")
 public final class FunctionRegistry {
+    /** Built on first use, which on a worker is rarely ever: evaluation looks definitions up by signature. */
+    private static final class NameIndex {
+        static final ImmutableListMultimap<String, FunctionSignature> OVERLOADS = Multimaps.index(
+                Lists.transform(FunctionCatalog.getAllDefinitions(), FunctionDefinition::getSignature),
+                FunctionSignature::name);
+    }
+
     private FunctionRegistry() {}
 
     /** Returns the kind of the functions with the lower-case, unqualified {@code name}. */
     public static Optional<FunctionKind> findKind(String name) {
-        throw SqlException.createUnsupported(name);
+        List<FunctionSignature> overloads = NameIndex.OVERLOADS.get(name);
+        if (!overloads.isEmpty()) {
+            return Optional.of(
+                    FunctionCatalog.getDefinition(overloads.getFirst().id()).returnsSet()
+                            ? FunctionKind.SET_RETURNING
+                            : FunctionKind.SCALAR);
+        }
+        return AggregateSignatures.findAggregate(name)
+                .map(_ -> FunctionKind.AGGREGATE)
+                .or(() -> AggregateSignatures.findWindowFunction(name).map(_ -> FunctionKind.WINDOW))
+                .or(() -> findCastTarget(name).map(_ -> FunctionKind.SCALAR));
     }
 
     /**
@@ -27,34 +57,78 @@ public final class FunctionRegistry {
      * arguments, and subscripts are {@code array_subscript(array, index)} and {@code array_slice(array, from, to)}.
      */
     public static Expression resolveFunction(String name, List<Expression> arguments) {
-        throw SqlException.createUnsupported(name);
+        if (name.equals("nullif") && arguments.size() == 2) {
+            return SpecialForms.createNullIf(arguments.get(0), arguments.get(1));
+        }
+        Optional<DataType> castTarget = findCastTarget(name)
+                .filter(target -> arguments.size() == 1
+                        && TypeCoercion.canCoerce(arguments.getFirst().type(), target, CoercionContext.EXPLICIT));
+        return castTarget.isPresent()
+                ? TypeCoercion.coerce(arguments.getFirst(), castTarget.get(), CoercionContext.EXPLICIT)
+                : resolveCall(name, false, arguments);
     }
 
     /** Resolves a binary operator such as + or ~~. Any {@link ComparisonOperator} symbol gives a {@link Comparison}. */
     public static Expression resolveOperator(String symbol, Expression left, Expression right) {
-        throw SqlException.createUnsupported(symbol);
+        ComparisonOperator operator = ComparisonOperator.findBySymbol(symbol).orElse(null);
+        if (operator == null) {
+            return resolveCall(symbol, true, List.of(left, right));
+        }
+        DataType type = ComparisonTypes.getComparisonType(operator.isStrict() ? symbol : "=", left, right);
+        return new Comparison(
+                operator, ComparisonTypes.coerceToFamily(left, type), ComparisonTypes.coerceToFamily(right, type));
     }
 
     public static Expression resolvePrefixOperator(String symbol, Expression operand) {
-        throw SqlException.createUnsupported(symbol);
+        return resolveCall(symbol, true, List.of(operand));
     }
 
     /** Resolves an aggregate, with the arguments in the order that {@link AggregateFunction} states. */
     public static ResolvedCall<AggregateFunction> resolveAggregate(String name, List<Expression> arguments) {
-        throw SqlException.createUnsupported(name);
+        OverloadResolver resolver = new OverloadResolver(name, false, arguments);
+        AggregateFunction function =
+                AggregateSignatures.findAggregate(name).orElseThrow(resolver::createUndefinedError);
+        ResolvedCall<FunctionSignature> call = resolver.resolveCall(AggregateSignatures.getOverloads(function));
+        return AggregateSignatures.refineCall(function, call.arguments(), call.type());
     }
 
     public static ResolvedCall<WindowFunction> resolveWindowFunction(String name, List<Expression> arguments) {
-        throw SqlException.createUnsupported(name);
+        OverloadResolver resolver = new OverloadResolver(name, false, arguments);
+        WindowFunction function =
+                AggregateSignatures.findWindowFunction(name).orElseThrow(resolver::createUndefinedError);
+        ResolvedCall<FunctionSignature> call = resolver.resolveCall(AggregateSignatures.getOverloads(function));
+        return new ResolvedCall<>(function, call.arguments(), call.type());
     }
 
     /** Returns the greatest volatility of any node of {@code expression}. */
     public static Volatility getVolatility(Expression expression) {
-        throw SqlException.createUnsupported("getVolatility");
+        Volatility volatility = switch (expression) {
+            case Call call -> FunctionCatalog.getDefinition(call.signature()).getVolatility();
+            case Cast cast -> Casts.getVolatility(cast.operand().type(), cast.type());
+            default -> Volatility.IMMUTABLE;
+        };
+        for (Expression child : Expressions.getChildren(expression)) {
+            volatility = Comparators.max(volatility, getVolatility(child));
+        }
+        return volatility;
     }
 
     /** Returns whether {@code call} is NULL whenever one of its arguments is. */
     public static boolean isStrict(Call call) {
-        throw SqlException.createUnsupported("isStrict");
+        return FunctionCatalog.getDefinition(call.signature()).isStrict();
+    }
+
+    private static Expression resolveCall(String name, boolean isOperator, List<Expression> arguments) {
+        ResolvedCall<FunctionSignature> call =
+                new OverloadResolver(name, isOperator, arguments).resolveCall(NameIndex.OVERLOADS.get(name));
+        return FunctionCatalog.getDefinition(call.function().id()).createCall(call.arguments(), call.type());
+    }
+
+    /** Returns the target of a function-style cast such as {@code date(x)}. */
+    private static Optional<DataType> findCastTarget(String name) {
+        return Arrays.stream(TypeKind.values())
+                .filter(kind -> kind.getArrayOid() != 0 && kind.getCatalogName().equals(name))
+                .findFirst()
+                .map(DataType::of);
     }
 }

@@ -36,6 +36,13 @@ public final class Numerics {
         return POWERS_OF_TEN[exponent];
     }
 
+    /** Returns the greatest unscaled value of a fixed-scale {@code type} that fits in a long. */
+    public static long getMaxUnscaledValue(DataType type) {
+        return type.precision() == DataType.UNSPECIFIED || type.precision() > MAX_LONG_EXPONENT
+                ? Long.MAX_VALUE
+                : getPowerOfTen(type.precision()) - 1;
+    }
+
     /** Returns the quotient with at least 16 significant digits, and no fewer fractional digits than an operand. */
     public static BigDecimal divide(BigDecimal dividend, BigDecimal divisor) {
         checkDivisor(divisor);

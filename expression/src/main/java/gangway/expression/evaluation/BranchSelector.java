@@ -1,0 +1,94 @@
+package gangway.expression.evaluation;
+
+import gangway.columnar.DataType;
+import gangway.columnar.LongVector;
+import gangway.columnar.Vector;
+import gangway.columnar.VectorBuilder;
+import gangway.expression.kernel.Buffers;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The shared part of {@code CASE} and {@code COALESCE}: merges the branches' results, given each row's choice. A choice
+ * is a branch index held in a long, so that it has the lane width of the values in vectorized loops.
+ */
+final class BranchSelector {
+    private final Vector[] branchResults;
+    private final VectorBuilder builder;
+    private final Buffers buffers = new Buffers();
+
+    BranchSelector(DataType type, int branchCount) {
+        branchResults = new Vector[branchCount];
+        builder = new VectorBuilder(type);
+    }
+
+    /** Returns the flags of the rows that are in {@code excluded} or whose choice is not {@code branchIndex}. */
+    static boolean @Nullable [] excludeOthers(
+            long[] choices, int branchIndex, boolean @Nullable [] excluded, int rowCount, Buffers buffers) {
+        boolean[] others = buffers.getFlags(rowCount);
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            others[rowIndex] = ((int) choices[rowIndex] ^ branchIndex) != 0;
+        }
+        return buffers.mergeFlags(others, excluded, rowCount);
+    }
+
+    /** Records a branch's result, whose values and null flags matter only for the rows that choose it. */
+    void setResult(int branchIndex, Vector result) {
+        branchResults[branchIndex] = result;
+    }
+
+    Vector mergeResults(long[] choices, int rowCount) {
+        for (Vector result : branchResults) {
+            if (!(result instanceof LongVector)) {
+                return copyChosenRows(choices, rowCount);
+            }
+        }
+        long[] merged = ((LongVector) branchResults[0]).values();
+        for (int branchIndex = 1; branchIndex < branchResults.length; branchIndex++) {
+            long[] results = buffers.getLongs(rowCount);
+            blendValues(
+                    merged,
+                    ((LongVector) branchResults[branchIndex]).values(),
+                    choices,
+                    branchIndex - 1,
+                    results,
+                    rowCount);
+            merged = results;
+        }
+        return new LongVector(merged, mergeNulls(choices, rowCount));
+    }
+
+    private static void blendValues(
+            long[] earlier, long[] later, long[] choices, long lastEarlierIndex, long[] results, int rowCount) {
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            long laterMask = (lastEarlierIndex - choices[rowIndex]) >> 63;
+            results[rowIndex] = earlier[rowIndex] ^ ((earlier[rowIndex] ^ later[rowIndex]) & laterMask);
+        }
+    }
+
+    private boolean @Nullable [] mergeNulls(long[] choices, int rowCount) {
+        boolean[] merged = null;
+        for (int branchIndex = 0; branchIndex < branchResults.length; branchIndex++) {
+            boolean[] nulls = branchResults[branchIndex].nulls();
+            if (nulls == null) {
+                continue;
+            }
+            if (merged == null) {
+                merged = buffers.getFlags(rowCount);
+                Arrays.fill(merged, 0, rowCount, false);
+            }
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                merged[rowIndex] |= (((int) choices[rowIndex] ^ branchIndex) | (nulls[rowIndex] ? 0 : 1)) == 0;
+            }
+        }
+        return merged;
+    }
+
+    private Vector copyChosenRows(long[] choices, int rowCount) {
+        builder.clear();
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            builder.appendRow(branchResults[(int) choices[rowIndex]], rowIndex);
+        }
+        return builder.build();
+    }
+}

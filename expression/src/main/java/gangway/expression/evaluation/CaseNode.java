@@ -1,0 +1,68 @@
+package gangway.expression.evaluation;
+
+import gangway.columnar.Batch;
+import gangway.columnar.DataType;
+import gangway.columnar.LongVector;
+import gangway.columnar.Vector;
+import gangway.expression.kernel.Buffers;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** {@code CASE}. There is one more result than there are conditions; the last is the default. */
+final class CaseNode implements Node {
+    private final Operand[] conditions;
+    private final Operand[] results;
+    private final BranchSelector selector;
+    private final Buffers buffers = new Buffers();
+
+    CaseNode(Operand[] conditions, Operand[] results, DataType type) {
+        this.conditions = conditions;
+        this.results = results;
+        selector = new BranchSelector(type, results.length);
+    }
+
+    @Override
+    public Vector evaluate(Batch batch, boolean @Nullable [] excluded) {
+        int rowCount = batch.rowCount();
+        long[] choices = buffers.getLongs(rowCount);
+        Arrays.fill(choices, 0, rowCount, 0);
+        for (int index = 0; index < conditions.length; index++) {
+            LongVector condition = (LongVector) evaluateBranch(conditions[index], index, choices, batch, excluded);
+            boolean[] nulls = condition.nulls();
+            if (nulls == null) {
+                advanceFalseRows(condition.values(), index, choices, rowCount);
+            } else {
+                advanceUntrueRows(condition.values(), nulls, index, choices, rowCount);
+            }
+        }
+        for (int index = 0; index < results.length; index++) {
+            selector.setResult(index, evaluateBranch(results[index], index, choices, batch, excluded));
+        }
+        return selector.mergeResults(choices, rowCount);
+    }
+
+    private Vector evaluateBranch(
+            Operand operand, int branchIndex, long[] choices, Batch batch, boolean @Nullable [] excluded) {
+        boolean[] skipped = operand.isEager()
+                ? excluded
+                : BranchSelector.excludeOthers(choices, branchIndex, excluded, batch.rowCount(), buffers);
+        Vector result = operand.node().evaluate(batch, skipped);
+        // The next branch overwrites the flags of skipped, so the result must not refer to them.
+        return Buffers.isSameArray(result.nulls(), skipped) ? result.withNulls(null) : result;
+    }
+
+    /** Moves the rows that have reached {@code branchIndex} and fail its condition on to the next branch. */
+    private static void advanceFalseRows(long[] values, long branchIndex, long[] choices, int rowCount) {
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            choices[rowIndex] += ((branchIndex - 1 - choices[rowIndex]) >>> 63) & ~values[rowIndex];
+        }
+    }
+
+    private static void advanceUntrueRows(
+            long[] values, boolean[] nulls, long branchIndex, long[] choices, int rowCount) {
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            choices[rowIndex] +=
+                    ((branchIndex - 1 - choices[rowIndex]) >>> 63) & (~values[rowIndex] | (nulls[rowIndex] ? 1 : 0));
+        }
+    }
+}

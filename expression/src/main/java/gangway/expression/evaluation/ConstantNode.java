@@ -1,0 +1,64 @@
+package gangway.expression.evaluation;
+
+import gangway.columnar.Batch;
+import gangway.columnar.Dictionary;
+import gangway.columnar.DictionaryVector;
+import gangway.columnar.DoubleVector;
+import gangway.columnar.LongVector;
+import gangway.columnar.ObjectVector;
+import gangway.columnar.TextVector;
+import gangway.columnar.Vector;
+import gangway.columnar.VectorBuilder;
+import gangway.expression.Expression.Constant;
+import gangway.expression.kernel.Buffers;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** A constant, repeated into a vector once and reused for every batch. */
+final class ConstantNode implements Node {
+    private final Constant constant;
+    private @Nullable Vector vector;
+    private int capacity;
+
+    ConstantNode(Constant constant) {
+        this.constant = constant;
+    }
+
+    @Override
+    public Vector evaluate(Batch batch, boolean @Nullable [] excluded) {
+        if (vector == null || capacity < batch.rowCount()) {
+            capacity = Buffers.getCapacity(batch.rowCount());
+            vector = repeatValue();
+        }
+        return vector;
+    }
+
+    private Vector repeatValue() {
+        boolean[] nulls = null;
+        if (constant.value() == null) {
+            nulls = new boolean[capacity];
+            Arrays.fill(nulls, true);
+        }
+        VectorBuilder builder = new VectorBuilder(constant.type());
+        builder.appendValue(constant.value());
+        return switch (builder.build()) {
+            case LongVector single -> {
+                long[] values = new long[capacity];
+                Arrays.fill(values, single.values()[0]);
+                yield new LongVector(values, nulls);
+            }
+            case DoubleVector single -> {
+                double[] values = new double[capacity];
+                Arrays.fill(values, single.values()[0]);
+                yield new DoubleVector(values, nulls);
+            }
+            case ObjectVector single -> {
+                @Nullable Object[] values = new Object[capacity];
+                Arrays.fill(values, single.values()[0]);
+                yield new ObjectVector(values, nulls);
+            }
+            case Vector single ->
+                new DictionaryVector(new int[capacity], new Dictionary((TextVector) single, 1), nulls);
+        };
+    }
+}

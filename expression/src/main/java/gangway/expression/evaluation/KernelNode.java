@@ -1,0 +1,35 @@
+package gangway.expression.evaluation;
+
+import gangway.columnar.Batch;
+import gangway.columnar.Vector;
+import gangway.expression.kernel.Buffers;
+import gangway.expression.kernel.Kernel;
+import org.jspecify.annotations.Nullable;
+
+/** Evaluates the arguments and applies a kernel. A strict kernel skips the rows in which an argument is NULL. */
+final class KernelNode implements Node {
+    private final Kernel kernel;
+    private final boolean isStrict;
+    private final Node[] arguments;
+    private final Vector[] vectors;
+    private final Buffers buffers = new Buffers();
+
+    KernelNode(Kernel kernel, boolean isStrict, Node... arguments) {
+        this.kernel = kernel;
+        this.isStrict = isStrict;
+        this.arguments = arguments;
+        vectors = new Vector[arguments.length];
+    }
+
+    @Override
+    public Vector evaluate(Batch batch, boolean @Nullable [] excluded) {
+        boolean[] nulls = excluded;
+        for (int index = 0; index < arguments.length; index++) {
+            vectors[index] = arguments[index].evaluate(batch, excluded);
+            if (isStrict) {
+                nulls = buffers.mergeFlags(nulls, vectors[index].nulls(), batch.rowCount());
+            }
+        }
+        return kernel.apply(vectors, batch.rowCount(), nulls);
+    }
+}

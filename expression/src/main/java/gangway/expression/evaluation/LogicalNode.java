@@ -1,0 +1,82 @@
+package gangway.expression.evaluation;
+
+import gangway.columnar.Batch;
+import gangway.columnar.LongVector;
+import gangway.columnar.Vector;
+import gangway.expression.kernel.BooleanKernels;
+import gangway.expression.kernel.Buffers;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** {@code AND} or {@code OR} in three-valued logic. A row is decided by the first false or true operand respectively. */
+final class LogicalNode implements Node {
+    private final boolean isConjunction;
+    private final Operand[] operands;
+    private final boolean isNullFalse;
+    private final Buffers resultBuffers = new Buffers();
+    private final Buffers exclusionBuffers = new Buffers();
+
+    /** {@code isNullFalse} allows false in place of NULL, for a consumer that only tests for true. */
+    LogicalNode(boolean isConjunction, Operand[] operands, boolean isNullFalse) {
+        this.isConjunction = isConjunction;
+        this.operands = operands;
+        this.isNullFalse = isNullFalse;
+    }
+
+    @Override
+    public Vector evaluate(Batch batch, boolean @Nullable [] excluded) {
+        int rowCount = batch.rowCount();
+        long[] undecided = resultBuffers.getLongs(rowCount);
+        Arrays.fill(undecided, 0, rowCount, 1);
+        boolean[] resultNulls = null;
+        for (int index = 0; index < operands.length; index++) {
+            boolean[] skipped = index == 0 || operands[index].isEager()
+                    ? excluded
+                    : BranchSelector.excludeOthers(undecided, 1, excluded, rowCount, exclusionBuffers);
+            LongVector operand = (LongVector) operands[index].node().evaluate(batch, skipped);
+            boolean[] nulls = operand.nulls();
+            if (nulls == null || Buffers.isSameArray(nulls, skipped)) {
+                decideRows(operand.values(), isConjunction ? 0 : 1, undecided, rowCount);
+            } else if (isNullFalse && isConjunction) {
+                keepTrueRows(operand.values(), nulls, undecided, rowCount);
+            } else {
+                decideNonNullRows(operand.values(), nulls, isConjunction ? 0 : 1, undecided, rowCount);
+                resultNulls = isNullFalse ? null : resultBuffers.mergeFlags(resultNulls, nulls, rowCount);
+            }
+        }
+        if (resultNulls != null) {
+            resultNulls = keepUndecidedFlags(resultNulls, undecided, rowCount);
+        }
+        if (!isConjunction) {
+            BooleanKernels.invertValues(undecided, undecided, rowCount);
+        }
+        return new LongVector(undecided, resultNulls);
+    }
+
+    private static void decideRows(long[] values, long decidingValue, long[] undecided, int rowCount) {
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            undecided[rowIndex] &= values[rowIndex] ^ decidingValue;
+        }
+    }
+
+    private static void decideNonNullRows(
+            long[] values, boolean[] nulls, long decidingValue, long[] undecided, int rowCount) {
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            undecided[rowIndex] &= (values[rowIndex] ^ decidingValue) | (nulls[rowIndex] ? 1 : 0);
+        }
+    }
+
+    private static void keepTrueRows(long[] values, boolean[] nulls, long[] undecided, int rowCount) {
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            undecided[rowIndex] &= values[rowIndex] & (nulls[rowIndex] ? 0 : 1);
+        }
+    }
+
+    private boolean[] keepUndecidedFlags(boolean[] flags, long[] undecided, int rowCount) {
+        boolean[] results = resultBuffers.getFlags(rowCount);
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            results[rowIndex] = ((flags[rowIndex] ? 1 : 0) & (int) undecided[rowIndex]) != 0;
+        }
+        return results;
+    }
+}

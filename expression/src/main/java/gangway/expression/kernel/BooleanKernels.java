@@ -1,0 +1,65 @@
+package gangway.expression.kernel;
+
+import gangway.columnar.LongVector;
+import gangway.expression.ComparisonOperator;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Kernels for {@code NOT} and for the predicates that accept NULL. */
+public final class BooleanKernels {
+    private BooleanKernels() {}
+
+    public static Kernel createNot() {
+        Buffers buffers = new Buffers();
+        return (arguments, rowCount, nulls) -> {
+            long[] results = buffers.getLongs(rowCount);
+            invertValues(((LongVector) arguments[0]).values(), results, rowCount);
+            return new LongVector(results, nulls);
+        };
+    }
+
+    public static void invertValues(long[] values, long[] results, int rowCount) {
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            results[rowIndex] = values[rowIndex] ^ 1;
+        }
+    }
+
+    public static Kernel createIsNull() {
+        Buffers buffers = new Buffers();
+        return (arguments, rowCount, nulls) -> {
+            long[] results = buffers.getLongs(rowCount);
+            widenFlags(arguments[0].nulls(), results, rowCount);
+            return new LongVector(results, nulls);
+        };
+    }
+
+    /** Writes 1 for each flag that is set and 0 for the others. */
+    public static void widenFlags(boolean @Nullable [] flags, long[] results, int rowCount) {
+        if (flags == null) {
+            Arrays.fill(results, 0, rowCount, 0);
+            return;
+        }
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            results[rowIndex] = flags[rowIndex] ? 1 : 0;
+        }
+    }
+
+    /** Creates the kernel of {@code IS [NOT] DISTINCT FROM}. */
+    public static Kernel createDistinct(ComparisonOperator operator, ComparisonKernel comparison) {
+        Buffers buffers = new Buffers();
+        return (arguments, rowCount, nulls) -> {
+            boolean[] skipped = buffers.mergeFlags(
+                    buffers.mergeFlags(nulls, arguments[0].nulls(), rowCount), arguments[1].nulls(), rowCount);
+            long[] results = comparison.apply(arguments, rowCount, skipped).values();
+            for (int rowIndex = 0; skipped != null && rowIndex < rowCount; rowIndex++) {
+                if (skipped[rowIndex]) {
+                    results[rowIndex] = operator.acceptsOrder(
+                                    Boolean.compare(arguments[0].isNull(rowIndex), arguments[1].isNull(rowIndex)))
+                            ? 1
+                            : 0;
+                }
+            }
+            return new LongVector(results, nulls);
+        };
+    }
+}

@@ -1,0 +1,143 @@
+package gangway.expression.kernel;
+
+import static java.util.Objects.requireNonNull;
+
+import gangway.columnar.DataType;
+import gangway.columnar.DoubleVector;
+import gangway.columnar.LongVector;
+import gangway.columnar.TypeKind;
+import gangway.columnar.TypeKind.Representation;
+import gangway.expression.EvaluationContext;
+import gangway.expression.Expression.Cast;
+import gangway.expression.value.DateTimes;
+import gangway.expression.value.Integers;
+import gangway.expression.value.Numerics;
+import java.util.List;
+import java.util.function.LongUnaryOperator;
+import java.util.function.UnaryOperator;
+
+/** Kernels for casts, with unboxed loops between integers, fixed-scale numerics, floats, dates and timestamps. */
+public final class CastKernels {
+    private static final long MAX_EXACT_DOUBLE = 1L << 53;
+
+    private CastKernels() {}
+
+    /** Returns whether every vector of type {@code source} is already the result of a cast to {@code target}. */
+    public static boolean isIdentity(DataType source, DataType target) {
+        boolean isUnlimited = target.precision() == DataType.UNSPECIFIED;
+        return source.equals(target)
+                || switch (target.kind()) {
+                    case TEXT, VARCHAR, NAME -> isUnlimited && source.getRepresentation() == Representation.TEXT;
+                    case INTEGER, BIGINT ->
+                        Integers.isInteger(source.kind())
+                                && Integers.getMaxValue(source.kind()) <= Integers.getMaxValue(target.kind());
+                    case DOUBLE -> source.kind() == TypeKind.REAL;
+                    case NUMERIC -> isUnlimited && isScaled(source) && getScale(source) == target.scale();
+                    default -> false;
+                };
+    }
+
+    public static Kernel createKernel(Cast cast, EvaluationContext context) {
+        DataType source = cast.operand().type();
+        DataType target = cast.type();
+        if (source.kind() == TypeKind.TIMESTAMP && target.kind() == TypeKind.DATE) {
+            return createTimestampToDate();
+        }
+        if (isDateTime(source) && isDateTime(target)) {
+            LongUnaryOperator converter = Casts.createDateTimeConverter(source.kind(), target, context.getSession());
+            return source.kind() == TypeKind.DATE
+                    ? new DateFunctionKernel(TypeKind.DATE, converter)
+                    : LongKernels.createUnary(0, converter);
+        }
+        UnaryOperator<Object> converter =
+                Casts.createConverter(source, target, cast.isExplicit(), context.getSession());
+        Kernel boxed = new BoxedKernel(
+                row -> converter.apply(requireNonNull(row.getValue(0))), List.of(cast.operand()), target, context);
+        if (isScaled(source) && Math.max(getScale(source), getScale(target)) <= Numerics.MAX_LONG_EXPONENT) {
+            if (isScaled(target)) {
+                return createRescaling(getScale(target) - getScale(source), target, boxed);
+            }
+            if (target.kind() == TypeKind.DOUBLE) {
+                return createScaledToDouble(getScale(source), boxed);
+            }
+        }
+        return boxed;
+    }
+
+    private static Kernel createTimestampToDate() {
+        Buffers buffers = new Buffers();
+        return (arguments, rowCount, nulls) -> {
+            long[] timestamps = ((LongVector) arguments[0]).values();
+            long[] dates = buffers.getLongs(rowCount);
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                dates[rowIndex] = DateTimes.getDate(timestamps[rowIndex]);
+            }
+            return new LongVector(dates, nulls);
+        };
+    }
+
+    private static Kernel createRescaling(int addedDigitCount, DataType target, Kernel fallback) {
+        boolean isNumeric = target.kind() == TypeKind.NUMERIC;
+        long max = isNumeric ? Numerics.getMaxUnscaledValue(target) : Integers.getMaxValue(target.kind());
+        long min = isNumeric ? -max : Integers.getMinValue(target.kind());
+        long factor = Numerics.getPowerOfTen(Math.abs(addedDigitCount));
+        Buffers buffers = new Buffers();
+        return (arguments, rowCount, nulls) -> {
+            if (arguments[0] instanceof LongVector source) {
+                long[] results = buffers.getLongs(rowCount);
+                boolean isInRange;
+                if (addedDigitCount >= 0) {
+                    LongLoops.multiplyByConstant(source.values(), factor, results, rowCount);
+                    isInRange = LongLoops.areInRange(source.values(), nulls, rowCount, min / factor, max / factor);
+                } else {
+                    divideRounded(source.values(), factor, results, rowCount);
+                    isInRange = LongLoops.areInRange(results, nulls, rowCount, min, max);
+                }
+                if (isInRange) {
+                    return new LongVector(results, nulls);
+                }
+            }
+            return fallback.apply(arguments, rowCount, nulls);
+        };
+    }
+
+    private static void divideRounded(long[] values, long divisor, long[] results, int rowCount) {
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            // The last bit of the count of halves decides the rounding away from zero.
+            long halves = values[rowIndex] / (divisor / 2);
+            results[rowIndex] = halves / 2 + halves % 2;
+        }
+    }
+
+    private static Kernel createScaledToDouble(int scale, Kernel fallback) {
+        double divisor = (double) Numerics.getPowerOfTen(scale);
+        Buffers buffers = new Buffers();
+        return (arguments, rowCount, nulls) -> {
+            if (!(arguments[0] instanceof LongVector(long[] values, boolean[] _))
+                    || (scale > 0
+                            && !LongLoops.areInRange(values, nulls, rowCount, -MAX_EXACT_DOUBLE, MAX_EXACT_DOUBLE))) {
+                return fallback.apply(arguments, rowCount, nulls);
+            }
+            double[] results = buffers.getDoubles(rowCount);
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                results[rowIndex] = (double) values[rowIndex] / divisor;
+            }
+            return new DoubleVector(results, nulls);
+        };
+    }
+
+    private static boolean isScaled(DataType type) {
+        return type.hasFixedScale() || Integers.isInteger(type.kind());
+    }
+
+    private static int getScale(DataType type) {
+        return Math.max(type.scale(), 0);
+    }
+
+    private static boolean isDateTime(DataType type) {
+        return switch (type.kind()) {
+            case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> true;
+            default -> false;
+        };
+    }
+}

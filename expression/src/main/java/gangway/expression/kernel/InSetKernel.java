@@ -1,0 +1,117 @@
+package gangway.expression.kernel;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import gangway.columnar.DataType;
+import gangway.columnar.LongVector;
+import gangway.columnar.TypeKind.Representation;
+import gangway.columnar.Values;
+import gangway.columnar.Vector;
+import gangway.expression.text.TextRows;
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Tests whether its argument equals one of a set of non-null constants. */
+public final class InSetKernel implements Kernel {
+    /** Up to this size, one vectorized pass per member is faster than a binary search per row. */
+    private static final int MAX_SCANNED_MEMBER_COUNT = 32;
+
+    private final DataType type;
+    private final Object[] members;
+    private final Buffers buffers = new Buffers();
+    private long @Nullable [] longMembers;
+    private byte @Nullable [][] textMembers;
+
+    public InSetKernel(DataType type, List<Object> members) {
+        this.type = type;
+        this.members = members.toArray();
+        Arrays.sort(this.members, Values::compareValues);
+    }
+
+    @Override
+    public Vector apply(Vector[] arguments, int rowCount, boolean @Nullable [] nulls) {
+        long[] results = buffers.getLongs(rowCount);
+        if (arguments[0] instanceof LongVector longs) {
+            findLongs(longs.values(), results, rowCount);
+        } else if (type.getRepresentation() == Representation.TEXT) {
+            findText(TextRows.of(arguments[0]), nulls, results, rowCount);
+        } else {
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                Object value = Values.getValue(type, arguments[0], rowIndex);
+                results[rowIndex] =
+                        value != null && Arrays.binarySearch(members, value, Values::compareValues) >= 0 ? 1 : 0;
+            }
+        }
+        return new LongVector(results, nulls);
+    }
+
+    private void findLongs(long[] values, long[] results, int rowCount) {
+        if (longMembers == null) {
+            longMembers = unboxMembers();
+        }
+        if (longMembers.length <= MAX_SCANNED_MEMBER_COUNT) {
+            Arrays.fill(results, 0, rowCount, 0);
+            for (long member : longMembers) {
+                LongLoops.markEqual(values, member, results, rowCount);
+            }
+        } else {
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                results[rowIndex] = Arrays.binarySearch(longMembers, values[rowIndex]) >= 0 ? 1 : 0;
+            }
+        }
+    }
+
+    /** Omits the numerics that no long of the argument's scale can equal. */
+    private long[] unboxMembers() {
+        long[] unboxed = new long[members.length];
+        int count = 0;
+        for (Object member : members) {
+            if (member instanceof BigDecimal number) {
+                BigDecimal unscaled = number.movePointRight(type.scale());
+                if (unscaled.compareTo(BigDecimal.valueOf(unscaled.longValue())) == 0) {
+                    unboxed[count++] = unscaled.longValue();
+                }
+            } else if (member instanceof Boolean flag) {
+                unboxed[count++] = flag ? 1 : 0;
+            } else {
+                unboxed[count++] = (Long) member;
+            }
+        }
+        return Arrays.copyOf(unboxed, count);
+    }
+
+    private void findText(TextRows rows, boolean @Nullable [] nulls, long[] results, int rowCount) {
+        byte[][] encoded = textMembers;
+        if (encoded == null) {
+            encoded = new byte[members.length][];
+            Arrays.setAll(encoded, index -> ((String) members[index]).getBytes(UTF_8));
+            textMembers = encoded;
+        }
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            if (nulls == null || !nulls[rowIndex]) {
+                results[rowIndex] =
+                        containsText(encoded, rows.bytes(), rows.getStart(rowIndex), rows.getEnd(rowIndex)) ? 1 : 0;
+            }
+        }
+    }
+
+    private static boolean containsText(byte[][] sortedMembers, byte[] bytes, int start, int end) {
+        int low = 0;
+        int high = sortedMembers.length;
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            int order =
+                    Arrays.compareUnsigned(bytes, start, end, sortedMembers[middle], 0, sortedMembers[middle].length);
+            if (order == 0) {
+                return true;
+            } else if (order < 0) {
+                high = middle;
+            } else {
+                low = middle + 1;
+            }
+        }
+        return false;
+    }
+}

@@ -1,0 +1,40 @@
+package gangway.expression.kernel;
+
+import gangway.columnar.LongVector;
+import java.util.function.LongBinaryOperator;
+import java.util.function.LongUnaryOperator;
+
+/** Kernels for functions from longs to longs. They avoid boxing, at the cost of one virtual call per row. */
+public final class LongKernels {
+    private LongKernels() {}
+
+    /** Applies {@code operator} to the argument at {@code argumentIndex}; the other arguments are constants. */
+    public static Kernel createUnary(int argumentIndex, LongUnaryOperator operator) {
+        Buffers buffers = new Buffers();
+        return (arguments, rowCount, nulls) -> {
+            long[] values = ((LongVector) arguments[argumentIndex]).values();
+            long[] results = buffers.getLongs(rowCount);
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                if (nulls == null || !nulls[rowIndex]) {
+                    results[rowIndex] = operator.applyAsLong(values[rowIndex]);
+                }
+            }
+            return new LongVector(results, nulls);
+        };
+    }
+
+    public static Kernel createBinary(LongBinaryOperator operator) {
+        Buffers buffers = new Buffers();
+        return (arguments, rowCount, nulls) -> {
+            long[] left = ((LongVector) arguments[0]).values();
+            long[] right = ((LongVector) arguments[1]).values();
+            long[] results = buffers.getLongs(rowCount);
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                if (nulls == null || !nulls[rowIndex]) {
+                    results[rowIndex] = operator.applyAsLong(left[rowIndex], right[rowIndex]);
+                }
+            }
+            return new LongVector(results, nulls);
+        };
+    }
+}

@@ -1,0 +1,100 @@
+package gangway.expression.kernel;
+
+import org.jspecify.annotations.Nullable;
+
+/** Branch-free loops over long arrays, each in its own method so that the JIT compiler vectorizes it. */
+final class LongLoops {
+    private LongLoops() {}
+
+    /** Writes the wrapped sums, and returns whether none overflowed. */
+    static boolean add(long[] left, long[] right, long[] results, int rowCount) {
+        long overflowBits = 0;
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            long sum = left[rowIndex] + right[rowIndex];
+            overflowBits |= (left[rowIndex] ^ sum) & (right[rowIndex] ^ sum);
+            results[rowIndex] = sum;
+        }
+        return overflowBits >= 0;
+    }
+
+    /** Writes the wrapped differences, and returns whether none overflowed. */
+    static boolean subtract(long[] left, long[] right, long[] results, int rowCount) {
+        long overflowBits = 0;
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            long difference = left[rowIndex] - right[rowIndex];
+            overflowBits |= (left[rowIndex] ^ right[rowIndex]) & (left[rowIndex] ^ difference);
+            results[rowIndex] = difference;
+        }
+        return overflowBits >= 0;
+    }
+
+    /** Writes the wrapped products, and returns whether the operands' bit lengths prove that none overflowed. */
+    static boolean multiply(long[] left, long[] right, long[] results, int rowCount) {
+        long leftBits = 0;
+        long rightBits = 0;
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            long leftValue = left[rowIndex];
+            long rightValue = right[rowIndex];
+            leftBits |= leftValue ^ (leftValue >> 63);
+            rightBits |= rightValue ^ (rightValue >> 63);
+            results[rowIndex] = leftValue * rightValue;
+        }
+        return Long.numberOfLeadingZeros(leftBits) + Long.numberOfLeadingZeros(rightBits) > Long.SIZE + 1;
+    }
+
+    static void multiplyByConstant(long[] values, long factor, long[] results, int rowCount) {
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            results[rowIndex] = values[rowIndex] * factor;
+        }
+    }
+
+    /** Writes {@code (left < right ? 1 : 0) ^ inversion}. */
+    static void compareLess(long[] left, long[] right, long inversion, long[] results, int rowCount) {
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            results[rowIndex] = (computeLessSign(left[rowIndex], right[rowIndex]) >>> 63) ^ inversion;
+        }
+    }
+
+    /** Writes {@code (left != right ? 1 : 0) ^ inversion}. */
+    static void compareNotEqual(long[] left, long[] right, long inversion, long[] results, int rowCount) {
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            long difference = left[rowIndex] ^ right[rowIndex];
+            results[rowIndex] = ((difference | -difference) >>> 63) ^ inversion;
+        }
+    }
+
+    /** Sets the result to 1 where the value equals {@code member}, and leaves it elsewhere. */
+    static void markEqual(long[] values, long member, long[] results, int rowCount) {
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            long difference = values[rowIndex] ^ member;
+            results[rowIndex] |= ((difference | -difference) >>> 63) ^ 1;
+        }
+    }
+
+    /** Returns whether every non-null value is between {@code min} and {@code max}, inclusive. */
+    static boolean areInRange(long[] values, boolean @Nullable [] nulls, int rowCount, long min, long max) {
+        if ((min == Long.MIN_VALUE && max == Long.MAX_VALUE) || areAllInRange(values, rowCount, min, max)) {
+            return true;
+        }
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            if ((values[rowIndex] < min || values[rowIndex] > max) && (nulls == null || !nulls[rowIndex])) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static boolean areAllInRange(long[] values, int rowCount, long min, long max) {
+        long signBits = 0;
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            signBits |= computeLessSign(values[rowIndex], min) | computeLessSign(max, values[rowIndex]);
+        }
+        return signBits >= 0;
+    }
+
+    /** Returns a value that is negative if {@code left < right}: the difference, corrected for overflow. */
+    private static long computeLessSign(long left, long right) {
+        long difference = left - right;
+        return difference ^ ((left ^ right) & (difference ^ left));
+    }
+}

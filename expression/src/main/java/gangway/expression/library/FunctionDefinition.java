@@ -1,0 +1,121 @@
+package gangway.expression.library;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import gangway.columnar.DataType;
+import gangway.columnar.SqlException;
+import gangway.expression.EvaluationContext;
+import gangway.expression.Expression;
+import gangway.expression.Expression.Call;
+import gangway.expression.Volatility;
+import gangway.expression.kernel.BoxedKernel;
+import gangway.expression.kernel.Kernel;
+import gangway.expression.kernel.Row;
+import gangway.expression.kernel.RowFunction;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One overload with its implementation. It is strict and immutable by default, and changes only while it is defined. */
+public final class FunctionDefinition {
+    /** Chooses a specialized kernel for one call site. */
+    @FunctionalInterface
+    interface KernelFactory {
+        /** Returns a kernel that is equivalent to {@code boxed}, which it may use or return. */
+        Kernel createKernel(Call call, EvaluationContext context, Kernel boxed);
+    }
+
+    private final FunctionSignature signature;
+    private final @Nullable RowFunction function;
+    private @Nullable KernelFactory kernelFactory;
+    private @Nullable Function<Call, Expression> rewriter;
+    private Volatility volatility = Volatility.IMMUTABLE;
+    private boolean isStrict = true;
+    private boolean returnsSet;
+
+    /** {@code function} is null if every call is rewritten to other functions. */
+    FunctionDefinition(FunctionSignature signature, @Nullable RowFunction function) {
+        this.signature = signature;
+        this.function = function;
+    }
+
+    public FunctionSignature getSignature() {
+        return signature;
+    }
+
+    public Volatility getVolatility() {
+        return volatility;
+    }
+
+    public boolean isStrict() {
+        return isStrict;
+    }
+
+    public boolean returnsSet() {
+        return returnsSet;
+    }
+
+    /** Returns the expression for a call with coerced {@code arguments} and the declared result {@code type}. */
+    public Expression createCall(List<Expression> arguments, DataType type) {
+        Call call = new Call(signature.id(), List.copyOf(arguments), type);
+        return rewriter == null ? call : rewriter.apply(call);
+    }
+
+    public Kernel createKernel(Call call, EvaluationContext context) {
+        if (returnsSet) {
+            throw SqlException.createUnsupported(
+                    "set-returning function %s in this context".formatted(signature.name()));
+        }
+        Kernel boxed =
+                new BoxedKernel(requireNonNull(function, signature.id()), call.arguments(), call.type(), context);
+        return kernelFactory == null ? boxed : kernelFactory.createKernel(call, context, boxed);
+    }
+
+    @SuppressWarnings("unchecked") // RowFunction defines the result of a set-returning function.
+    public Iterator<@Nullable Object> generateRows(
+            Call call, List<@Nullable Object> arguments, EvaluationContext context) {
+        Row row = new Row(call.arguments(), context);
+        for (int index = 0; index < arguments.size(); index++) {
+            if (isStrict && arguments.get(index) == null) {
+                return Collections.<@Nullable Object>emptyIterator();
+            }
+            row.setValue(index, arguments.get(index));
+        }
+        return (Iterator<@Nullable Object>)
+                requireNonNull(requireNonNull(function).apply(row));
+    }
+
+    @CanIgnoreReturnValue
+    FunctionDefinition setKernel(KernelFactory factory) {
+        kernelFactory = factory;
+        return this;
+    }
+
+    /** Sets a step that runs at resolution, to refine the result type or to express the call by other functions. */
+    @CanIgnoreReturnValue
+    FunctionDefinition setRewriter(Function<Call, Expression> callRewriter) {
+        rewriter = callRewriter;
+        return this;
+    }
+
+    @CanIgnoreReturnValue
+    FunctionDefinition setVolatility(Volatility newVolatility) {
+        volatility = newVolatility;
+        return this;
+    }
+
+    @CanIgnoreReturnValue
+    FunctionDefinition acceptNulls() {
+        isStrict = false;
+        return this;
+    }
+
+    @CanIgnoreReturnValue
+    FunctionDefinition markSetReturning() {
+        returnsSet = true;
+        return this;
+    }
+}

@@ -1,0 +1,85 @@
+package gangway.expression.library;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import gangway.expression.Expression;
+import gangway.expression.Expression.Call;
+import gangway.expression.Expression.Constant;
+import gangway.expression.kernel.LongKernels;
+import gangway.expression.kernel.RowFunction;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.LongBinaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** The definitions of one group of related functions. */
+final class FunctionLibrary {
+    private final Map<String, FunctionDefinition> definitionsById = new LinkedHashMap<>();
+
+    /** Returns the value of the argument at {@code index} if the call has one and it is a constant, else null. */
+    static @Nullable Object findConstant(Call call, int index) {
+        return index < call.arguments().size() && call.arguments().get(index) instanceof Constant constant
+                ? constant.value()
+                : null;
+    }
+
+    @CanIgnoreReturnValue
+    FunctionDefinition define(String declaration, RowFunction function) {
+        return addDefinition(new FunctionDefinition(FunctionSignature.parseDeclaration(declaration), function));
+    }
+
+    /** Defines a function whose two arguments and result are held in longs. */
+    void defineOnLongs(String declaration, LongBinaryOperator operator) {
+        define(declaration, row -> operator.applyAsLong(row.getLong(0), row.getLong(1)))
+                .setKernel((_, _, _) -> LongKernels.createBinary(operator));
+    }
+
+    /** Defines a function whose calls are replaced at resolution. */
+    void defineRewrite(String declaration, Function<Call, Expression> rewriter) {
+        addDefinition(new FunctionDefinition(FunctionSignature.parseDeclaration(declaration), null))
+                .setRewriter(rewriter);
+    }
+
+    /** Defines an operator as the operator {@code targetId} with swapped operands. */
+    void defineCommuted(String declaration, String targetId) {
+        defineRewrite(
+                declaration,
+                call -> new Call(targetId, List.copyOf(call.arguments().reversed()), call.type()));
+    }
+
+    /** Makes {@code alias} another name for the overloads of {@code name} that are defined so far. */
+    void defineAlias(String alias, String name) {
+        for (FunctionDefinition target : getDefinitions()) {
+            FunctionSignature signature = target.getSignature();
+            if (signature.name().equals(name)) {
+                FunctionSignature renamed = new FunctionSignature(
+                        alias + signature.id().substring(name.length()),
+                        alias,
+                        signature.parameters(),
+                        signature.minArgumentCount(),
+                        signature.isVariadic(),
+                        signature.result());
+                addDefinition(new FunctionDefinition(renamed, null))
+                        .setRewriter(call -> target.createCall(call.arguments(), call.type()));
+            }
+        }
+    }
+
+    @Nullable
+    FunctionDefinition findDefinition(String id) {
+        return definitionsById.get(id);
+    }
+
+    List<FunctionDefinition> getDefinitions() {
+        return List.copyOf(definitionsById.values());
+    }
+
+    private FunctionDefinition addDefinition(FunctionDefinition definition) {
+        String id = definition.getSignature().id();
+        checkArgument(definitionsById.put(id, definition) == null, "function %s is defined twice", id);
+        return definition;
+    }
+}

@@ -1,0 +1,57 @@
+package gangway.expression.library;
+
+import gangway.expression.Expression.Call;
+import gangway.expression.Expression.Cast;
+import gangway.expression.value.Numerics;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+
+/** Rounding and scale functions. */
+final class RoundingFunctions {
+    private static final int MAX_FIXED_SCALE = 1000;
+
+    private RoundingFunctions() {}
+
+    static void defineFunctions(FunctionLibrary library) {
+        library.define("round(float8) float8", row -> Math.rint(row.getDouble(0)));
+        library.define("ceil(float8) float8", row -> Math.ceil(row.getDouble(0)));
+        library.define("floor(float8) float8", row -> Math.floor(row.getDouble(0)));
+        library.define(
+                "trunc(float8) float8", row -> Math.copySign(Math.floor(Math.abs(row.getDouble(0))), row.getDouble(0)));
+        library.define(
+                "sign(float8) float8",
+                row -> Double.isNaN(row.getDouble(0)) ? 0.0 : Math.signum(row.getDouble(0)) + 0.0);
+
+        defineRounding(library, "round(numeric,int4?) numeric", RoundingMode.HALF_UP);
+        defineRounding(library, "trunc(numeric,int4?) numeric", RoundingMode.DOWN);
+        defineRounding(library, "ceil(numeric) numeric", RoundingMode.CEILING);
+        defineRounding(library, "floor(numeric) numeric", RoundingMode.FLOOR);
+        library.defineAlias("ceiling", "ceil");
+        library.define(
+                        "sign(numeric) numeric",
+                        row -> BigDecimal.valueOf(row.getNumeric(0).signum()))
+                .setRewriter(call -> ArithmeticFunctions.withResultScale(call, 0));
+        library.define("scale(numeric) int4", row -> (long) row.getNumeric(0).scale());
+        library.define("min_scale(numeric) int4", row ->
+                (long) Math.max(row.getNumeric(0).stripTrailingZeros().scale(), 0));
+        library.define(
+                "trim_scale(numeric) numeric",
+                row -> Numerics.normalize(row.getNumeric(0).stripTrailingZeros()));
+    }
+
+    /** With a constant digit count the result has a fixed scale, and {@code round} is a cast to that scale. */
+    private static void defineRounding(FunctionLibrary library, String declaration, RoundingMode mode) {
+        library.define(declaration, row -> Numerics.roundToScale(row.getNumeric(0), row.getInt(1, 0), mode))
+                .setRewriter(call -> {
+                    Object digitCount =
+                            call.arguments().size() == 1 ? Long.valueOf(0) : FunctionLibrary.findConstant(call, 1);
+                    if (!(digitCount instanceof Long scale) || scale > MAX_FIXED_SCALE) {
+                        return call;
+                    }
+                    Call scaled = ArithmeticFunctions.withResultScale(call, (int) Math.max(scale, 0));
+                    return mode == RoundingMode.HALF_UP && scale >= 0
+                            ? new Cast(call.arguments().getFirst(), scaled.type(), true)
+                            : scaled;
+                });
+    }
+}

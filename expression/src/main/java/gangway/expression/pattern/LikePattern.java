@@ -1,0 +1,167 @@
+package gangway.expression.pattern;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.expression.text.OutputBuffer;
+import gangway.expression.text.Utf8Text;
+import gangway.expression.value.Texts;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A compiled {@code LIKE} pattern: the segments between its percent signs. The leftmost match of each middle segment
+ * is always the best one, so matching never backtracks to an earlier segment.
+ */
+public final class LikePattern {
+    /** Stands for an underscore; this byte does not occur in UTF-8. */
+    private static final byte ANY_CHARACTER = (byte) 0xFF;
+
+    private static final int NO_MATCH = -1;
+    private static final long LOW_BITS = 0x0101_0101_0101_0101L;
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+    private final byte[] prefix;
+    private final byte[][] middleSegments;
+    /** Null if the pattern has no percent sign. */
+    private final byte @Nullable [] suffix;
+
+    /** Compiles {@code pattern}, in which a backslash escapes the next character. */
+    public LikePattern(String pattern) {
+        List<byte[]> segments = new ArrayList<>();
+        OutputBuffer segment = new OutputBuffer();
+        boolean isEscaped = false;
+        for (byte value : pattern.getBytes(UTF_8)) {
+            if (isEscaped) {
+                segment.writeByte(value);
+                isEscaped = false;
+            } else if (value == '\\') {
+                isEscaped = true;
+            } else if (value == '%') {
+                segments.add(segment.toByteArray());
+                segment.truncate(0);
+            } else {
+                segment.writeByte(value == '_' ? ANY_CHARACTER : value);
+            }
+        }
+        if (isEscaped) {
+            throw new SqlException(SqlState.INVALID_ESCAPE_SEQUENCE, "LIKE pattern must not end with escape character");
+        }
+        segments.add(segment.toByteArray());
+        prefix = segments.removeFirst();
+        suffix = segments.isEmpty() ? null : segments.removeLast();
+        segments.removeIf(middle -> middle.length == 0);
+        middleSegments = segments.toArray(byte[][]::new);
+    }
+
+    /** Rewrites a pattern whose escape character is {@code escape}, or none if empty, to use a backslash. */
+    public static String normalizeEscapes(String pattern, String escape) {
+        int escapeCodePoint = getEscapeCodePoint(escape);
+        StringBuilder result = new StringBuilder();
+        boolean isEscaped = false;
+        for (int codePoint : pattern.codePoints().toArray()) {
+            boolean isEscape = !isEscaped && codePoint == escapeCodePoint;
+            if (isEscape || (codePoint == '\\' && !isEscaped)) {
+                result.append('\\');
+            }
+            if (!isEscape) {
+                result.appendCodePoint(codePoint);
+            }
+            isEscaped = isEscape;
+        }
+        return result.toString();
+    }
+
+    /** Returns the only code point of an {@code ESCAPE} string, or -1 if it is empty. */
+    static int getEscapeCodePoint(String escape) {
+        if (Texts.getLength(escape) > 1) {
+            throw new SqlException(
+                    SqlState.INVALID_ESCAPE_SEQUENCE,
+                    "invalid escape string",
+                    "Escape string must be empty or one character.");
+        }
+        return escape.isEmpty() ? -1 : escape.codePointAt(0);
+    }
+
+    public boolean matches(String text) {
+        byte[] bytes = text.getBytes(UTF_8);
+        return matches(bytes, 0, bytes.length);
+    }
+
+    public boolean matches(byte[] bytes, int start, int end) {
+        int position = matchForward(prefix, bytes, start, end);
+        if (suffix == null || position == NO_MATCH) {
+            return position == end;
+        }
+        int limit = matchBackward(suffix, bytes, position, end);
+        if (limit == NO_MATCH) {
+            return false;
+        }
+        for (byte[] segment : middleSegments) {
+            position = findSegment(segment, bytes, position, limit);
+            if (position == NO_MATCH) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Returns the end of the leftmost match of a non-empty segment. */
+    private static int findSegment(byte[] segment, byte[] bytes, int start, int end) {
+        // Eight positions at a time are tested for the segment's first two bytes.
+        boolean hasLiteralPair = segment.length >= 2 && segment[0] != ANY_CHARACTER && segment[1] != ANY_CHARACTER;
+        long firstBytes = (segment[0] & 0xFF) * LOW_BITS;
+        long secondBytes = hasLiteralPair ? (segment[1] & 0xFF) * LOW_BITS : 0;
+        int position = start;
+        while (position <= end - segment.length) {
+            if (hasLiteralPair && position < bytes.length - Long.BYTES) {
+                long differences = ((long) WORDS.get(bytes, position) ^ firstBytes)
+                        | ((long) WORDS.get(bytes, position + 1) ^ secondBytes);
+                long candidates = (differences - LOW_BITS) & ~differences & (LOW_BITS << 7);
+                if (candidates == 0) {
+                    position += Long.BYTES;
+                    continue;
+                }
+                position += Long.numberOfTrailingZeros(candidates) >> 3;
+            }
+            int matchEnd = matchForward(segment, bytes, position, end);
+            if (matchEnd != NO_MATCH) {
+                return matchEnd;
+            }
+            position += Utf8Text.getSequenceLength(bytes[position]);
+        }
+        return NO_MATCH;
+    }
+
+    /** Returns the end of a match that begins at {@code start}. */
+    private static int matchForward(byte[] segment, byte[] bytes, int start, int end) {
+        int position = start;
+        for (byte expected : segment) {
+            if (position >= end || (expected != bytes[position] && expected != ANY_CHARACTER)) {
+                return NO_MATCH;
+            }
+            position += expected == ANY_CHARACTER ? Utf8Text.getSequenceLength(bytes[position]) : 1;
+        }
+        return position;
+    }
+
+    /** Returns the start of a match that ends at {@code end}. */
+    private static int matchBackward(byte[] segment, byte[] bytes, int start, int end) {
+        int position = end;
+        for (int index = segment.length - 1; index >= 0; index--) {
+            position--;
+            if (position < start || (segment[index] != bytes[position] && segment[index] != ANY_CHARACTER)) {
+                return NO_MATCH;
+            }
+            while (segment[index] == ANY_CHARACTER && (bytes[position] & 0xC0) == 0x80) {
+                position--;
+            }
+        }
+        return position;
+    }
+}

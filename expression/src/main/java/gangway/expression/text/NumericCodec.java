@@ -1,0 +1,91 @@
+package gangway.expression.text;
+
+import gangway.columnar.DataType;
+import gangway.columnar.LongVector;
+import gangway.columnar.SqlException;
+import gangway.columnar.TypeKind;
+import gangway.columnar.Vector;
+import gangway.columnar.VectorBuilder;
+import gangway.expression.value.Numerics;
+import gangway.expression.value.Texts;
+import gangway.expression.value.ValueErrors;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.regex.Pattern;
+
+/** Numerics. NaN and the infinities are refused with 0A000. */
+final class NumericCodec extends TextCodec {
+    private static final Pattern DECIMAL =
+            Pattern.compile("[+-]?(?:#(?:\\.(?:#)?)?|\\.#)(?:[eE][+-]?#)?".replace("#", "\\d(?:_?\\d)*+"));
+    private static final Pattern NON_FINITE = Pattern.compile("(?i)nan|[+-]?inf(inity)?");
+    /** Above the length of any value in range; bounds the quadratic cost of conversion. */
+    private static final int MAX_LENGTH = 150_000;
+
+    private final long maxUnscaledValue;
+
+    NumericCodec(DataType type) {
+        super(type);
+        maxUnscaledValue = Numerics.getMaxUnscaledValue(type);
+    }
+
+    @Override
+    public Object parseValue(String text) {
+        return Numerics.applyModifiers(Numerics.normalize(parseDecimal(text)), type);
+    }
+
+    @Override
+    public void parseInto(byte[] bytes, int start, int end, VectorBuilder target) {
+        int scale = type.hasFixedScale() ? type.scale() : PlainDecimals.getFractionLength(bytes, start, end);
+        long unscaled = PlainDecimals.parseUnscaled(bytes, start, end, scale);
+        if (unscaled == PlainDecimals.INVALID || Math.abs(unscaled) > maxUnscaledValue) {
+            super.parseInto(bytes, start, end, target);
+        } else if (type.hasFixedScale()) {
+            target.appendLong(unscaled);
+        } else {
+            target.appendValue(BigDecimal.valueOf(unscaled, scale));
+        }
+    }
+
+    @Override
+    public String formatValue(Object value) {
+        BigDecimal number = (BigDecimal) value;
+        return (type.hasFixedScale() ? number.setScale(type.scale(), RoundingMode.UNNECESSARY) : number)
+                .toPlainString();
+    }
+
+    @Override
+    public void formatRow(Vector vector, int rowIndex, OutputBuffer output) {
+        if (!(vector instanceof LongVector longs) || type.scale() > Numerics.MAX_LONG_EXPONENT) {
+            super.formatRow(vector, rowIndex, output);
+            return;
+        }
+        long unscaled = longs.values()[rowIndex];
+        long unit = Numerics.getPowerOfTen(type.scale());
+        if (unscaled < 0) {
+            output.writeByte('-');
+        }
+        output.writeDigits(unscaled / unit, 1);
+        if (type.scale() > 0) {
+            output.writeByte('.');
+            output.writeDigits(unscaled % unit, type.scale());
+        }
+    }
+
+    private static BigDecimal parseDecimal(String text) {
+        String trimmed = Texts.trimWhitespace(text);
+        if (!DECIMAL.matcher(trimmed).matches()) {
+            if (NON_FINITE.matcher(trimmed).matches()) {
+                throw SqlException.createUnsupported("numeric " + trimmed);
+            }
+            return new BigDecimal(IntegerCodec.parseInteger(text, TypeKind.NUMERIC));
+        }
+        if (trimmed.length() > MAX_LENGTH) {
+            throw ValueErrors.createNumericOverflow();
+        }
+        try {
+            return new BigDecimal(trimmed.replace("_", ""));
+        } catch (NumberFormatException _) { // The exponent exceeds 32 bits.
+            throw ValueErrors.createNumericOverflow();
+        }
+    }
+}

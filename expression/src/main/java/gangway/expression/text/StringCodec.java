@@ -1,0 +1,80 @@
+package gangway.expression.text;
+
+import com.google.common.base.Ascii;
+import gangway.columnar.DataType;
+import gangway.columnar.TypeKind;
+import gangway.columnar.Vector;
+import gangway.columnar.VectorBuilder;
+import gangway.expression.value.Texts;
+import gangway.expression.value.ValueErrors;
+import java.util.regex.Pattern;
+
+/** The types that are held as text: the string types, and uuid, bytea and json in their canonical forms. */
+final class StringCodec extends TextCodec {
+    private static final Pattern UUID = Pattern.compile("(?:[0-9a-f]{4}-?){7}[0-9a-f]{4}");
+
+    /** Input of at most this many bytes is stored unchanged. */
+    private final int maxVerbatimLength;
+
+    StringCodec(DataType type) {
+        super(type);
+        maxVerbatimLength = switch (type.kind()) {
+            case TEXT, VARCHAR, CHAR -> type.precision() == DataType.UNSPECIFIED ? Integer.MAX_VALUE : type.precision();
+            default -> -1;
+        };
+    }
+
+    @Override
+    public Object parseValue(String text) {
+        return switch (type.kind()) {
+            case UUID -> parseUuid(text);
+            case BYTEA -> ByteaText.formatBytes(ByteaText.parseBytes(text));
+            case JSON -> {
+                JsonText.validate(text);
+                yield text;
+            }
+            default -> Texts.applyModifiers(text, type, false);
+        };
+    }
+
+    @Override
+    public void parseInto(byte[] bytes, int start, int end, VectorBuilder target) {
+        if (end - start > maxVerbatimLength || (type.kind() == TypeKind.CHAR && end > start && bytes[end - 1] == ' ')) {
+            super.parseInto(bytes, start, end, target);
+        } else {
+            target.appendText(bytes, start, end - start);
+        }
+    }
+
+    @Override
+    public String formatValue(Object value) {
+        String text = (String) value;
+        return type.kind() == TypeKind.CHAR
+                ? text + " ".repeat(Math.max(0, type.precision() - Texts.getLength(text)))
+                : text;
+    }
+
+    @Override
+    public void formatRow(Vector vector, int rowIndex, OutputBuffer output) {
+        if (type.kind() == TypeKind.CHAR) {
+            super.formatRow(vector, rowIndex, output);
+        } else {
+            TextRows rows = TextRows.of(vector);
+            output.writeBytes(rows.bytes(), rows.getStart(rowIndex), rows.getEnd(rowIndex) - rows.getStart(rowIndex));
+        }
+    }
+
+    private static String parseUuid(String text) {
+        String digits = Ascii.toLowerCase(
+                text.startsWith("{") && text.endsWith("}") ? text.substring(1, text.length() - 1) : text);
+        if (!UUID.matcher(digits).matches()) {
+            throw ValueErrors.createInvalidText(TypeKind.UUID, text);
+        }
+        return new StringBuilder(digits.replace("-", ""))
+                .insert(20, '-')
+                .insert(16, '-')
+                .insert(12, '-')
+                .insert(8, '-')
+                .toString();
+    }
+}

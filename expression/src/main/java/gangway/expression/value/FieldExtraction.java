@@ -1,0 +1,114 @@
+package gangway.expression.value;
+
+import static gangway.expression.value.DateTimes.MICROS_PER_DAY;
+import static gangway.expression.value.DateTimes.MICROS_PER_HOUR;
+import static gangway.expression.value.DateTimes.MICROS_PER_MINUTE;
+import static gangway.expression.value.DateTimes.MICROS_PER_SECOND;
+
+import gangway.columnar.DataType;
+import gangway.columnar.Interval;
+import gangway.columnar.TypeKind;
+import java.math.BigDecimal;
+import java.time.LocalDate;
+import java.time.ZoneId;
+import java.time.temporal.IsoFields;
+import org.jspecify.annotations.Nullable;
+
+/** The {@code extract} function for each type. */
+public final class FieldExtraction {
+    private static final long SECONDS_PER_DAY = 86_400;
+    private static final long SECONDS_PER_JULIAN_YEAR = 31_557_600;
+
+    private FieldExtraction() {}
+
+    /** Returns the scale of every result of {@code field} for an operand of {@code kind}, if they have one scale. */
+    public static int getResultScale(DateTimeField field, TypeKind kind) {
+        return switch (field) {
+            case MILLISECOND -> 3;
+            case SECOND -> 6;
+            case EPOCH -> kind == TypeKind.DATE ? 0 : 6;
+            case JULIAN -> kind == TypeKind.DATE ? 0 : DataType.UNSPECIFIED;
+            default -> 0;
+        };
+    }
+
+    public static long extractFromDate(DateTimeField field, long date) {
+        return switch (field) {
+            case DAY -> DateTimes.getDayOfMonth(date);
+            case MONTH -> DateTimes.getMonth(date);
+            case QUARTER -> (DateTimes.getMonth(date) + 2) / 3;
+            case YEAR -> skipZero(DateTimes.getYear(date));
+            case DECADE -> Math.floorDiv(DateTimes.getYear(date), 10);
+            case CENTURY -> skipZero(Math.ceilDiv(DateTimes.getYear(date), 100));
+            case MILLENNIUM -> skipZero(Math.ceilDiv(DateTimes.getYear(date), 1000));
+            case WEEK -> LocalDate.ofEpochDay(date).get(IsoFields.WEEK_OF_WEEK_BASED_YEAR);
+            case ISOYEAR -> skipZero(LocalDate.ofEpochDay(date).get(IsoFields.WEEK_BASED_YEAR));
+            case DOW -> DateTimes.getDayOfWeek(date);
+            case ISODOW -> DateTimes.getDayOfWeek(date - 1) + 1;
+            case DOY -> LocalDate.ofEpochDay(date).getDayOfYear();
+            case JULIAN -> date - DateTimes.MIN_DATE;
+            case EPOCH -> date * SECONDS_PER_DAY;
+            default -> throw field.createUnsupported(TypeKind.DATE);
+        };
+    }
+
+    public static BigDecimal extractFromTime(DateTimeField field, long micros) {
+        return switch (field) {
+            case MICROSECOND, MILLISECOND, SECOND ->
+                BigDecimal.valueOf(micros % MICROS_PER_MINUTE, getResultScale(field, TypeKind.TIME));
+            case MINUTE -> BigDecimal.valueOf(micros / MICROS_PER_MINUTE % 60);
+            case HOUR -> BigDecimal.valueOf(micros / MICROS_PER_HOUR);
+            case EPOCH -> BigDecimal.valueOf(micros, 6);
+            default -> throw field.createUnsupported(TypeKind.TIME);
+        };
+    }
+
+    /** Extracts from a timestamp with time zone in {@code zone}, or from one without if {@code zone} is null. */
+    public static BigDecimal extractFromTimestamp(DateTimeField field, long timestamp, @Nullable ZoneId zone) {
+        int offsetSeconds = zone == null ? 0 : TimeZones.getOffsetSeconds(timestamp, zone);
+        long local = timestamp + offsetSeconds * MICROS_PER_SECOND;
+        long date = DateTimes.getDate(local);
+        long time = DateTimes.getTimeOfDay(local);
+        return switch (field) {
+            case EPOCH -> BigDecimal.valueOf(timestamp, 6);
+            case MICROSECOND, MILLISECOND, SECOND, MINUTE, HOUR -> extractFromTime(field, time);
+            case JULIAN ->
+                BigDecimal.valueOf(extractFromDate(field, date))
+                        .add(Numerics.divide(BigDecimal.valueOf(time), BigDecimal.valueOf(MICROS_PER_DAY)));
+            case TIMEZONE -> requireZone(field, zone, offsetSeconds);
+            case TIMEZONE_HOUR -> requireZone(field, zone, offsetSeconds / 3600);
+            case TIMEZONE_MINUTE -> requireZone(field, zone, offsetSeconds / 60 % 60);
+            default -> BigDecimal.valueOf(extractFromDate(field, date));
+        };
+    }
+
+    public static BigDecimal extractFromInterval(DateTimeField field, Interval interval) {
+        int months = interval.months();
+        return switch (field) {
+            case MICROSECOND, MILLISECOND, SECOND, MINUTE, HOUR -> extractFromTime(field, interval.micros());
+            case DAY -> BigDecimal.valueOf(interval.days());
+            case WEEK -> BigDecimal.valueOf(interval.days() / 7);
+            case MONTH -> BigDecimal.valueOf(months % 12);
+            case QUARTER -> BigDecimal.valueOf(months % 12 / 3 + (months < 0 ? -1 : 1));
+            case YEAR, DECADE, CENTURY, MILLENNIUM -> BigDecimal.valueOf(months / field.getMonthCount());
+            case EPOCH -> {
+                long days = (long) (months % 12) * Interval.DAYS_PER_MONTH + interval.days();
+                yield BigDecimal.valueOf(months / 12 * SECONDS_PER_JULIAN_YEAR + days * SECONDS_PER_DAY)
+                        .add(BigDecimal.valueOf(interval.micros(), 6));
+            }
+            default -> throw field.createUnsupported(TypeKind.INTERVAL);
+        };
+    }
+
+    /** Converts an astronomical count of years or centuries to one in which 1 BC is -1. */
+    public static int skipZero(int count) {
+        return count > 0 ? count : count - 1;
+    }
+
+    private static BigDecimal requireZone(DateTimeField field, @Nullable ZoneId zone, int value) {
+        if (zone == null) {
+            throw field.createUnsupported(TypeKind.TIMESTAMP);
+        }
+        return BigDecimal.valueOf(value);
+    }
+}

@@ -1,0 +1,142 @@
+package gangway.expression.value;
+
+import static gangway.expression.value.DateTimes.MICROS_PER_SECOND;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.zone.ZoneOffsetTransition;
+import java.time.zone.ZoneRules;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Resolves time zone names, and converts timestamps between UTC and local time. */
+public final class TimeZones {
+    private static final Pattern POSIX_ZONE =
+            Pattern.compile("(?:[a-z]{3,}|<[^>]+>)?([+-]?)(\\d{1,2})(?::(\\d\\d))?(?::(\\d\\d))?");
+    private static final Pattern HOUR_COUNT = Pattern.compile("[+-]?\\d{1,2}(\\.\\d+)?");
+    private static final int MAX_OFFSET_SECONDS = 18 * 3600;
+
+    /** Loaded on first use, because reading the zone database takes tens of milliseconds. */
+    private static final class Regions {
+        static final ImmutableMap<String, String> IDS_BY_LOWER_CASE =
+                Maps.uniqueIndex(ZoneId.getAvailableZoneIds(), Ascii::toLowerCase);
+    }
+
+    private TimeZones() {}
+
+    /** Resolves a value of the {@code TimeZone} setting, in which a bare number is hours east of UTC. */
+    public static ZoneId parseSetting(String value) {
+        if (value.equals("UTC") || value.equals("Etc/UTC")) {
+            return ZoneOffset.UTC;
+        }
+        String name = Ascii.toLowerCase(value);
+        Optional<ZoneId> zone = findRegion(name)
+                .or(() -> HOUR_COUNT.matcher(name).matches()
+                        ? findOffset((int) (Double.parseDouble(name) * 3600))
+                        : findPosixZone(name));
+        return zone.orElseThrow(() -> ValueErrors.createInvalidParameter(
+                "invalid value for parameter \"TimeZone\": \"%s\"".formatted(value)));
+    }
+
+    /** Resolves the zone of {@code AT TIME ZONE}: an abbreviation, a region, or a POSIX offset, positive to the west. */
+    public static ZoneId parseZone(String value) {
+        return findZone(value)
+                .orElseThrow(
+                        () -> ValueErrors.createInvalidParameter("time zone \"%s\" not recognized".formatted(value)));
+    }
+
+    public static Optional<ZoneId> findZone(String value) {
+        String name = Ascii.toLowerCase(value);
+        return findAbbreviation(name).or(() -> findRegion(name)).or(() -> findPosixZone(name));
+    }
+
+    public static int getOffsetSeconds(long utcTimestamp, ZoneId zone) {
+        if (zone instanceof ZoneOffset offset) {
+            return offset.getTotalSeconds();
+        }
+        return zone.getRules()
+                .getOffset(Instant.ofEpochSecond(Math.floorDiv(utcTimestamp, MICROS_PER_SECOND)))
+                .getTotalSeconds();
+    }
+
+    public static long convertToLocal(long utcTimestamp, ZoneId zone) {
+        return utcTimestamp + getOffsetSeconds(utcTimestamp, zone) * MICROS_PER_SECOND;
+    }
+
+    /** A skipped local time takes the offset before the transition, and a repeated one the offset after it. */
+    public static long convertToUtc(long localTimestamp, ZoneId zone) {
+        ZoneOffset offset = zone instanceof ZoneOffset fixed ? fixed : getLocalOffset(localTimestamp, zone.getRules());
+        return DateTimes.addMicros(localTimestamp, -offset.getTotalSeconds() * MICROS_PER_SECOND);
+    }
+
+    private static ZoneOffset getLocalOffset(long localTimestamp, ZoneRules rules) {
+        LocalDateTime local =
+                LocalDateTime.ofEpochSecond(Math.floorDiv(localTimestamp, MICROS_PER_SECOND), 0, ZoneOffset.UTC);
+        ZoneOffsetTransition transition = rules.getTransition(local);
+        if (transition == null) {
+            return rules.getOffset(local);
+        }
+        return transition.isGap() ? transition.getOffsetBefore() : transition.getOffsetAfter();
+    }
+
+    private static Optional<ZoneId> findRegion(String name) {
+        return Optional.ofNullable(Regions.IDS_BY_LOWER_CASE.get(name))
+                .map(id -> ZoneId.of(id).normalized());
+    }
+
+    private static Optional<ZoneId> findPosixZone(String name) {
+        Matcher matcher = POSIX_ZONE.matcher(name);
+        if (!matcher.matches()) {
+            return Optional.empty();
+        }
+        int seconds = 0;
+        for (int group = 2; group <= 4; group++) {
+            seconds = seconds * 60 + (matcher.group(group) == null ? 0 : Integer.parseInt(matcher.group(group)));
+        }
+        return findOffset(matcher.group(1).equals("-") ? seconds : -seconds);
+    }
+
+    private static Optional<ZoneId> findOffset(int seconds) {
+        return Math.abs(seconds) <= MAX_OFFSET_SECONDS
+                ? Optional.of(ZoneOffset.ofTotalSeconds(seconds))
+                : Optional.empty();
+    }
+
+    /** The meanings are those of PostgreSQL's default abbreviation set, in which IST is Israel. */
+    private static Optional<ZoneId> findAbbreviation(String name) {
+        String offset = switch (name) {
+            case "hst" -> "-10";
+            case "akst" -> "-09";
+            case "pst", "akdt" -> "-08";
+            case "pdt", "mst" -> "-07";
+            case "mdt", "cst" -> "-06";
+            case "cdt", "est" -> "-05";
+            case "edt", "ast" -> "-04";
+            case "nst" -> "-03:30";
+            case "adt", "brt" -> "-03";
+            case "ndt" -> "-02:30";
+            case "utc", "ut", "gmt", "z", "zulu", "wet" -> "Z";
+            case "cet", "met", "mez", "bst", "wat" -> "+01";
+            case "cest", "mest", "mesz", "eet", "sast", "ist" -> "+02";
+            case "eest", "msk", "eat", "idt" -> "+03";
+            case "pkt" -> "+05";
+            case "ict" -> "+07";
+            case "hkt", "sgt", "awst", "pht", "myt" -> "+08";
+            case "jst", "kst" -> "+09";
+            case "acst" -> "+09:30";
+            case "aest" -> "+10";
+            case "acdt" -> "+10:30";
+            case "aedt" -> "+11";
+            case "nzst" -> "+12";
+            case "nzdt" -> "+13";
+            default -> null;
+        };
+        return Optional.ofNullable(offset).map(ZoneOffset::of);
+    }
+}

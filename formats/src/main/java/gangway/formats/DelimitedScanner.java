@@ -1,0 +1,212 @@
+package gangway.formats;
+
+import gangway.expression.text.Utf8Text;
+import java.util.Arrays;
+
+/**
+ * Scans the text and CSV formats. One pass finds the field boundaries; only a record with quotes, backslashes or
+ * non-ASCII bytes gets a second pass, which decodes and validates its fields in place.
+ */
+final class DelimitedScanner extends RecordScanner {
+    static final String ESCAPE_LETTERS = "bfnrtv";
+    static final String ESCAPED_CHARACTERS = "\b\f\n\r\t\013";
+    static final byte[] END_MARKER = {'\\', '.'};
+    private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
+
+    private final CopyOptions options;
+    private final boolean isCsv;
+    /** The bytes at which the scan stops. */
+    private final boolean[] isSpecial = new boolean[256];
+
+    private boolean isAtInputStart = true;
+    /** Whether a carriage return by itself ends a line, which the first line decides. */
+    private boolean allowsBareReturn = true;
+
+    /** Relative to {@link #recordStart}. */
+    private int fieldStart;
+
+    private int embeddedLineCount;
+    private boolean isInQuotes;
+    private boolean needsDecoding;
+
+    DelimitedScanner(CopyOptions options) {
+        this.options = options;
+        isCsv = options.format == CopyOptions.Format.CSV;
+        Arrays.fill(isSpecial, 128, 256, true);
+        for (int value : new int[] {0, '\r', '\n', options.delimiter, isCsv ? options.quote : '\\'}) {
+            isSpecial[value] = true;
+        }
+    }
+
+    @Override
+    void startRecord() {
+        lineNumber += 1 + embeddedLineCount;
+        embeddedLineCount = 0;
+        fieldStart = 0;
+        needsDecoding = false;
+    }
+
+    @Override
+    boolean scanFields() {
+        if (isAtInputStart && !skipByteOrderMark()) {
+            return false;
+        }
+        while ((!isInQuotes || skipQuotedText()) && skipPlainFields()) {
+            byte value = buffer[position];
+            boolean hasNext = position + 1 < limit;
+            if (!hasNext && !isInputEnded && value != '\n') {
+                return false;
+            }
+            if (value == '\n' || value == '\r') {
+                endLine(value == '\r' && hasNext && buffer[position + 1] == '\n' ? 2 : 1);
+                return true;
+            }
+            needsDecoding = true;
+            isInQuotes = isCsv && value == options.quote;
+            position++;
+            if (!isCsv && value == '\\' && hasNext) {
+                embeddedLineCount += buffer[position++] == '\n' ? 1 : 0;
+            }
+        }
+        if (!isInputEnded || limit == recordStart) {
+            return false;
+        }
+        if (isInQuotes) {
+            throw createFormatError("unterminated CSV quoted field");
+        }
+        endLine(0);
+        return true;
+    }
+
+    /** Returns false if more input is needed to tell whether there is one. */
+    private boolean skipByteOrderMark() {
+        if (limit < BYTE_ORDER_MARK.length && !isInputEnded) {
+            return false;
+        }
+        if (matchesBytes(0, Math.min(limit, BYTE_ORDER_MARK.length), BYTE_ORDER_MARK)) {
+            recordStart = BYTE_ORDER_MARK.length;
+            position = recordStart;
+        }
+        isAtInputStart = false;
+        return true;
+    }
+
+    /** Adds fields up to the next special byte that is not a delimiter, and returns whether there is one. */
+    private boolean skipPlainFields() {
+        byte[] bytes = buffer;
+        boolean[] stops = isSpecial;
+        int end = limit;
+        for (int offset = position; offset < end; offset++) {
+            if (stops[bytes[offset] & 0xFF]) {
+                if (bytes[offset] != options.delimiter) {
+                    position = offset;
+                    return true;
+                }
+                addField(recordStart + fieldStart, offset);
+                fieldStart = offset + 1 - recordStart;
+            }
+        }
+        position = end;
+        return false;
+    }
+
+    /** Advances past the closing quote, and returns false if the input so far has none. */
+    private boolean skipQuotedText() {
+        for (; position < limit; position++) {
+            byte value = buffer[position];
+            if (value == options.quote) {
+                position++;
+                isInQuotes = false;
+                return true;
+            }
+            if (value == options.escape && position + 1 == limit) {
+                return false;
+            }
+            embeddedLineCount += value == '\n' ? 1 : 0;
+            position += isCsvEscape(position, limit) ? 1 : 0;
+        }
+        return false;
+    }
+
+    private void endLine(int terminatorLength) {
+        boolean isBareReturn = terminatorLength == 1 && buffer[position] == '\r';
+        if (isBareReturn && !allowsBareReturn) {
+            throw createFormatError((isCsv ? "unquoted" : "literal") + " carriage return found in data");
+        }
+        allowsBareReturn = isBareReturn;
+        addField(recordStart + fieldStart, position);
+        isEmptyLine = position == recordStart;
+        isEndMarker = matchesBytes(recordStart, position, END_MARKER);
+        position += terminatorLength;
+        for (int index = 0; index < getFieldCount(); index++) {
+            int start = getStart(index);
+            if (matchesBytes(start, getEnd(index), options.nullText)) {
+                setNull(index);
+            } else if (needsDecoding && !isEndMarker) {
+                setEnd(index, isCsv ? removeQuotes(start, getEnd(index)) : decodeBackslashes(start, getEnd(index)));
+                Utf8Text.validate(buffer, start, getEnd(index));
+            }
+        }
+    }
+
+    /** Returns the new end of the field. */
+    private int removeQuotes(int start, int end) {
+        int target = start;
+        int source = start;
+        boolean isQuoted = false;
+        while (source < end) {
+            if (isQuoted && isCsvEscape(source, end)) {
+                buffer[target++] = buffer[++source];
+            } else if (buffer[source] == options.quote) {
+                isQuoted = !isQuoted;
+            } else {
+                buffer[target++] = buffer[source];
+            }
+            source++;
+        }
+        return target;
+    }
+
+    private boolean isCsvEscape(int offset, int end) {
+        return buffer[offset] == options.escape
+                && offset + 1 < end
+                && (buffer[offset + 1] == options.quote || buffer[offset + 1] == options.escape);
+    }
+
+    /** Returns the new end of the field. */
+    private int decodeBackslashes(int start, int end) {
+        int target = start;
+        int source = start;
+        while (source < end) {
+            int value = buffer[source++];
+            if (value == '\\') {
+                if (source == end) {
+                    throw createFormatError("input ends inside a backslash escape");
+                }
+                if (buffer[source] == '.') {
+                    throw createFormatError("end-of-copy marker is not alone on its line");
+                }
+                boolean isHex = buffer[source] == 'x';
+                int firstDigit = isHex ? source + 1 : source;
+                int digitsEnd = firstDigit;
+                int radix = isHex ? 16 : 8;
+                for (value = 0;
+                        digitsEnd < Math.min(source + 3, end) && Character.digit(buffer[digitsEnd], radix) >= 0;
+                        digitsEnd++) {
+                    value = value * radix + Character.digit(buffer[digitsEnd], radix);
+                }
+                if (digitsEnd == firstDigit) {
+                    int letterIndex = ESCAPE_LETTERS.indexOf(buffer[source]);
+                    value = letterIndex < 0 ? buffer[source] : ESCAPED_CHARACTERS.charAt(letterIndex);
+                }
+                source = Math.max(digitsEnd, source + 1);
+            }
+            buffer[target++] = (byte) value;
+        }
+        return target;
+    }
+
+    private boolean matchesBytes(int start, int end, byte[] expected) {
+        return end - start == expected.length && Arrays.equals(buffer, start, end, expected, 0, expected.length);
+    }
+}

@@ -1,0 +1,145 @@
+package gangway.formats;
+
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/**
+ * Splits a stream of chunks into records of byte ranges. Scanning resumes where the last chunk ended, so its time is
+ * linear for any chunk size. Not thread-safe.
+ */
+public abstract sealed class RecordScanner permits DelimitedScanner, BinaryScanner {
+    /** The most bytes in one record. */
+    public static final int MAX_RECORD_LENGTH = 64 << 20;
+
+    private static final int MAX_FIELD_COUNT = 1 << 15;
+    private static final int NULL_START = -1;
+
+    byte[] buffer = new byte[4096];
+    /** The offset of the record that is being scanned. Field offsets are relative to it. */
+    int recordStart;
+
+    int position;
+    int limit;
+    boolean isInputEnded;
+    long lineNumber = 1;
+    /** Whether the current record is a line that holds only {@code \.}. */
+    boolean isEndMarker;
+
+    boolean isEmptyLine;
+    private int[] fieldStarts = new int[16];
+    private int[] fieldEnds = new int[16];
+    private int fieldCount;
+    private boolean hasRecord;
+
+    RecordScanner() {}
+
+    /** Creates a scanner of UTF-8 or binary input. */
+    public static RecordScanner create(CopyOptions options) {
+        return options.isBinary() ? new BinaryScanner() : new DelimitedScanner(options);
+    }
+
+    /** Adds input. Call it only when {@link #scanRecord} has no record. */
+    public final void appendChunk(ByteBuffer chunk) {
+        int length = chunk.remaining();
+        if (length > buffer.length - limit) {
+            int retainedLength = limit - recordStart;
+            int requiredLength = Math.addExact(retainedLength * 2, length);
+            byte[] target = requiredLength > buffer.length ? new byte[requiredLength] : buffer;
+            System.arraycopy(buffer, recordStart, target, 0, retainedLength);
+            buffer = target;
+            position -= recordStart;
+            limit = retainedLength;
+            recordStart = 0;
+        }
+        chunk.get(buffer, limit, length);
+        limit += length;
+    }
+
+    /** Tells that no chunk follows, which completes a last record that has no terminator. */
+    public final void endInput() {
+        isInputEnded = true;
+    }
+
+    /** Advances to the next record, and returns false if the input so far holds no complete one. */
+    public final boolean scanRecord() {
+        if (hasRecord) {
+            recordStart = position;
+            fieldCount = 0;
+            startRecord();
+        }
+        hasRecord = scanFields();
+        checkRecordLength((hasRecord ? position : limit) - recordStart);
+        return hasRecord;
+    }
+
+    /** Returns the 1-based line on which the current record starts. */
+    public final long getLineNumber() {
+        return lineNumber;
+    }
+
+    public final int getRecordLength() {
+        return position - recordStart;
+    }
+
+    public final int getFieldCount() {
+        return fieldCount;
+    }
+
+    public final boolean isNull(int fieldIndex) {
+        return fieldStarts[fieldIndex] == NULL_START;
+    }
+
+    /** Returns the array that holds the fields, without their quotes and escapes. */
+    public final byte[] getBytes() {
+        return buffer;
+    }
+
+    public final int getStart(int fieldIndex) {
+        return recordStart + fieldStarts[fieldIndex];
+    }
+
+    public final int getEnd(int fieldIndex) {
+        return recordStart + fieldEnds[fieldIndex];
+    }
+
+    /** Resets the state of the previous record, and advances {@link #lineNumber}. */
+    abstract void startRecord();
+
+    /** Scans on from {@link #position}, and returns whether the record is complete. */
+    abstract boolean scanFields();
+
+    final void addField(int start, int end) {
+        if (fieldCount == fieldStarts.length) {
+            if (fieldCount == MAX_FIELD_COUNT) {
+                throw createFormatError("extra data after last expected column");
+            }
+            fieldStarts = Arrays.copyOf(fieldStarts, fieldCount * 2);
+            fieldEnds = Arrays.copyOf(fieldEnds, fieldCount * 2);
+        }
+        fieldStarts[fieldCount] = start - recordStart;
+        setEnd(fieldCount++, end);
+    }
+
+    final void setEnd(int fieldIndex, int end) {
+        fieldEnds[fieldIndex] = end - recordStart;
+    }
+
+    final void setNull(int fieldIndex) {
+        fieldStarts[fieldIndex] = NULL_START;
+    }
+
+    static void checkRecordLength(long length) {
+        if (length > MAX_RECORD_LENGTH) {
+            throw new SqlException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "row exceeds the maximum of %s bytes".formatted(MAX_RECORD_LENGTH),
+                    "Check the line for a quote that is not closed.");
+        }
+    }
+
+    static SqlException createFormatError(String message) {
+        return new SqlException(SqlState.BAD_COPY_FILE_FORMAT, message);
+    }
+}
