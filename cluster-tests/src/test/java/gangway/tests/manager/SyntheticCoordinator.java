@@ -1,0 +1,117 @@
+package gangway.tests.manager;
+
+import gangway.columnar.SqlException;
+import gangway.control.catalog.CatalogChange;
+import gangway.control.coordinator.CoordinatorController;
+import gangway.control.coordinator.CoordinatorEffect;
+import gangway.control.coordinator.ManagerStatus;
+import gangway.control.protocol.CoordinatorIdentity;
+import gangway.control.protocol.CoordinatorMessage;
+import gangway.control.protocol.Outcome;
+import gangway.control.ticket.Grant;
+import gangway.control.ticket.QueryRequest;
+import gangway.plan.ResourceVector;
+import gangway.rpc.RpcEndpoint;
+import gangway.transport.NodeAddress;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+
+/** Hosts the production {@link CoordinatorController}, and releases each grant as soon as it arrives. */
+final class SyntheticCoordinator {
+    /** As long as a typical month-end query, because a ticket stores its SQL. */
+    private static final String SQL = "x".repeat(300);
+
+    record Query(CompletableFuture<Long> ticketId, CompletableFuture<Grant> grant) {}
+
+    private final Map<Long, Query> queries = new HashMap<>();
+    private final Map<Long, CompletableFuture<CoordinatorEffect.RequestCompleted>> requests = new HashMap<>();
+    private final RpcEndpoint endpoint;
+    private final List<String> managers;
+    private final CoordinatorController controller;
+
+    SyntheticCoordinator(RpcEndpoint endpoint, List<String> managers) {
+        this.endpoint = endpoint;
+        this.managers = managers;
+        String address = endpoint.getLocalAddress().toString();
+        controller = new CoordinatorController(
+                new CoordinatorIdentity(address, ThreadLocalRandom.current().nextLong(), address), managers);
+        endpoint.onMessage(CoordinatorMessage.class, this::onMessage);
+        endpoint.start();
+    }
+
+    synchronized Query submitQuery(String team, ResourceVector vector) {
+        long queryId = controller.allocateId();
+        Query query = new Query(new CompletableFuture<>(), new CompletableFuture<>());
+        queries.put(queryId, query);
+        var request = new QueryRequest(team, team, "", 0, null, SQL, List.of(), List.of(), Map.of(), false, false);
+        performEffects(controller.submitQuery(queryId, request, vector));
+        return query;
+    }
+
+    void commitChanges(CatalogChange... changes) {
+        var result = new CompletableFuture<CoordinatorEffect.RequestCompleted>();
+        synchronized (this) {
+            long requestId = controller.allocateId();
+            requests.put(requestId, result);
+            performEffects(controller.commitTransaction(requestId, List.of(changes), List.of()));
+        }
+        var error = result.orTimeout(1, TimeUnit.MINUTES).join().error();
+        if (error != null) {
+            throw new SqlException(error);
+        }
+    }
+
+    synchronized int countWorkers() {
+        return controller.getCatalog().workers().size();
+    }
+
+    synchronized Set<String> listTeams() {
+        return controller.getCatalog().teams().keySet();
+    }
+
+    synchronized int findLeaderIndex() {
+        return managers.indexOf(controller.listManagers(getTimeMillis()).stream()
+                .filter(ManagerStatus::isLeader)
+                .findFirst()
+                .orElseThrow()
+                .address());
+    }
+
+    synchronized void onTick() {
+        performEffects(controller.onTick(getTimeMillis()));
+    }
+
+    private synchronized void onMessage(NodeAddress sender, CoordinatorMessage message) {
+        performEffects(controller.onMessage(sender.toString(), message, getTimeMillis()));
+    }
+
+    private void performEffects(List<CoordinatorEffect> effects) {
+        for (CoordinatorEffect effect : effects) {
+            switch (effect) {
+                case CoordinatorEffect.SendToManager send ->
+                    endpoint.send(NodeAddress.parse(send.address()), send.message());
+                case CoordinatorEffect.TicketAccepted accepted ->
+                    queries.get(accepted.queryId()).ticketId().complete(accepted.ticketId());
+                case CoordinatorEffect.TicketGranted granted -> {
+                    performEffects(controller.releaseGrant(
+                            granted.queryId(), granted.grant().grantIndex(), List.of(), 0, new Outcome.Succeeded()));
+                    queries.remove(granted.queryId()).grant().complete(granted.grant());
+                }
+                case CoordinatorEffect.QueryEnded ended ->
+                    queries.remove(ended.queryId()).grant().completeExceptionally(new SqlException(ended.error()));
+                case CoordinatorEffect.RequestCompleted completed ->
+                    requests.remove(completed.requestId()).complete(completed);
+                default -> {}
+            }
+        }
+    }
+
+    private static long getTimeMillis() {
+        return System.nanoTime() / 1_000_000;
+    }
+}

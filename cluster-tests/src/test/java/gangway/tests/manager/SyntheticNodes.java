@@ -1,0 +1,72 @@
+package gangway.tests.manager;
+
+import static gangway.tests.fixture.TestCluster.waitUntilAsserted;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gangway.control.catalog.WorkerIdentity;
+import gangway.control.protocol.ManagerMessage;
+import gangway.control.protocol.Timeouts;
+import gangway.control.protocol.WorkerMessage;
+import gangway.rpc.RpcEndpoint;
+import gangway.rpc.node.NodeConfig;
+import gangway.transport.NodeAddress;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+
+/** Coordinators and workers in the test's process that speak the manager protocol and run no queries. */
+final class SyntheticNodes implements AutoCloseable {
+    private static final int THREAD_CAPACITY = 256;
+
+    private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(2);
+    private final List<RpcEndpoint> endpoints = new ArrayList<>();
+    private final List<String> managers;
+    private final int workerCount;
+
+    /** Starts the heartbeats of {@code workerCount} workers, which share one connection to each manager. */
+    SyntheticNodes(List<String> managers, int workerCount) throws IOException {
+        this.managers = managers;
+        this.workerCount = workerCount;
+        RpcEndpoint endpoint = bindEndpoint();
+        endpoint.onMessage(WorkerMessage.class, (_, _) -> {});
+        endpoint.start();
+        for (int index = 0; index < workerCount; index++) {
+            var identity = new WorkerIdentity(
+                    "worker-" + index,
+                    index + 1,
+                    endpoint.getLocalAddress().toString(),
+                    "host-" + index,
+                    THREAD_CAPACITY,
+                    1);
+            var heartbeat = new ManagerMessage.Heartbeat(identity, 0, Long.MAX_VALUE, false, false);
+            var _ = timer.scheduleAtFixedRate(
+                    () -> managers.forEach(manager -> endpoint.send(NodeAddress.parse(manager), heartbeat)),
+                    Timeouts.HEARTBEAT_INTERVAL_MILLIS * index / workerCount,
+                    Timeouts.HEARTBEAT_INTERVAL_MILLIS,
+                    MILLISECONDS);
+        }
+    }
+
+    /** Starts a coordinator, and waits until it knows all workers. */
+    SyntheticCoordinator addCoordinator() throws IOException {
+        SyntheticCoordinator coordinator = new SyntheticCoordinator(bindEndpoint(), managers);
+        var _ = timer.scheduleAtFixedRate(coordinator::onTick, 0, Timeouts.TICK_INTERVAL_MILLIS, MILLISECONDS);
+        waitUntilAsserted(() -> assertThat(coordinator.countWorkers()).isEqualTo(workerCount));
+        return coordinator;
+    }
+
+    private RpcEndpoint bindEndpoint() throws IOException {
+        endpoints.add(RpcEndpoint.bind(NodeConfig.createLocal("synthetic", Path.of("unused"), List.of(), 0)));
+        return endpoints.getLast();
+    }
+
+    @Override
+    public void close() {
+        timer.close();
+        endpoints.forEach(RpcEndpoint::close);
+    }
+}
