@@ -1,0 +1,165 @@
+package gangway.coordinator.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import gangway.columnar.SqlError;
+import gangway.columnar.SqlException;
+import gangway.control.catalog.Catalog;
+import gangway.control.catalog.CatalogChange;
+import gangway.control.coordinator.CoordinatorController;
+import gangway.control.coordinator.CoordinatorEffect;
+import gangway.control.coordinator.ManagerStatus;
+import gangway.control.protocol.CoordinatorIdentity;
+import gangway.control.protocol.CoordinatorMessage;
+import gangway.control.protocol.ReadRequest;
+import gangway.control.protocol.ReadResult;
+import gangway.rpc.RpcEndpoint;
+import gangway.rpc.node.NodeConfig;
+import gangway.rpc.query.NodeTimer;
+import gangway.transport.NodeAddress;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+
+/**
+ * The catalog replica, commits and reads of the managers' state. It performs the I/O of a {@link CoordinatorController}.
+ * Thread-safe.
+ *
+ * <p>No method blocks. A future waits for as long as the managers have no leader, completes on an I/O thread, and fails
+ * only with {@link SqlException}. Cancelling it does not withdraw the request.
+ */
+public final class ControlPlane {
+    private final RpcEndpoint endpoint;
+    private final CoordinatorController controller;
+    private final Consumer<CoordinatorEffect> queryEffects;
+    private final Map<Long, CompletableFuture<Catalog>> pendingRequests = new HashMap<>();
+    private final Map<Long, CompletableFuture<ReadResult>> pendingReads = new HashMap<>();
+    private final CompletableFuture<Integer> registration = new CompletableFuture<>();
+    private volatile Catalog catalog = Catalog.INITIAL;
+
+    /** {@code queryEffects} receives the effects that concern queries, in order and under a lock, so it only enqueues. */
+    ControlPlane(NodeConfig config, RpcEndpoint endpoint, Consumer<CoordinatorEffect> queryEffects) {
+        this.endpoint = endpoint;
+        this.queryEffects = queryEffects;
+        controller = new CoordinatorController(
+                new CoordinatorIdentity(
+                        config.name(),
+                        new SecureRandom().nextLong(),
+                        endpoint.getLocalAddress().toString()),
+                config.managers().stream().map(NodeAddress::toString).toList());
+    }
+
+    /** Completes with the coordinator id of this boot, once the managers have registered it and sent the catalog. */
+    public CompletableFuture<Integer> getRegistration() {
+        return registration.copy();
+    }
+
+    /** Returns the catalog replica, which may lack recent commits of other coordinators. */
+    public Catalog getCatalog() {
+        return catalog;
+    }
+
+    /** Completes with a catalog that includes every commit that preceded this call. */
+    public CompletableFuture<Catalog> synchronizeCatalog() {
+        return sendRequest(pendingRequests, controller::synchronizeCatalog);
+    }
+
+    /** Commits atomically, and completes with a catalog that includes the commit. A failure aborts {@code writeIds}. */
+    public CompletableFuture<Catalog> commitTransaction(List<CatalogChange> changes, List<Long> writeIds) {
+        return sendRequest(pendingRequests, requestId -> controller.commitTransaction(requestId, changes, writeIds));
+    }
+
+    /** Rolls back writes. Their tickets end with {@code error}. */
+    public void abortWrites(List<Long> writeIds, SqlError error) {
+        if (!writeIds.isEmpty()) {
+            runStep(_ -> controller.abortWrites(writeIds, error));
+        }
+    }
+
+    /** Ends a ticket of any coordinator with {@code error}, unless it has finished. */
+    public CompletableFuture<Catalog> cancelTicket(long ticketId, SqlError error) {
+        return sendRequest(pendingRequests, requestId -> controller.cancelTicket(requestId, ticketId, error));
+    }
+
+    /** Reads the managers' state linearizably. */
+    public <R extends ReadResult> CompletableFuture<R> readState(ReadRequest request, Class<R> resultType) {
+        return sendRequest(pendingReads, requestId -> controller.readState(requestId, request))
+                .thenApply(resultType::cast);
+    }
+
+    /** Returns a cluster-wide unique id for a new table or view. The coordinator must be registered. */
+    public synchronized long allocateObjectId() {
+        return controller.allocateObjectId();
+    }
+
+    public synchronized List<ManagerStatus> listManagers() {
+        return controller.listManagers(NodeTimer.readClockMillis());
+    }
+
+    synchronized long allocateQueryId() {
+        return controller.allocateId();
+    }
+
+    void onMessage(NodeAddress sender, CoordinatorMessage message) {
+        runStep(_ -> controller.onMessage(sender.toString(), message, NodeTimer.readClockMillis()));
+    }
+
+    void onTick() {
+        runStep(_ -> controller.onTick(NodeTimer.readClockMillis()));
+    }
+
+    /** Calls the controller and performs its effects. Futures complete after the lock is released. */
+    void runStep(Function<CoordinatorController, List<CoordinatorEffect>> step) {
+        List<Runnable> completions = new ArrayList<>();
+        synchronized (this) {
+            for (CoordinatorEffect effect : step.apply(controller)) {
+                performEffect(effect, completions);
+            }
+        }
+        completions.forEach(Runnable::run);
+    }
+
+    private <T> CompletableFuture<T> sendRequest(
+            Map<Long, CompletableFuture<T>> pending, LongFunction<List<CoordinatorEffect>> step) {
+        CompletableFuture<T> future = new CompletableFuture<>();
+        runStep(_ -> {
+            long requestId = controller.allocateId();
+            pending.put(requestId, future);
+            return step.apply(requestId);
+        });
+        return future;
+    }
+
+    private void performEffect(CoordinatorEffect effect, List<Runnable> completions) {
+        switch (effect) {
+            case CoordinatorEffect.SendToManager send ->
+                endpoint.send(NodeAddress.parse(send.address()), send.message());
+            case CoordinatorEffect.SendToWorker send ->
+                endpoint.send(NodeAddress.parse(send.address()), send.message());
+            case CoordinatorEffect.CatalogUpdated(Catalog updated) -> {
+                catalog = updated;
+                int coordinatorId = controller.getCoordinatorId();
+                completions.add(() -> registration.complete(coordinatorId));
+            }
+            case CoordinatorEffect.RequestCompleted completed -> {
+                CompletableFuture<Catalog> future = requireNonNull(pendingRequests.remove(completed.requestId()));
+                SqlError error = completed.error();
+                completions.add(
+                        error == null
+                                ? () -> future.complete(catalog)
+                                : () -> future.completeExceptionally(new SqlException(error)));
+            }
+            case CoordinatorEffect.ReadCompleted(long requestId, ReadResult result) -> {
+                CompletableFuture<ReadResult> future = requireNonNull(pendingReads.remove(requestId));
+                completions.add(() -> future.complete(result));
+            }
+            default -> queryEffects.accept(effect);
+        }
+    }
+}

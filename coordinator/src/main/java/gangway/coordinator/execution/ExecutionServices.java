@@ -1,0 +1,20 @@
+package gangway.coordinator.execution;
+
+import gangway.rpc.RpcEndpoint;
+import gangway.rpc.query.NodeTimer;
+import gangway.rpc.query.SpoolSpace;
+import java.util.Map;
+
+/**
+ * What the queries of one coordinator share.
+ *
+ * @param attempts the running attempts by grant index
+ */
+record ExecutionServices(
+        RpcEndpoint endpoint,
+        ControlPlane controlPlane,
+        WorkerDirectory workers,
+        RetainedResults retainedResults,
+        SpoolSpace spoolSpace,
+        NodeTimer timer,
+        Map<Long, Attempt> attempts) {}

@@ -1,0 +1,59 @@
+package gangway.coordinator.execution;
+
+import gangway.control.catalog.Catalog;
+import gangway.control.catalog.Team;
+import gangway.control.catalog.TeamSettings;
+import gangway.plan.DistributedPlan;
+import gangway.plan.ResourceVector;
+import gangway.planner.ExecutionTarget;
+import java.util.Arrays;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Holds the current plan of a query, and replaces it when it can no longer run. Not thread-safe. */
+final class PlanSelector {
+    private final QuerySpecification.DistributedWork work;
+    private final String team;
+    private final WorkerDirectory workers;
+    private @Nullable DistributedPlan plan;
+
+    PlanSelector(QuerySpecification.DistributedWork work, String team, WorkerDirectory workers) {
+        this.work = work;
+        this.team = team;
+        this.workers = workers;
+    }
+
+    DistributedPlan createPlan(Catalog catalog) {
+        // The managers refuse the ticket of a team that does not exist; this replica may merely lag.
+        Team definition = catalog.teams().get(team);
+        int teamLimit = (definition == null ? TeamSettings.DEFAULT : definition.settings()).threadLimit();
+        plan = work.planner()
+                .apply(new ExecutionTarget(
+                        catalog, Math.min(teamLimit, work.maxThreadsPerWorker()), workers.getSuspectedWorkers()));
+        return plan;
+    }
+
+    /** Returns the current plan if it can run on {@code catalog}, and otherwise a new one. */
+    DistributedPlan selectPlan(Catalog catalog) {
+        return plan != null && plan.isValid(catalog) && !usesUnavailableWorker(plan.vector(), catalog)
+                ? plan
+                : createPlan(catalog);
+    }
+
+    boolean usesUnavailableWorker(ResourceVector vector, Catalog catalog) {
+        Set<Integer> suspectedWorkers = workers.getSuspectedWorkers();
+        for (int workerIndex : vector.getWorkers()) {
+            if (!catalog.getWorker(workerIndex).isAlive() || suspectedWorkers.contains(workerIndex)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns whether {@code granted} has at least the threads of {@code needed} on every worker. */
+    static boolean fitsGrant(ResourceVector needed, ResourceVector granted) {
+        return needed.equals(granted)
+                || Arrays.stream(needed.getWorkers())
+                        .allMatch(worker -> needed.getThreads(worker) <= granted.getThreads(worker));
+    }
+}

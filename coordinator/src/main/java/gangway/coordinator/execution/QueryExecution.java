@@ -1,0 +1,348 @@
+package gangway.coordinator.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import gangway.columnar.Batch;
+import gangway.columnar.BatchEncoder;
+import gangway.columnar.SqlError;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.control.catalog.Catalog;
+import gangway.control.catalog.CatalogChange;
+import gangway.control.protocol.Outcome;
+import gangway.control.ticket.Grant;
+import gangway.plan.DistributedPlan;
+import gangway.plan.ResourceVector;
+import gangway.plan.node.PlanNode;
+import gangway.rpc.query.QueryFailure;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes one statement from its submission through any number of attempts to its end.
+ *
+ * <p>Its events run one at a time on a virtual thread, which exists only while there are events. They may block, and all
+ * mutable state is confined to them.
+ */
+final class QueryExecution implements Attempt.Listener {
+    private static final Logger LOG = LoggerFactory.getLogger(QueryExecution.class);
+    private static final SqlError TIMED_OUT =
+            new SqlError(SqlState.QUERY_CANCELED, "canceling statement due to statement timeout");
+    private static final SqlError PLAN_INVALID = new SqlError(
+            SqlState.SERIALIZATION_FAILURE, "the workers or tables of the plan changed while it was queued");
+
+    /** The delay before an attempt that can't avoid a suspected worker, so that a restart does not use up all attempts. */
+    private static final long RETRY_DELAY_MILLIS = 2_000;
+
+    private final ExecutionServices services;
+    private final ControlPlane controlPlane;
+    private final long queryId;
+    private final QuerySpecification specification;
+    private final Executor events;
+    private final Runnable onEnded;
+    private final QueryHandle handle;
+
+    /** Null for local work. */
+    private final @Nullable PlanSelector plans;
+
+    private @Nullable Attempt attempt;
+    private @Nullable SqlError cancellation;
+    private @Nullable Future<?> timeout;
+    private @Nullable Thread joinThread;
+    private long planDelayMillis;
+    private boolean isResultPublished;
+    private boolean isEnded;
+
+    QueryExecution(
+            ExecutionServices services,
+            long queryId,
+            QuerySpecification specification,
+            Executor events,
+            Runnable onEnded) {
+        this.services = services;
+        this.queryId = queryId;
+        this.specification = specification;
+        this.events = events;
+        this.onEnded = onEnded;
+        controlPlane = services.controlPlane();
+        plans = specification.work() instanceof QuerySpecification.DistributedWork work
+                ? new PlanSelector(work, specification.request().team(), services.workers())
+                : null;
+        handle = new QueryHandle(
+                controlPlane, specification.request().isDetached(), error -> enqueueEvent(() -> cancelQuery(error)));
+    }
+
+    QueryHandle getHandle() {
+        return handle;
+    }
+
+    /** Plans on the catalog replica, and returns the vector to request. */
+    ResourceVector planVector() {
+        return plans == null
+                ? ResourceVector.EMPTY
+                : plans.createPlan(specification.applyTransaction(controlPlane.getCatalog()))
+                        .vector();
+    }
+
+    void startTimeout() {
+        if (specification.timeoutMillis() > 0) {
+            enqueueEvent(() -> timeout = scheduleEvent(specification.timeoutMillis(), () -> cancelQuery(TIMED_OUT)));
+        }
+    }
+
+    /** Runs {@code event} on the calling thread, which serves the event queue. An exception ends the query. */
+    void runEvent(Runnable event) {
+        try {
+            if (!isEnded) {
+                event.run();
+            }
+        } catch (RuntimeException | StackOverflowError exception) {
+            if (!(exception instanceof SqlException)) {
+                LOG.error("Query {} failed", queryId, exception);
+            }
+            cancelQuery(SqlError.fromThrowable(exception));
+        }
+    }
+
+    void onPlanRequired() {
+        if (planDelayMillis > 0) {
+            var _ = scheduleEvent(planDelayMillis, this::onPlanRequired);
+            planDelayMillis = 0;
+        } else if (attempt == null) {
+            try {
+                ResourceVector vector = planVector();
+                controlPlane.runStep(controller -> controller.updatePlan(queryId, vector));
+            } catch (SqlException exception) {
+                controlPlane.runStep(controller -> controller.failPlan(queryId, exception.getError()));
+            }
+        }
+    }
+
+    void onGranted(Grant grant, Catalog committedCatalog) {
+        try {
+            if (specification.work() instanceof QuerySpecification.LocalWork work) {
+                runLocalWork(grant, work);
+                return;
+            }
+            Catalog catalog = specification.applyTransaction(committedCatalog);
+            DistributedPlan plan = requireNonNull(plans).selectPlan(catalog);
+            if (!PlanSelector.fitsGrant(plan.vector(), grant.vector())) {
+                releaseGrant(grant, List.of(), 0, new Outcome.Retry(plan.vector(), PLAN_INVALID));
+                return;
+            }
+            Attempt next = new Attempt(
+                    services,
+                    grant,
+                    plan,
+                    catalog,
+                    new ResultSpool(services.spoolSpace(), specification.retainsResult()),
+                    this);
+            next.start(specification.session(), specification.findInput());
+            attempt = next;
+        } catch (SqlException exception) {
+            // A shard without a readable replica may get one before the managers' planning deadline.
+            SqlError error = exception.getError();
+            releaseGrant(
+                    grant,
+                    List.of(),
+                    0,
+                    error.state() == SqlState.IO_ERROR ? new Outcome.Retry(null, error) : new Outcome.Failed(error));
+        }
+    }
+
+    /** Takes the answer from a ticket that runs elsewhere. */
+    void onJoined(long ticketId) {
+        handle.getTicketId().complete(ticketId);
+        discardInput(null);
+        if (specification.request().isDetached()) {
+            endQuery();
+            return;
+        }
+        joinThread = Thread.startVirtualThread(() -> {
+            try {
+                JoinedTicket.Answer answer = JoinedTicket.awaitAnswer(services, ticketId, specification);
+                events.execute(() -> {
+                    if (isEnded) {
+                        answer.spool().close();
+                    } else {
+                        retainResult(ticketId, answer.spool(), answer.write());
+                        handle.publishSuccess(answer.spool(), null, answer.write());
+                        endQuery();
+                    }
+                });
+            } catch (RuntimeException exception) {
+                handle.cancel(SqlError.fromThrowable(exception));
+            }
+        });
+    }
+
+    /** Ends the query with {@code error}. A running attempt first collects its workers' confirmations. */
+    void cancelQuery(SqlError error) {
+        if (attempt == null) {
+            controlPlane.runStep(controller -> controller.cancelQuery(queryId, error));
+            failQuery(error);
+        } else if (cancellation == null) {
+            cancellation = error;
+            attempt.fail(new QueryFailure(error));
+        }
+    }
+
+    @Override
+    public void onLargeResult(Attempt source) {
+        enqueueEvent(() -> {
+            if (source.equals(attempt) && !specification.request().isDetached()) {
+                isResultPublished = true;
+                handle.publishSpool(source.getSpool());
+            }
+        });
+    }
+
+    @Override
+    public void onAttemptEnded(Attempt source, Attempt.Result result) {
+        enqueueEvent(() -> finishAttempt(source, result));
+    }
+
+    private void finishAttempt(Attempt ended, Attempt.Result result) {
+        attempt = null;
+        Grant grant = ended.getGrant();
+        QueryStatistics statistics = new QueryStatistics(ended.getPlan(), ended.getCatalog(), result.reports());
+        QueryFailure failure = cancellation == null ? result.failure() : new QueryFailure(cancellation);
+        PlanNode.TableWrite writeNode = ended.getPlan().findWrite();
+        WriteResult write = null;
+        if (failure == null && writeNode != null) {
+            write = WriteResult.fromReports(
+                    writeNode.table(), grant.grantIndex(), ended.getCatalog(), result.reports());
+            failure = findConflict(write);
+        }
+        if (failure != null) {
+            if (!isResultPublished) {
+                ended.getSpool().close();
+            }
+            releaseGrant(grant, result.unconfirmedWorkers(), statistics.getCpuMillis(), chooseOutcome(grant, failure));
+            return;
+        }
+        retainResult(grant.ticketId(), ended.getSpool(), write);
+        releaseGrant(grant, List.of(), statistics.getCpuMillis(), new Outcome.Succeeded());
+        if (write != null && specification.request().isDetached()) {
+            // The commit, or its failure, ends the ticket.
+            var _ = controlPlane.commitTransaction(appendToTransaction(write), write.writeIds());
+            write = null;
+        }
+        handle.publishSuccess(ended.getSpool(), statistics, write);
+        endQuery();
+    }
+
+    /** Finds a write whose commit is already certain to fail, while it can still be repeated. */
+    private @Nullable QueryFailure findConflict(WriteResult write) {
+        try {
+            var _ = controlPlane.getCatalog().applyChanges(appendToTransaction(write));
+            return null;
+        } catch (SqlException exception) {
+            return QueryFailure.fromThrowable(exception);
+        }
+    }
+
+    private List<CatalogChange> appendToTransaction(WriteResult write) {
+        return Stream.concat(specification.transactionChanges().stream(), write.changes().stream())
+                .toList();
+    }
+
+    private Outcome chooseOutcome(Grant grant, QueryFailure failure) {
+        InputBuffer input = specification.findInput();
+        if (cancellation != null
+                || !failure.isRetryable()
+                || isResultPublished
+                || (input != null && !input.isReplayable())) {
+            return new Outcome.Failed(failure.error());
+        }
+        LOG.info(
+                "ticket_id={} attempt={} failed: {}",
+                grant.ticketId(),
+                grant.attempt(),
+                failure.error().message());
+        try {
+            ResourceVector vector = planVector();
+            if (!requireNonNull(plans).usesUnavailableWorker(vector, controlPlane.getCatalog())) {
+                return new Outcome.Retry(vector, failure.error());
+            }
+            planDelayMillis = RETRY_DELAY_MILLIS;
+            return new Outcome.Retry(null, failure.error());
+        } catch (SqlException exception) {
+            return new Outcome.Retry(null, exception.getError());
+        }
+    }
+
+    private void runLocalWork(Grant grant, QuerySpecification.LocalWork work) {
+        List<Batch> batches = work.body().get();
+        BatchEncoder encoder = new BatchEncoder();
+        ResultSpool spool = new ResultSpool(services.spoolSpace(), specification.retainsResult());
+        // Local results are small, so they stay in memory if they can't be spilled.
+        var _ = spool.appendPages(
+                batches.stream().map(encoder::encodeBatch).toList(),
+                batches.stream().mapToLong(Batch::rowCount).sum());
+        retainResult(grant.ticketId(), spool, null);
+        releaseGrant(grant, List.of(), 0, new Outcome.Succeeded());
+        handle.publishSuccess(spool, null, null);
+        endQuery();
+    }
+
+    /** Must precede the release, because a client may ask for the result as soon as the ticket has succeeded. */
+    private void retainResult(long ticketId, ResultSpool spool, @Nullable WriteResult write) {
+        if (specification.retainsResult()) {
+            services.retainedResults()
+                    .retainResult(
+                            ticketId,
+                            specification.columns(),
+                            write == null ? spool.getRowCount() : write.rowCount(),
+                            spool);
+        }
+    }
+
+    private void releaseGrant(Grant grant, List<Integer> unconfirmedWorkers, long cpuMillis, Outcome outcome) {
+        controlPlane.runStep(controller ->
+                controller.releaseGrant(queryId, grant.grantIndex(), unconfirmedWorkers, cpuMillis, outcome));
+        if (outcome instanceof Outcome.Failed(SqlError error)) {
+            failQuery(error);
+        }
+    }
+
+    private void failQuery(SqlError error) {
+        if (!isEnded) {
+            discardInput(error);
+            handle.publishFailure(error);
+            endQuery();
+        }
+    }
+
+    private void discardInput(@Nullable SqlError error) {
+        InputBuffer input = specification.findInput();
+        if (input != null) {
+            input.discardInput(error);
+        }
+    }
+
+    private void endQuery() {
+        isEnded = true;
+        if (timeout != null) {
+            timeout.cancel(false);
+        }
+        if (joinThread != null) {
+            joinThread.interrupt();
+        }
+        onEnded.run();
+    }
+
+    private void enqueueEvent(Runnable event) {
+        events.execute(() -> runEvent(event));
+    }
+
+    private Future<?> scheduleEvent(long delayMillis, Runnable event) {
+        return services.timer().scheduleOnce(Duration.ofMillis(delayMillis), () -> enqueueEvent(event));
+    }
+}

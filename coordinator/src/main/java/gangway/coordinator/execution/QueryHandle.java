@@ -1,0 +1,176 @@
+package gangway.coordinator.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import gangway.columnar.Batch;
+import gangway.columnar.BatchDecoder;
+import gangway.columnar.SqlError;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.control.ticket.QueueStatus;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The client's side of a submitted statement. One thread waits, reads and closes; any thread may {@link #cancel}. A
+ * method that waits throws {@link SqlException} if the statement fails or the thread is interrupted.
+ *
+ * <p>The handle of a detached statement only gives the ticket id, and need not be closed.
+ */
+public final class QueryHandle implements AutoCloseable {
+    private static final SqlError ABANDONED =
+            new SqlError(SqlState.QUERY_CANCELED, "the client no longer waits for the statement");
+
+    /** The reason for which a ticket has to wait. */
+    public record QueueNotice(long ticketId, QueueStatus status) {}
+
+    private final ControlPlane controlPlane;
+
+    private final Consumer<SqlError> canceller;
+    private final CompletableFuture<Long> ticketId = new CompletableFuture<>();
+    private @Nullable QueueNotice notice;
+    private @Nullable ResultSpool spool;
+    private @Nullable QueryStatistics statistics;
+    private @Nullable WriteResult write;
+    private @Nullable SqlError failure;
+    private boolean isEnded;
+    private boolean isClosed;
+
+    // Confined to the reading thread.
+    private final BatchDecoder decoder = new BatchDecoder();
+    private int nextPageIndex;
+
+    QueryHandle(ControlPlane controlPlane, boolean isDetached, Consumer<SqlError> canceller) {
+        this.controlPlane = controlPlane;
+        isClosed = isDetached;
+        this.canceller = canceller;
+    }
+
+    /** Completes once the ticket is committed, or fails with the {@link SqlException} that refused it. */
+    public CompletableFuture<Long> getTicketId() {
+        return ticketId;
+    }
+
+    /** Waits until rows can be read or the statement has succeeded. Calls {@code onQueued} on this thread. */
+    public void awaitResult(Consumer<QueueNotice> onQueued) {
+        for (QueueNotice next = awaitNoticeOrResult(); next != null; next = awaitNoticeOrResult()) {
+            onQueued.accept(next);
+        }
+    }
+
+    /** Waits for the next batch, which is valid until the next call. Returns null only after a complete result. */
+    public @Nullable Batch readBatch() {
+        awaitResult(_ -> {});
+        byte[] page = requireNonNull(spool).readPage(nextPageIndex);
+        if (page == null) {
+            return null;
+        }
+        nextPageIndex++;
+        return decoder.decodeBatch(page);
+    }
+
+    /** Waits until a write has succeeded, and transfers it to the caller. Calls {@code onQueued} on this thread. */
+    public WriteResult awaitWrite(Consumer<QueueNotice> onQueued) {
+        awaitResult(onQueued);
+        return requireNonNull(takeWrite(), "the statement has no write to transfer");
+    }
+
+    /** Returns the measurements after the last batch or the write; null if the statement joined another ticket. */
+    public synchronized @Nullable QueryStatistics getStatistics() {
+        return statistics;
+    }
+
+    /** Ends the statement with {@code error}, unless it has ended. Does not block. */
+    public void cancel(SqlError error) {
+        canceller.accept(error);
+    }
+
+    /** Cancels an unfinished statement, frees the result, and aborts a write that was not transferred. */
+    @Override
+    public void close() {
+        boolean hasEnded;
+        synchronized (this) {
+            if (isClosed) {
+                return;
+            }
+            isClosed = true;
+            hasEnded = isEnded;
+        }
+        if (hasEnded) {
+            releaseResources();
+        } else {
+            cancel(ABANDONED);
+        }
+    }
+
+    synchronized void publishNotice(QueueNotice newNotice) {
+        notice = newNotice;
+        notifyAll();
+    }
+
+    /** Lets the client read from {@code result} before it is complete. */
+    synchronized void publishSpool(ResultSpool result) {
+        spool = result;
+        notifyAll();
+    }
+
+    void publishSuccess(
+            ResultSpool result, @Nullable QueryStatistics measurements, @Nullable WriteResult pendingWrite) {
+        synchronized (this) {
+            statistics = measurements;
+            write = pendingWrite;
+            isEnded = true;
+            result.markComplete();
+            publishSpool(result);
+        }
+        releaseResources();
+    }
+
+    void publishFailure(SqlError error) {
+        ticketId.completeExceptionally(new SqlException(error));
+        synchronized (this) {
+            failure = error;
+            isEnded = true;
+            if (spool != null) {
+                spool.markFailed(error);
+            }
+            notifyAll();
+        }
+        releaseResources();
+    }
+
+    private synchronized @Nullable QueueNotice awaitNoticeOrResult() {
+        Blocking.waitUntil(this, () -> notice != null || spool != null || failure != null);
+        QueueNotice next = notice;
+        notice = null;
+        if (next == null && failure != null) {
+            throw new SqlException(failure);
+        }
+        return next;
+    }
+
+    private synchronized @Nullable WriteResult takeWrite() {
+        WriteResult taken = write;
+        write = null;
+        return taken;
+    }
+
+    /** Frees what an ended statement holds, if the handle is closed. */
+    private void releaseResources() {
+        synchronized (this) {
+            if (!isClosed) {
+                return;
+            }
+            if (spool != null) {
+                spool.close();
+                spool = null;
+                failure = ABANDONED;
+            }
+        }
+        WriteResult abandoned = takeWrite();
+        if (abandoned != null) {
+            controlPlane.abortWrites(abandoned.writeIds(), ABANDONED);
+        }
+    }
+}

@@ -1,0 +1,208 @@
+package gangway.coordinator.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.util.concurrent.MoreExecutors;
+import gangway.columnar.SqlError;
+import gangway.control.catalog.Catalog;
+import gangway.control.catalog.Worker;
+import gangway.control.coordinator.CoordinatorEffect;
+import gangway.control.protocol.CoordinatorMessage;
+import gangway.control.protocol.Timeouts;
+import gangway.control.ticket.Grant;
+import gangway.control.ticket.QueryRequest;
+import gangway.control.ticket.QueueStatus;
+import gangway.control.ticket.Ticket;
+import gangway.plan.ResourceVector;
+import gangway.rpc.RpcEndpoint;
+import gangway.rpc.node.NodeConfig;
+import gangway.rpc.query.KeepAlive;
+import gangway.rpc.query.NodeTimer;
+import gangway.rpc.query.QueryReport;
+import gangway.rpc.query.SilenceDetector;
+import gangway.rpc.query.SpoolSpace;
+import gangway.rpc.query.StreamMessage;
+import gangway.rpc.query.WorkerStatus;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the statements of one coordinator under tickets, and routes messages and timer ticks to them. Thread-safe. */
+public final class QueryService implements AutoCloseable {
+    /** A query's event queue. An adopted query has events before its statement is analyzed. */
+    private static final class Mailbox {
+        final Executor events = MoreExecutors.newSequentialExecutor(Thread::startVirtualThread);
+        volatile @Nullable QueryExecution execution;
+    }
+
+    private final ExecutionServices services;
+    private final Map<Long, Mailbox> mailboxesByQueryId = new ConcurrentHashMap<>();
+    private final Map<Long, Attempt> attempts = new ConcurrentHashMap<>();
+    private final NodeTimer timer = new NodeTimer("coordinator-timer");
+    private volatile @Nullable Function<QueryRequest, QuerySpecification> detachedAnalyzer;
+
+    /** Registers the message handlers with {@code endpoint}, which the caller starts afterwards. */
+    public QueryService(NodeConfig config, RpcEndpoint endpoint) throws IOException {
+        SpoolSpace spoolSpace = SpoolSpace.create(
+                config.dataDirectory().resolve("spool"), Runtime.getRuntime().maxMemory() / 4);
+        ControlPlane controlPlane = new ControlPlane(config, endpoint, this::routeEffect);
+        RetainedResults retainedResults = new RetainedResults(endpoint, spoolSpace);
+        WorkerDirectory workers = new WorkerDirectory(endpoint, controlPlane::getCatalog);
+        services = new ExecutionServices(endpoint, controlPlane, workers, retainedResults, spoolSpace, timer, attempts);
+
+        endpoint.onMessage(CoordinatorMessage.class, controlPlane::onMessage);
+        endpoint.onMessage(
+                QueryReport.class,
+                (_, report) -> routeToAttempt(report.grantIndex(), attempt -> attempt.onReport(report)));
+        endpoint.onMessage(
+                StreamMessage.class,
+                (_, message) ->
+                        routeToAttempt(message.streamId().grantIndex(), attempt -> attempt.onStreamMessage(message)));
+        endpoint.onMessage(KeepAlive.class, (_, keepAlive) -> {
+            for (long grantIndex : keepAlive.grantIndexes()) {
+                routeToAttempt(grantIndex, attempt -> attempt.onKeepAlive(keepAlive.workerIndex()));
+            }
+        });
+        endpoint.onBlockingRequest(RetainedResults.ReadChunk.class, (_, request) -> retainedResults.readChunk(request));
+        endpoint.onConnectionLost(address -> notifyAttempts(attempt -> attempt.onConnectionLost(address)));
+    }
+
+    /**
+     * Starts to register with the managers; see {@link ControlPlane#getRegistration}.
+     *
+     * @param analyzer prepares a detached request, submitted here or adopted. It may block and throw {@link SqlException}.
+     */
+    public void start(Function<QueryRequest, QuerySpecification> analyzer) {
+        detachedAnalyzer = analyzer;
+        timer.schedulePeriodic(Duration.ofMillis(Timeouts.TICK_INTERVAL_MILLIS), services.controlPlane()::onTick);
+        timer.schedulePeriodic(SilenceDetector.TICK_INTERVAL, () -> {
+            attempts.values().forEach(Attempt::onTick);
+            services.workers().checkProbes();
+            services.retainedResults().dropExpiredResults();
+        });
+    }
+
+    public ControlPlane getControlPlane() {
+        return services.controlPlane();
+    }
+
+    /** Plans on the calling thread and requests a ticket. Throws {@link SqlException} if there is no plan. */
+    public QueryHandle submitQuery(QuerySpecification specification) {
+        long queryId = services.controlPlane().allocateQueryId();
+        Mailbox mailbox = new Mailbox();
+        QueryExecution execution = createExecution(queryId, specification, mailbox);
+        ResourceVector vector = execution.planVector();
+        mailboxesByQueryId.put(queryId, mailbox);
+        services.controlPlane().runStep(controller -> controller.submitQuery(queryId, specification.request(), vector));
+        execution.startTimeout();
+        return execution.getHandle();
+    }
+
+    /** Analyzes and plans a detached request on the calling thread. The future has the id of its committed ticket. */
+    public CompletableFuture<Long> submitDetached(QueryRequest request) {
+        return submitQuery(requireNonNull(detachedAnalyzer).apply(request)).getTicketId();
+    }
+
+    /** Opens the retained result of a succeeded ticket of any coordinator. Blocks; returns null if it is gone. */
+    public @Nullable TicketResult openResult(Ticket ticket) {
+        return services.retainedResults().openResult(ticket);
+    }
+
+    /** Asks a worker for its own counters. The future fails if the worker does not answer within 2 s. */
+    public CompletableFuture<WorkerStatus> fetchWorkerStatus(Worker worker) {
+        return services.workers().fetchStatus(worker);
+    }
+
+    /** Returns the number of this coordinator's queued and running statements. */
+    public int getQueryCount() {
+        return mailboxesByQueryId.size();
+    }
+
+    /** Returns the memory and disk space that results occupy. */
+    public long getSpooledBytes() {
+        return services.spoolSpace().memory().getReservedBytes()
+                + services.spoolSpace().disk().getReservedBytes();
+    }
+
+    /** Stops renewing the lease. The managers then hand the queued detached tickets to another coordinator. */
+    @Override
+    public void close() {
+        timer.close();
+    }
+
+    private QueryExecution createExecution(long queryId, QuerySpecification specification, Mailbox mailbox) {
+        QueryExecution execution = new QueryExecution(
+                services, queryId, specification, mailbox.events, () -> mailboxesByQueryId.remove(queryId));
+        mailbox.execution = execution;
+        return execution;
+    }
+
+    private void routeEffect(CoordinatorEffect effect) {
+        switch (effect) {
+            case CoordinatorEffect.TicketAccepted(long queryId, long ticketId) ->
+                routeToQuery(queryId, query -> query.getHandle().getTicketId().complete(ticketId));
+            case CoordinatorEffect.TicketQueued(long queryId, long ticketId, QueueStatus status) ->
+                routeToQuery(
+                        queryId,
+                        query -> query.getHandle().publishNotice(new QueryHandle.QueueNotice(ticketId, status)));
+            case CoordinatorEffect.TicketJoined(long queryId, long ticketId) ->
+                routeToQuery(queryId, query -> query.onJoined(ticketId));
+            case CoordinatorEffect.PlanRequired(long queryId) -> routeToQuery(queryId, QueryExecution::onPlanRequired);
+            case CoordinatorEffect.TicketGranted(long queryId, Grant grant, Catalog catalog) ->
+                routeToQuery(queryId, query -> query.onGranted(grant, catalog));
+            case CoordinatorEffect.QueryEnded(long queryId, SqlError error) ->
+                routeToQuery(queryId, query -> query.cancelQuery(error));
+            case CoordinatorEffect.TicketAdopted adopted -> adoptTicket(adopted.queryId(), adopted.request());
+            case CoordinatorEffect.WorkerLost(int workerIndex) ->
+                notifyAttempts(attempt -> attempt.onWorkerLost(workerIndex));
+            default -> throw new IllegalArgumentException("effect does not concern a query: " + effect);
+        }
+    }
+
+    private void adoptTicket(long queryId, QueryRequest request) {
+        Mailbox mailbox = new Mailbox();
+        mailboxesByQueryId.put(queryId, mailbox);
+        mailbox.events.execute(() -> {
+            try {
+                createExecution(queryId, requireNonNull(detachedAnalyzer).apply(request), mailbox)
+                        .startTimeout();
+            } catch (RuntimeException exception) {
+                mailboxesByQueryId.remove(queryId);
+                services.controlPlane()
+                        .runStep(controller -> controller.cancelQuery(queryId, SqlError.fromThrowable(exception)));
+            }
+        });
+    }
+
+    private void routeToQuery(long queryId, Consumer<QueryExecution> event) {
+        Mailbox mailbox = mailboxesByQueryId.get(queryId);
+        if (mailbox != null) {
+            mailbox.events.execute(() -> {
+                QueryExecution execution = mailbox.execution;
+                if (execution != null) {
+                    execution.runEvent(() -> event.accept(execution));
+                }
+            });
+        }
+    }
+
+    private void routeToAttempt(long grantIndex, Consumer<Attempt> event) {
+        Attempt attempt = attempts.get(grantIndex);
+        if (attempt != null) {
+            event.accept(attempt);
+        }
+    }
+
+    /** Notifies the attempts that are running now, from another thread, because the caller may hold a lock. */
+    private void notifyAttempts(Consumer<Attempt> event) {
+        List<Attempt> running = List.copyOf(attempts.values());
+        Thread.startVirtualThread(() -> running.forEach(event));
+    }
+}

@@ -1,0 +1,67 @@
+package gangway.coordinator.execution;
+
+import gangway.columnar.Batch;
+import gangway.control.catalog.Catalog;
+import gangway.control.catalog.CatalogChange;
+import gangway.control.ticket.QueryRequest;
+import gangway.expression.SessionValues;
+import gangway.plan.DistributedPlan;
+import gangway.planner.ExecutionTarget;
+import gangway.planner.OutputColumn;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A statement to run under a ticket.
+ *
+ * @param columns the result columns; none for a write
+ * @param transactionChanges the transaction's uncommitted changes, which the statement sees on top of the grant's catalog.
+ *     A detached write commits them together with its rows.
+ * @param timeoutMillis the {@code statement_timeout}, or 0 for none
+ */
+public record QuerySpecification(
+        QueryRequest request,
+        SessionValues session,
+        List<OutputColumn> columns,
+        List<CatalogChange> transactionChanges,
+        long timeoutMillis,
+        Work work) {
+
+    public QuerySpecification {
+        transactionChanges = List.copyOf(transactionChanges);
+    }
+
+    /** What runs once the ticket is granted. */
+    public sealed interface Work {}
+
+    /**
+     * Work on workers.
+     *
+     * @param planner is called for the first plan and for each new one, and may block
+     * @param maxThreadsPerWorker the session's bound, or {@code Integer.MAX_VALUE}; the team's limit applies as well
+     * @param input the rows of the plan's {@code ClientInput}, if it has one
+     */
+    public record DistributedWork(
+            Function<ExecutionTarget, DistributedPlan> planner,
+            int maxThreadsPerWorker,
+            @Nullable InputBuffer input) implements Work {}
+
+    /** Work on the coordinator, which has a ticket with an empty vector only because it is detached. It may block. */
+    public record LocalWork(Supplier<List<Batch>> body) implements Work {}
+
+    Catalog applyTransaction(Catalog catalog) {
+        return transactionChanges.isEmpty() ? catalog : catalog.applyChanges(transactionChanges);
+    }
+
+    /** Returns whether other connections and coordinators can ask for the result. */
+    boolean retainsResult() {
+        return request.isDetached() || request.requestId() != null;
+    }
+
+    @Nullable
+    InputBuffer findInput() {
+        return work instanceof DistributedWork distributed ? distributed.input() : null;
+    }
+}

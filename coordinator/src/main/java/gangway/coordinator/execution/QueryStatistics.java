@@ -1,0 +1,69 @@
+package gangway.coordinator.execution;
+
+import gangway.control.catalog.Catalog;
+import gangway.plan.DistributedPlan;
+import gangway.rpc.query.QueryReport;
+import gangway.rpc.query.TaskReport;
+import java.util.List;
+import java.util.Locale;
+import java.util.LongSummaryStatistics;
+
+/** The measurements of a successful attempt, for {@code EXPLAIN ANALYZE}. */
+public record QueryStatistics(DistributedPlan plan, Catalog catalog, List<QueryReport> reports) {
+    private static final double NANOS_PER_MILLI = 1e6;
+
+    /** Returns lines on the rows, time, spill and skew of a stage. Skew is the greatest task's CPU time over the mean. */
+    public List<String> describeStage(int stageId) {
+        List<TaskReport> tasks = reports.stream()
+                .flatMap(report -> report.tasks().stream())
+                .filter(task -> task.stageId() == stageId)
+                .toList();
+        LongSummaryStatistics cpuNanos =
+                tasks.stream().mapToLong(TaskReport::cpuNanos).summaryStatistics();
+        return List.of(
+                "Rows: scanned=%s output=%s, bytes: output=%s spilled=%s"
+                        .formatted(
+                                tasks.stream()
+                                        .mapToLong(TaskReport::scannedRowCount)
+                                        .sum(),
+                                tasks.stream()
+                                        .mapToLong(TaskReport::outputRowCount)
+                                        .sum(),
+                                tasks.stream()
+                                        .mapToLong(TaskReport::outputBytes)
+                                        .sum(),
+                                tasks.stream()
+                                        .mapToLong(TaskReport::spilledBytes)
+                                        .sum()),
+                String.format(
+                        Locale.ROOT,
+                        "Time: elapsed=%.3f ms cpu=%.3f ms skew=%.2f, drivers=%d",
+                        tasks.stream().mapToLong(TaskReport::elapsedNanos).max().orElse(0) / NANOS_PER_MILLI,
+                        cpuNanos.getSum() / NANOS_PER_MILLI,
+                        cpuNanos.getMax() / Math.max(1, cpuNanos.getAverage()),
+                        tasks.stream().mapToInt(TaskReport::driverCount).sum()));
+    }
+
+    /** Returns a line that compares the resource vector with the real peak of drivers. */
+    public String describeThreads() {
+        return "Threads: reserved=%s peak=%s, per worker: reserved=%s peak=%s"
+                .formatted(
+                        plan.vector().getTotalThreads(),
+                        reports.stream().mapToInt(QueryReport::peakThreadCount).sum(),
+                        plan.vector().getMaxThreads(),
+                        reports.stream()
+                                .mapToInt(QueryReport::peakThreadCount)
+                                .max()
+                                .orElse(0));
+    }
+
+    long getCpuMillis() {
+        long cpuNanos = 0;
+        for (QueryReport report : reports) {
+            for (TaskReport task : report.tasks()) {
+                cpuNanos += task.cpuNanos();
+            }
+        }
+        return Math.round(cpuNanos / NANOS_PER_MILLI);
+    }
+}

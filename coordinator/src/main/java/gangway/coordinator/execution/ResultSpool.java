@@ -1,0 +1,86 @@
+package gangway.coordinator.execution;
+
+import gangway.columnar.SqlError;
+import gangway.columnar.SqlException;
+import gangway.rpc.query.PageStore;
+import gangway.rpc.query.SpoolSpace;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The result pages of one attempt, in arrival order. Producers never wait for its readers. Thread-safe. */
+final class ResultSpool implements AutoCloseable {
+    private final PageStore store;
+    private final List<PageStore.StoredPage> pages = new ArrayList<>();
+    private final boolean isShared;
+    private int referenceCount = 1;
+    private long rowCount;
+    private long byteCount;
+    private boolean isComplete;
+    private @Nullable SqlError failure;
+
+    ResultSpool(SpoolSpace space, boolean isShared) {
+        this.isShared = isShared;
+        store = new PageStore(space);
+    }
+
+    /** Appends without blocking. The future completes when the pages are within the node's quotas. */
+    synchronized CompletableFuture<?> appendPages(List<byte[]> newPages, long newRowCount) {
+        rowCount += newRowCount;
+        newPages.forEach(page -> byteCount += page.length);
+        notifyAll();
+        return store.addPages(newPages, pages);
+    }
+
+    synchronized void markComplete() {
+        isComplete = true;
+        notifyAll();
+    }
+
+    /** Makes every later read throw {@code error}. */
+    synchronized void markFailed(SqlError error) {
+        failure = error;
+        notifyAll();
+    }
+
+    synchronized long getRowCount() {
+        return rowCount;
+    }
+
+    synchronized long getByteCount() {
+        return byteCount;
+    }
+
+    /** Waits for a page; returns null if the complete result has none. Unless shared, a page can be read only once. */
+    byte @Nullable [] readPage(int pageIndex) {
+        PageStore.StoredPage page;
+        synchronized (this) {
+            Blocking.waitUntil(this, () -> failure != null || isComplete || pageIndex < pages.size());
+            if (failure != null) {
+                throw new SqlException(failure);
+            }
+            if (pageIndex >= pages.size()) {
+                return null;
+            }
+            page = pages.get(pageIndex);
+        }
+        byte[] bytes = store.readPage(page);
+        if (!isShared) {
+            store.releasePage(page);
+        }
+        return bytes;
+    }
+
+    /** Adds an owner, who must also call {@link #close}. */
+    synchronized void addReference() {
+        referenceCount++;
+    }
+
+    @Override
+    public synchronized void close() {
+        if (--referenceCount == 0) {
+            store.close();
+        }
+    }
+}

@@ -1,0 +1,169 @@
+package gangway.coordinator.execution;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.primitives.Ints;
+import gangway.control.catalog.Catalog;
+import gangway.control.catalog.Replica;
+import gangway.control.catalog.Shard;
+import gangway.control.catalog.Table;
+import gangway.control.ticket.Grant;
+import gangway.control.ticket.WorkerGrant;
+import gangway.expression.SessionValues;
+import gangway.plan.DistributedPlan;
+import gangway.plan.ScanAssignment;
+import gangway.plan.Stage;
+import gangway.plan.Task;
+import gangway.plan.node.PlanNode;
+import gangway.plan.node.PlanNodes;
+import gangway.rpc.query.QueryMessage.StartQuery;
+import gangway.rpc.query.SharedPlan;
+import gangway.rpc.query.StreamId;
+import gangway.rpc.query.TaskAssignment;
+import gangway.transport.NodeAddress;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Binds a plan to the catalog version of its grant, and divides it into one start message per worker. */
+final class StartMessages {
+    private static final long TASK_WINDOW_BYTES = 2 << 20;
+    private static final long MIN_WINDOW_BYTES = 32 << 10;
+    private static final long MAX_WINDOW_BYTES = 1 << 20;
+    private static final int[] COORDINATOR = {StreamId.COORDINATOR};
+
+    /** The initial credit of the stream of client input. */
+    static final long INPUT_WINDOW_BYTES = 4 << 20;
+
+    private final DistributedPlan plan;
+    private final Catalog catalog;
+    private final List<List<TaskAssignment.Exchange>> inputsByStage = new ArrayList<>();
+    private final List<TaskAssignment.Exchange> outputsByStage = new ArrayList<>();
+
+    StartMessages(DistributedPlan plan, Catalog catalog) {
+        this.plan = plan;
+        this.catalog = catalog;
+        plan.stages().forEach(_ -> inputsByStage.add(new ArrayList<>()));
+        plan.stages().forEach(this::addExchange);
+        Stage inputStage = findInputStage();
+        if (inputStage != null) {
+            inputsByStage
+                    .get(inputStage.id())
+                    .add(new TaskAssignment.Exchange(StreamId.CLIENT_INPUT, COORDINATOR, INPUT_WINDOW_BYTES, false));
+        }
+    }
+
+    long getResultWindowBytes() {
+        return outputsByStage.getLast().windowBytes();
+    }
+
+    /** Returns the stage that reads the client's rows, if there is one. */
+    @Nullable
+    Stage findInputStage() {
+        if (plan.findWrite() == null) {
+            return null;
+        }
+        return plan.stages().stream()
+                .filter(stage -> !PlanNodes.findNodes(stage.root(), PlanNode.ClientInput.class)
+                        .isEmpty())
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Returns a message for each worker of {@code grant} that has a task. */
+    List<StartQuery> createMessages(Grant grant, SessionValues session, WorkerDirectory workers) {
+        Map<Integer, List<TaskAssignment>> tasksByWorker = new HashMap<>();
+        for (Task task : plan.tasks()) {
+            tasksByWorker.computeIfAbsent(task.worker(), _ -> new ArrayList<>()).add(bindTask(task));
+        }
+        byte[] encodedPlan = SharedPlan.CODEC.encode(new SharedPlan(plan.stages(), session));
+        List<StartQuery> messages = new ArrayList<>(tasksByWorker.size());
+        for (WorkerGrant workerGrant : grant.splitByWorker()) {
+            List<TaskAssignment> tasks = tasksByWorker.get(workerGrant.workerIndex());
+            if (tasks != null) {
+                messages.add(new StartQuery(workerGrant, encodedPlan, tasks, collectPeerAddresses(tasks, workers)));
+            }
+        }
+        checkState(messages.size() == tasksByWorker.size(), "%s lacks a worker of the plan", grant.vector());
+        return messages;
+    }
+
+    private void addExchange(Stage producer) {
+        boolean isRoot = producer.consumerStageId() == Stage.COORDINATOR;
+        Stage consumer = isRoot ? producer : plan.stages().get(producer.consumerStageId());
+        int[] consumers = isRoot ? COORDINATOR : consumer.workers();
+        int streamCount = Math.max(producer.workers().length, consumers.length);
+        long windowBytes = Math.clamp(TASK_WINDOW_BYTES / streamCount, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+        boolean crossesPhases = consumer.phase() != producer.phase();
+        outputsByStage.add(new TaskAssignment.Exchange(producer.id(), consumers, windowBytes, crossesPhases));
+        if (!isRoot) {
+            inputsByStage
+                    .get(consumer.id())
+                    .add(new TaskAssignment.Exchange(producer.id(), producer.workers(), windowBytes, crossesPhases));
+        }
+    }
+
+    private TaskAssignment bindTask(Task task) {
+        List<TaskAssignment.ShardScan> scans = new ArrayList<>(task.scans().size());
+        for (ScanAssignment scan : task.scans()) {
+            Table table = catalog.getTable(scan.tableId());
+            List<long[]> writeIds = new ArrayList<>(scan.shards().length);
+            for (int shard : scan.shards()) {
+                writeIds.add(table.shards().get(shard).getWriteIds());
+            }
+            scans.add(new TaskAssignment.ShardScan(scan.scanId(), scan.shards(), writeIds));
+        }
+        Stage stage = plan.stages().get(task.stageId());
+        return new TaskAssignment(
+                stage.id(),
+                stage.phase(),
+                task.threadCount(),
+                inputsByStage.get(stage.id()),
+                outputsByStage.get(stage.id()),
+                scans,
+                stage.root() instanceof PlanNode.TableWrite write
+                        ? findOtherReplicas(write.table().id(), task.worker())
+                        : Map.of());
+    }
+
+    /** Includes replicas that are not in sync, so that they do not fall further behind while they are repaired. */
+    private Map<Integer, int[]> findOtherReplicas(long tableId, int writerIndex) {
+        Map<Integer, int[]> replicasByShard = new HashMap<>();
+        List<Shard> shards = catalog.getTable(tableId).shards();
+        for (int shard = 0; shard < shards.size(); shard++) {
+            int[] replicas = shards.get(shard).replicas().stream()
+                    .mapToInt(Replica::workerIndex)
+                    .toArray();
+            if (Ints.contains(replicas, writerIndex)) {
+                replicasByShard.put(
+                        shard,
+                        Arrays.stream(replicas)
+                                .filter(workerIndex -> workerIndex != writerIndex
+                                        && catalog.getWorker(workerIndex).isAlive())
+                                .toArray());
+            }
+        }
+        return replicasByShard;
+    }
+
+    private Map<Integer, NodeAddress> collectPeerAddresses(List<TaskAssignment> tasks, WorkerDirectory workers) {
+        List<int[]> peerGroups = new ArrayList<>();
+        for (TaskAssignment task : tasks) {
+            peerGroups.add(task.output().peerIndexes());
+            task.inputs().forEach(input -> peerGroups.add(input.peerIndexes()));
+            peerGroups.addAll(task.replicasByShard().values());
+        }
+        Map<Integer, NodeAddress> addresses = new HashMap<>();
+        for (int[] peerIndexes : peerGroups) {
+            for (int peerIndex : peerIndexes) {
+                if (peerIndex != StreamId.COORDINATOR) {
+                    addresses.computeIfAbsent(peerIndex, index -> workers.getAddress(catalog.getWorker(index)));
+                }
+            }
+        }
+        return addresses;
+    }
+}

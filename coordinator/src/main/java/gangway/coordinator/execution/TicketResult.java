@@ -1,0 +1,46 @@
+package gangway.coordinator.execution;
+
+import gangway.columnar.Batch;
+import gangway.columnar.BatchDecoder;
+import gangway.planner.OutputColumn;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a retained result from the coordinator that holds it. It needs no closing. Not thread-safe. */
+public final class TicketResult {
+    private final IntFunction<RetainedResults.Chunk> fetchChunk;
+    private final BatchDecoder decoder = new BatchDecoder();
+    private RetainedResults.Chunk chunk;
+    private Iterator<byte[]> pages;
+    private int nextPageIndex;
+
+    TicketResult(IntFunction<RetainedResults.Chunk> fetchChunk) {
+        this.fetchChunk = fetchChunk;
+        chunk = fetchChunk.apply(0);
+        pages = chunk.pages().iterator();
+    }
+
+    public List<OutputColumn> getColumns() {
+        return chunk.columns();
+    }
+
+    /** Returns the number of result rows, or of the rows that a write affected. */
+    public long getRowCount() {
+        return chunk.rowCount();
+    }
+
+    /** Returns the next batch, valid until the next call, or null at the end. Throws if the rest can't be read. */
+    public @Nullable Batch readBatch() {
+        while (!pages.hasNext()) {
+            if (chunk.isLast()) {
+                return null;
+            }
+            chunk = fetchChunk.apply(nextPageIndex);
+            pages = chunk.pages().iterator();
+        }
+        nextPageIndex++;
+        return decoder.decodeBatch(pages.next());
+    }
+}

@@ -1,0 +1,56 @@
+package gangway.coordinator.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gangway.plan.DistributedPlan;
+import gangway.plan.ResourceVector;
+import gangway.plan.ScanAssignment;
+import gangway.plan.Task;
+import gangway.rpc.query.InboundStream;
+import gangway.rpc.query.QueryFailure;
+import gangway.rpc.query.QueryReport;
+import gangway.rpc.query.StreamId;
+import gangway.rpc.query.TaskReport;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class CompletenessCheckTest {
+    private static final ScanAssignment PLANNED_SCAN = new ScanAssignment(0, 1, new int[] {2, 5});
+    private static final DistributedPlan PLAN = new DistributedPlan(
+            List.of(), List.of(new Task(0, 0, 1, List.of(PLANNED_SCAN))), ResourceVector.of(1), List.of(), List.of());
+
+    @Test
+    void acceptsOnlyExactlyOneReadOfPlannedShards() {
+        assertThat(checkScans(PLANNED_SCAN)).isNull();
+        assertThat(checkScans()).isNotNull();
+        assertThat(checkScans(PLANNED_SCAN, PLANNED_SCAN)).isNotNull();
+        assertThat(checkScans(new ScanAssignment(0, 1, new int[] {2}))).isNotNull();
+    }
+
+    @Test
+    void refusesMissingTask() {
+        assertThat(CompletenessCheck.findViolation(PLAN, List.of(), List.of())
+                        .error()
+                        .message())
+                .contains("stage 0 on worker 0");
+    }
+
+    @Test
+    void refusesResultWithoutEndMarker() {
+        InboundStream stream = new InboundStream(new StreamId(7, 0, 0, StreamId.COORDINATOR), 100, (_, _) -> {});
+
+        assertThat(CompletenessCheck.findViolation(PLAN, createReports(PLANNED_SCAN), List.of(stream))
+                        .error()
+                        .message())
+                .contains("no end marker");
+    }
+
+    private static QueryFailure checkScans(ScanAssignment... scans) {
+        return CompletenessCheck.findViolation(PLAN, createReports(scans), List.of());
+    }
+
+    private static List<QueryReport> createReports(ScanAssignment... scans) {
+        return List.of(new QueryReport(
+                7, 0, null, 1, List.of(new TaskReport(0, 1, 0, 0, 0, 0, 0, 0, List.of(scans), null)), null));
+    }
+}

@@ -1,0 +1,65 @@
+package gangway.coordinator.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import gangway.columnar.Batch;
+import gangway.columnar.DataType;
+import gangway.columnar.LongVector;
+import gangway.columnar.SqlError;
+import gangway.columnar.SqlState;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(30)
+class InputBufferTest {
+    private static final List<DataType> TYPES = List.of(DataType.BIGINT);
+
+    @Test
+    void splitsLargeBatchAndReplaysItForNextAttempt() {
+        InputBuffer input = InputBuffer.fromBatches(TYPES, List.of(createBatch(5_000)));
+        InputBuffer.Reader firstReader = input.openReader();
+        assertThat(firstReader.readPage().rowCount()).isEqualTo(Batch.MAX_ROW_COUNT);
+        input.closeReader();
+
+        assertThat(countRows(input.openReader())).isEqualTo(5_000);
+        assertThatThrownBy(firstReader::readPage).hasMessageContaining("has ended");
+    }
+
+    @Test
+    void passesInputBeyondCapacityThroughOnce() {
+        InputBuffer input = new InputBuffer(TYPES, 1);
+        Thread.startVirtualThread(() -> {
+            for (int index = 0; index < 100; index++) {
+                input.appendBatch(createBatch(10));
+            }
+            input.finishInput();
+        });
+
+        assertThat(countRows(input.openReader())).isEqualTo(1_000);
+        assertThat(input.isReplayable()).isFalse();
+    }
+
+    @Test
+    void failsBlockedClientWithQueryError() {
+        InputBuffer input = new InputBuffer(TYPES, 1);
+        input.appendBatch(createBatch(10));
+        Thread.startVirtualThread(() -> input.discardInput(new SqlError(SqlState.DISK_FULL, "no space")));
+
+        assertThatThrownBy(() -> input.appendBatch(createBatch(10))).hasMessage("no space");
+    }
+
+    private static Batch createBatch(int rowCount) {
+        return new Batch(rowCount, new LongVector(LongStream.range(0, rowCount).toArray(), null));
+    }
+
+    private static int countRows(InputBuffer.Reader reader) {
+        int rowCount = 0;
+        for (InputBuffer.Page page = reader.readPage(); page != null; page = reader.readPage()) {
+            rowCount += page.rowCount();
+        }
+        return rowCount;
+    }
+}

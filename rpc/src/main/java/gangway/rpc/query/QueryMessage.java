@@ -1,0 +1,22 @@
+package gangway.rpc.query;
+
+import gangway.control.ticket.WorkerGrant;
+import gangway.transport.NodeAddress;
+import java.util.List;
+import java.util.Map;
+
+/** A message from a coordinator to a worker. The worker answers either one with a {@link QueryReport}. */
+public sealed interface QueryMessage {
+    /**
+     * Everything that one worker needs to run its part of a grant.
+     *
+     * @param encodedPlan a {@link SharedPlan}, encoded once for all workers and decoded only inside a permit
+     * @param peerAddresses the workers with which this one exchanges rows or segments
+     */
+    record StartQuery(
+            WorkerGrant grant, byte[] encodedPlan, List<TaskAssignment> tasks, Map<Integer, NodeAddress> peerAddresses)
+            implements QueryMessage {}
+
+    /** Stops a grant, or prevents its start. */
+    record CancelQuery(long grantIndex, int workerIndex) implements QueryMessage {}
+}

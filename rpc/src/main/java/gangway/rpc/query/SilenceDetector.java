@@ -1,0 +1,37 @@
+package gangway.rpc.query;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Finds the nodes that have stopped sending keep-alives for one grant. That covers a paused or unreachable node, and
+ * also a live node whose start message, end marker or report was lost. Thread-safe.
+ *
+ * <p>Time is counted in the caller's ticks, so that a pause of this process does not look like the silence of others.
+ */
+public final class SilenceDetector {
+    public static final Duration TICK_INTERVAL = Duration.ofMillis(500);
+    public static final Duration TIMEOUT = Duration.ofSeconds(6);
+    private static final long TIMEOUT_TICKS = TIMEOUT.dividedBy(TICK_INTERVAL);
+
+    private final Map<Integer, Integer> lastKeepAliveTicks = new HashMap<>();
+    private int tickCount;
+
+    /** Counts a tick, and returns whether the grant is old enough to need keep-alives. */
+    public synchronized boolean advanceTick() {
+        return ++tickCount > 1;
+    }
+
+    public synchronized void recordKeepAlive(int nodeIndex) {
+        lastKeepAliveTicks.put(nodeIndex, tickCount);
+    }
+
+    public synchronized List<Integer> findSilentNodes(Collection<Integer> nodeIndexes) {
+        return nodeIndexes.stream()
+                .filter(nodeIndex -> tickCount - lastKeepAliveTicks.getOrDefault(nodeIndex, 0) > TIMEOUT_TICKS)
+                .toList();
+    }
+}

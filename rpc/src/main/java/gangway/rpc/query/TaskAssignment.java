@@ -1,0 +1,30 @@
+package gangway.rpc.query;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * One stage on one worker, bound to the catalog version of the grant.
+ *
+ * @param replicasByShard for a write, the other live replicas of each shard that this task may write; otherwise empty
+ */
+public record TaskAssignment(
+        int stageId,
+        int phase,
+        int threadCount,
+        List<Exchange> inputs,
+        Exchange output,
+        List<ShardScan> scans,
+        Map<Integer, int[]> replicasByShard) {
+
+    /**
+     * The task's streams in one exchange.
+     *
+     * @param peerIndexes the node at the other end of each stream
+     * @param windowBytes the initial credit of each stream
+     */
+    public record Exchange(int exchangeId, int[] peerIndexes, long windowBytes, boolean crossesPhases) {}
+
+    /** The shards of one table scan, and for each the writes that the query sees, in commit order. */
+    public record ShardScan(int scanId, int[] shards, List<long[]> writeIds) {}
+}

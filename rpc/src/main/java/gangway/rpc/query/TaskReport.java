@@ -1,0 +1,34 @@
+package gangway.rpc.query;
+
+import gangway.columnar.ColumnStatistics;
+import gangway.plan.ScanAssignment;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one task did.
+ *
+ * @param cpuNanos the time for which its drivers held cores
+ * @param scans one element for each time that the task opened a scan
+ * @param write the stored files, if the task is a table writer
+ */
+public record TaskReport(
+        int stageId,
+        int driverCount,
+        long cpuNanos,
+        long elapsedNanos,
+        long scannedRowCount,
+        long outputRowCount,
+        long outputBytes,
+        long spilledBytes,
+        List<ScanAssignment> scans,
+        @Nullable Write write) {
+
+    /** The files of one table writer, and the statistics of their rows by column id. */
+    public record Write(List<ShardFile> files, Map<Integer, ColumnStatistics> statistics) {}
+
+    /** One segment. Each of {@code durableWorkers} has completed an fsync of it. */
+    public record ShardFile(
+            int shard, long rowCount, long deletedRowCount, long byteCount, List<Integer> durableWorkers) {}
+}

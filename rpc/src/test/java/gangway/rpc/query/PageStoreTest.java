@@ -1,0 +1,58 @@
+package gangway.rpc.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Lists;
+import gangway.columnar.SqlException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(30)
+class PageStoreTest {
+    @TempDir
+    Path directory;
+
+    private final List<PageStore.StoredPage> handles = new ArrayList<>();
+
+    @Test
+    void spillsPagesBeyondMemoryQuotaAndFreesBothQuotas() throws Exception {
+        SpoolSpace space = new SpoolSpace(new ByteQuota(250), new ByteQuota(10_000), directory);
+        List<byte[]> pages = createPages(10);
+        try (PageStore store = new PageStore(space)) {
+            store.addPages(pages, handles).join();
+
+            assertThat(space.memory().getReservedBytes()).isEqualTo(200);
+            assertThat(space.disk().getReservedBytes()).isEqualTo(800);
+            assertThat(Lists.transform(handles, store::readPage)).containsExactlyElementsOf(pages);
+        }
+        while (space.disk().getReservedBytes() > 0) {
+            Thread.sleep(1);
+        }
+        assertThat(space.memory().getReservedBytes()).isZero();
+        assertThat(directory).isEmptyDirectory();
+    }
+
+    @Test
+    void refusesMoreThanHalfOfDiskQuota() {
+        try (PageStore store = new PageStore(new SpoolSpace(new ByteQuota(0), new ByteQuota(1_000), directory))) {
+            assertThatThrownBy(() -> store.addPages(createPages(6), handles).join())
+                    .hasCauseInstanceOf(SqlException.class)
+                    .hasMessageContaining("500 bytes per query");
+        }
+    }
+
+    private static List<byte[]> createPages(int pageCount) {
+        Random random = new Random(1);
+        List<byte[]> pages =
+                Stream.generate(() -> new byte[100]).limit(pageCount).toList();
+        pages.forEach(random::nextBytes);
+        return pages;
+    }
+}

@@ -1,0 +1,116 @@
+package gangway.rpc.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import gangway.columnar.SqlException;
+import gangway.rpc.query.StreamMessage.EndMarker;
+import gangway.rpc.query.StreamMessage.StreamCredit;
+import gangway.rpc.query.StreamMessage.StreamData;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class StreamTest {
+    private static final StreamId ID = new StreamId(7, 0, 1, 2);
+    private static final int WINDOW_BYTES = 400;
+
+    private final List<StreamData> sentData = new ArrayList<>();
+    private final List<StreamMessage> replies = new ArrayList<>();
+    private final OutboundStream producer =
+            new OutboundStream(ID, WINDOW_BYTES, (_, message) -> sentData.add((StreamData) message));
+    private final InboundStream consumer = new InboundStream(ID, WINDOW_BYTES, (_, message) -> replies.add(message));
+
+    /** Throws instead of waiting. */
+    private static final class FailingWaiter implements Waiter {
+        int resumeCount;
+
+        @Override
+        public void suspend() {
+            throw new IllegalStateException("suspended");
+        }
+
+        @Override
+        public void resume() {
+            resumeCount++;
+        }
+    }
+
+    private final FailingWaiter waiter = new FailingWaiter();
+
+    @Test
+    void sendsShortStreamAsOneMessageWithoutCredit() {
+        addPages(3, 10);
+        producer.finish();
+        sentData.forEach(consumer::verifyData);
+        consumer.returnCredit(30);
+        consumer.close();
+
+        assertThat(sentData).extracting(StreamData::endMarker).containsExactly(new EndMarker(3, 15));
+        assertThat(replies).isEmpty();
+    }
+
+    @Test
+    void suspendsProducerUntilConsumerReturnsCredit() {
+        addPages(4, 100);
+        assertThatThrownBy(() -> addPages(1, 100)).hasMessage("suspended");
+
+        consumer.returnCredit(100);
+        consumer.returnCredit(100);
+        assertThat(replies).containsExactly(new StreamCredit(ID, 200));
+        producer.addCredit(200);
+        addPages(2, 100);
+
+        assertThat(waiter.resumeCount).isEqualTo(1);
+        assertThat(sentData).hasSize(6);
+    }
+
+    @Test
+    void refusesGapAndDuplicate() {
+        addPages(3, 100);
+        consumer.verifyData(sentData.get(0));
+
+        assertThatThrownBy(() -> consumer.verifyData(sentData.get(2)))
+                .hasMessageContaining("expected page 1, got page 2");
+        assertThatThrownBy(() -> consumer.verifyData(sentData.get(0)))
+                .hasMessageContaining("expected page 1, got page 0");
+    }
+
+    @Test
+    void refusesEndMarkerWithOtherRowCount() {
+        StreamData data = new StreamData(ID, 0, List.of(new byte[1]), 5, new EndMarker(1, 6));
+
+        assertThatThrownBy(() -> consumer.verifyData(data))
+                .isInstanceOf(SqlException.class)
+                .hasMessageContaining("5 rows");
+        assertThat(consumer.isOpen()).isTrue();
+    }
+
+    @Test
+    void sendsNothingAfterConsumerCloses() {
+        addPages(1, 10);
+        producer.close();
+        addPages(10, 100);
+        producer.finish();
+
+        assertThat(sentData).isEmpty();
+    }
+
+    @Test
+    void detectsOnlyNodesWithoutRecentKeepAlive() {
+        SilenceDetector detector = new SilenceDetector();
+        for (long tick = 0; tick <= SilenceDetector.TIMEOUT.dividedBy(SilenceDetector.TICK_INTERVAL); tick++) {
+            assertThat(detector.findSilentNodes(List.of(1, 2))).isEmpty();
+            detector.recordKeepAlive(1);
+            detector.advanceTick();
+        }
+
+        assertThat(detector.findSilentNodes(List.of(1, 2))).containsExactly(2);
+    }
+
+    private void addPages(int pageCount, int pageBytes) {
+        for (int index = 0; index < pageCount; index++) {
+            producer.addPage(new byte[pageBytes], 5, waiter);
+        }
+    }
+}

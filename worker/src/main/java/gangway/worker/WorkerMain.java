@@ -1,0 +1,57 @@
+package gangway.worker;
+
+import gangway.rpc.node.ByteSizeConverter;
+import gangway.rpc.node.NodeCommand;
+import gangway.rpc.node.NodeConfig;
+import gangway.rpc.node.StartupException;
+import java.io.IOException;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The {@code gangway worker} command. */
+@Command(name = "gangway worker", description = "Runs a worker in the foreground.")
+public final class WorkerMain extends NodeCommand {
+    /** The carrier threads beyond those of running drivers, for spilling and other short tasks. */
+    private static final int SPARE_CARRIER_COUNT = 2;
+
+    @Option(names = "--threads", paramLabel = "COUNT", description = "Threads that grants may reserve. Default: 256.")
+    private int threadCapacity = 256;
+
+    @Option(names = "--cores", paramLabel = "COUNT", description = "Threads that run at once. Default: all cores.")
+    private int coreCount = Runtime.getRuntime().availableProcessors();
+
+    @Option(
+            names = "--memory",
+            paramLabel = "SIZE",
+            converter = ByteSizeConverter.class,
+            description = "Memory for queries. Default: half of the heap.")
+    private long memoryBytes = Runtime.getRuntime().maxMemory() / 2;
+
+    @Option(names = "--audit", description = "Appends each reservation to reservations.jsonl.")
+    private boolean writesAuditLog;
+
+    private WorkerMain() {
+        super("worker", 5440);
+    }
+
+    public static void main(String[] arguments) {
+        new WorkerMain().runMain(arguments);
+    }
+
+    @Override
+    protected AutoCloseable startNode(NodeConfig config) throws IOException {
+        WorkerOptions options = new WorkerOptions(threadCapacity, coreCount, memoryBytes, writesAuditLog);
+        long heapBytes = Runtime.getRuntime().maxMemory();
+        if (memoryBytes > heapBytes) {
+            throw new StartupException(
+                    "--memory is %s bytes, but the heap has only %s; raise -Xmx".formatted(memoryBytes, heapBytes));
+        }
+        // The JDK reads this property when the first virtual thread is created.
+        System.setProperty("jdk.virtualThreadScheduler.parallelism", Integer.toString(coreCount + SPARE_CARRIER_COUNT));
+        return WorkerNode.start(config, options, reason -> {
+            LoggerFactory.getLogger(WorkerMain.class).error("The worker cannot join the cluster: {}", reason);
+            Runtime.getRuntime().halt(1);
+        });
+    }
+}

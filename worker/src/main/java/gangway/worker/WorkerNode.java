@@ -1,0 +1,117 @@
+package gangway.worker;
+
+import gangway.control.catalog.WorkerIdentity;
+import gangway.control.protocol.Timeouts;
+import gangway.control.worker.WorkerController;
+import gangway.rpc.RpcEndpoint;
+import gangway.rpc.node.NodeConfig;
+import gangway.rpc.query.NodeTimer;
+import gangway.rpc.query.SilenceDetector;
+import gangway.rpc.query.SpoolSpace;
+import gangway.storage.SegmentStore;
+import gangway.transport.NodeAddress;
+import gangway.worker.query.AuditLog;
+import gangway.worker.query.QueryRegistry;
+import gangway.worker.query.ThreadAccounting;
+import gangway.worker.replica.ReplicaMaintenance;
+import gangway.worker.replica.SegmentTransfer;
+import gangway.worker.scheduler.CpuScheduler;
+import gangway.worker.task.MemoryPool;
+import gangway.worker.task.TaskServices;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A running worker. It registers with the managers in the background. */
+public final class WorkerNode implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(WorkerNode.class);
+
+    private final NodeTimer timer = new NodeTimer("worker-timer");
+    private final RpcEndpoint endpoint;
+    private final SegmentStore store;
+    private final SegmentTransfer transfer;
+    private final ReplicaMaintenance maintenance;
+    private final ThreadAccounting threads;
+    private final QueryRegistry queries;
+
+    private WorkerNode(NodeConfig config, WorkerOptions options, Consumer<String> onFatalError) throws IOException {
+        Path directory = config.dataDirectory();
+        MembershipFile membership = new MembershipFile(directory.resolve("membership"), config.name());
+        SpoolSpace spoolSpace =
+                SpoolSpace.create(directory.resolve("spill"), MemoryPool.getExchangeBytes(options.memoryBytes()));
+        store = new SegmentStore(directory.resolve("segments"));
+        threads = new ThreadAccounting(
+                options.writesAuditLog() ? new AuditLog(directory.resolve("reservations.jsonl")) : null);
+        endpoint = RpcEndpoint.bind(config);
+        transfer = new SegmentTransfer(endpoint, store);
+        maintenance = new ReplicaMaintenance(endpoint, store, transfer, this::requestReconciliation);
+
+        WorkerIdentity identity = new WorkerIdentity(
+                config.name(),
+                new SecureRandom().nextLong(),
+                endpoint.getLocalAddress().toString(),
+                config.advertisedHost(),
+                options.threadCapacity(),
+                options.coreCount());
+        WorkerController controller = new WorkerController(
+                identity,
+                membership.getClusterId(),
+                config.managers().stream().map(NodeAddress::toString).toList());
+        TaskServices services = new TaskServices(
+                new CpuScheduler(options.coreCount()),
+                new MemoryPool(options.memoryBytes(), options.threadCapacity()),
+                spoolSpace,
+                store,
+                transfer,
+                maintenance);
+        queries = new QueryRegistry(endpoint, controller, services, threads, new QueryRegistry.MembershipListener() {
+            @Override
+            public void onRegistered(int workerIndex, long clusterId) {
+                try {
+                    membership.storeClusterId(clusterId);
+                    LOG.info("Registered with worker index {}", workerIndex);
+                } catch (IOException exception) {
+                    onFatalError.accept("could not store the cluster id: " + exception);
+                }
+            }
+
+            @Override
+            public void onRefused(String reason) {
+                onFatalError.accept(reason);
+            }
+        });
+    }
+
+    /** Starts a worker. {@code onFatalError} receives the reason if it can't be a member of the cluster. */
+    public static WorkerNode start(NodeConfig config, WorkerOptions options, Consumer<String> onFatalError)
+            throws IOException {
+        WorkerNode node = new WorkerNode(config, options, onFatalError);
+        node.endpoint.start();
+        node.timer.schedulePeriodic(Duration.ofMillis(Timeouts.TICK_INTERVAL_MILLIS), node.queries::onControlTick);
+        node.timer.schedulePeriodic(SilenceDetector.TICK_INTERVAL, node.queries::onKeepAliveTick);
+        return node;
+    }
+
+    public NodeAddress getAddress() {
+        return endpoint.getLocalAddress();
+    }
+
+    @Override
+    public void close() throws IOException {
+        timer.close();
+        endpoint.close();
+        queries.failAllQueries();
+        maintenance.close();
+        transfer.close();
+        store.close();
+        threads.close();
+    }
+
+    private void requestReconciliation() {
+        queries.requestReconciliation();
+    }
+}

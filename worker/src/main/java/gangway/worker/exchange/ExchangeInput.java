@@ -1,0 +1,127 @@
+package gangway.worker.exchange;
+
+import static java.util.Objects.requireNonNull;
+
+import gangway.rpc.query.InboundStream;
+import gangway.rpc.query.PageStore;
+import gangway.rpc.query.PageStore.StoredPage;
+import gangway.rpc.query.SpoolSpace;
+import gangway.rpc.query.StreamMessage.StreamData;
+import gangway.rpc.query.Waiter;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The pages that one task receives from all producers of an exchange. Thread-safe. */
+public final class ExchangeInput implements AutoCloseable {
+    private record QueuedPage(InboundStream stream, StoredPage page) {}
+
+    private final Map<Integer, InboundStream> streamsByProducer;
+    private final boolean crossesPhases;
+    private final PageStore store;
+    private final Queue<QueuedPage> queue = new ArrayDeque<>();
+    private final List<Waiter> waiters = new ArrayList<>();
+    private int openStreamCount;
+    private boolean isClosed;
+
+    /** If {@code crossesPhases}, credit is returned when a page is stored, instead of when it is consumed. */
+    public ExchangeInput(List<InboundStream> streams, boolean crossesPhases, SpoolSpace space) {
+        streamsByProducer = HashMap.newHashMap(streams.size());
+        streams.forEach(stream -> streamsByProducer.put(stream.getId().producerIndex(), stream));
+        this.crossesPhases = crossesPhases;
+        store = new PageStore(space);
+        openStreamCount = streams.size();
+    }
+
+    /** Queues the pages of {@code data} without blocking. The future fails if they could not be spilled. */
+    public CompletableFuture<?> addData(StreamData data) {
+        InboundStream stream =
+                requireNonNull(streamsByProducer.get(data.streamId().producerIndex()));
+        CompletableFuture<?> stored;
+        synchronized (this) {
+            if (isClosed) {
+                return CompletableFuture.allOf();
+            }
+            stream.verifyData(data);
+            List<StoredPage> pages = new ArrayList<>(data.pages().size());
+            stored = store.addPages(data.pages(), pages);
+            for (StoredPage page : pages) {
+                queue.add(new QueuedPage(stream, page));
+            }
+            if (data.endMarker() != null) {
+                openStreamCount--;
+            }
+            resumeWaiters(openStreamCount == 0 ? waiters.size() : pages.size());
+        }
+        return crossesPhases ? stored.thenRun(() -> stream.returnCredit(data.countBytes())) : stored;
+    }
+
+    /** Returns the next page, or null once every producer has finished and all pages are consumed. */
+    public byte @Nullable [] takePage(Waiter waiter) {
+        while (true) {
+            QueuedPage next;
+            synchronized (this) {
+                waiters.remove(waiter);
+                next = queue.poll();
+                if (next == null) {
+                    if (openStreamCount == 0 || isClosed) {
+                        return null;
+                    }
+                    waiters.add(waiter);
+                }
+            }
+            if (next != null) {
+                return consumePage(next);
+            }
+            waiter.suspend();
+        }
+    }
+
+    public void collectOpenProducers(Collection<Integer> nodeIndexes) {
+        streamsByProducer.forEach((producerIndex, stream) -> {
+            if (stream.isOpen()) {
+                nodeIndexes.add(producerIndex);
+            }
+        });
+    }
+
+    /** Tells the unfinished producers that the consumer needs no more rows. */
+    public void stopProducers() {
+        discardInput();
+        streamsByProducer.values().forEach(InboundStream::close);
+    }
+
+    /** Frees the buffers. No driver may be reading. */
+    @Override
+    public void close() {
+        discardInput();
+        store.close();
+    }
+
+    private synchronized void discardInput() {
+        isClosed = true;
+        queue.clear();
+        resumeWaiters(waiters.size());
+    }
+
+    private byte[] consumePage(QueuedPage next) {
+        byte[] bytes = store.readPage(next.page());
+        store.releasePage(next.page());
+        if (!crossesPhases) {
+            next.stream().returnCredit(bytes.length);
+        }
+        return bytes;
+    }
+
+    private void resumeWaiters(int maxCount) {
+        for (int count = Math.min(maxCount, waiters.size()); count > 0; count--) {
+            waiters.removeLast().resume();
+        }
+    }
+}

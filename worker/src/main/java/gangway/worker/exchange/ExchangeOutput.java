@@ -1,0 +1,79 @@
+package gangway.worker.exchange;
+
+import com.google.common.collect.Iterables;
+import gangway.columnar.Batch;
+import gangway.columnar.BatchEncoder;
+import gangway.engine.context.BatchSink;
+import gangway.plan.Partitioning;
+import gangway.rpc.query.OutboundStream;
+import gangway.rpc.query.Waiter;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The streams from one task to all consumers of its stage. Thread-safe. */
+public final class ExchangeOutput {
+    private final int[] consumerIndexes;
+    private final List<OutboundStream> streams;
+    private final AtomicLong rowCount = new AtomicLong();
+
+    /** {@code streams} has one element for each of {@code consumerIndexes}, which ascend. */
+    ExchangeOutput(int[] consumerIndexes, List<OutboundStream> streams) {
+        this.consumerIndexes = consumerIndexes;
+        this.streams = streams;
+    }
+
+    /** Returns the sink of one driver. */
+    public BatchSink openSink(Waiter driver) {
+        BatchEncoder encoder = new BatchEncoder();
+        return new BatchSink() {
+            @Override
+            public void writeBatch(int worker, Batch batch) {
+                byte[] page = encoder.encodeBatch(batch);
+                rowCount.addAndGet(batch.rowCount());
+                if (worker == Partitioning.NO_WORKER) {
+                    for (OutboundStream stream : streams) {
+                        stream.addPage(page, batch.rowCount(), driver);
+                    }
+                } else {
+                    getStream(worker).addPage(page, batch.rowCount(), driver);
+                }
+            }
+
+            @Override
+            public boolean needsInput() {
+                return Iterables.any(streams, OutboundStream::isOpen);
+            }
+        };
+    }
+
+    /** Sends the end markers. Call it only when the task has succeeded. */
+    public void finishStreams() {
+        streams.forEach(OutboundStream::finish);
+    }
+
+    public long getRowCount() {
+        return rowCount.get();
+    }
+
+    public long getSentBytes() {
+        long sentBytes = 0;
+        for (OutboundStream stream : streams) {
+            sentBytes += stream.getSentBytes();
+        }
+        return sentBytes;
+    }
+
+    OutboundStream getStream(int consumerIndex) {
+        return streams.get(Arrays.binarySearch(consumerIndexes, consumerIndex));
+    }
+
+    void collectOpenConsumers(Collection<Integer> nodeIndexes) {
+        for (OutboundStream stream : streams) {
+            if (stream.isOpen()) {
+                nodeIndexes.add(stream.getId().consumerIndex());
+            }
+        }
+    }
+}

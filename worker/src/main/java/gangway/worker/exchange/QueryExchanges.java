@@ -1,0 +1,95 @@
+package gangway.worker.exchange;
+
+import static java.util.Objects.requireNonNull;
+
+import gangway.rpc.query.InboundStream;
+import gangway.rpc.query.OutboundStream;
+import gangway.rpc.query.SpoolSpace;
+import gangway.rpc.query.StreamId;
+import gangway.rpc.query.StreamLink;
+import gangway.rpc.query.StreamMessage;
+import gangway.rpc.query.StreamMessage.StreamClose;
+import gangway.rpc.query.StreamMessage.StreamCredit;
+import gangway.rpc.query.StreamMessage.StreamData;
+import gangway.rpc.query.TaskAssignment;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** The streams of all of a query's tasks on one worker. They exist from the start message on. Thread-safe. */
+public final class QueryExchanges implements AutoCloseable {
+    private final int workerIndex;
+    private final Map<Integer, ExchangeInput> inputsById = new HashMap<>();
+    private final Map<Integer, ExchangeOutput> outputsById = new HashMap<>();
+
+    public QueryExchanges(
+            long grantIndex, int workerIndex, List<TaskAssignment> tasks, SpoolSpace space, StreamLink link) {
+        this.workerIndex = workerIndex;
+        for (TaskAssignment task : tasks) {
+            for (TaskAssignment.Exchange input : task.inputs()) {
+                List<InboundStream> streams = new ArrayList<>(input.peerIndexes().length);
+                for (int producerIndex : input.peerIndexes()) {
+                    StreamId id = new StreamId(grantIndex, input.exchangeId(), producerIndex, workerIndex);
+                    streams.add(new InboundStream(id, input.windowBytes(), link));
+                }
+                inputsById.put(input.exchangeId(), new ExchangeInput(streams, input.crossesPhases(), space));
+            }
+            TaskAssignment.Exchange output = task.output();
+            List<OutboundStream> streams = new ArrayList<>(output.peerIndexes().length);
+            for (int consumerIndex : output.peerIndexes()) {
+                StreamId id = new StreamId(grantIndex, output.exchangeId(), workerIndex, consumerIndex);
+                streams.add(new OutboundStream(id, output.windowBytes(), link));
+            }
+            outputsById.put(output.exchangeId(), new ExchangeOutput(output.peerIndexes(), streams));
+        }
+    }
+
+    public ExchangeInput getInput(int exchangeId) {
+        return requireNonNull(inputsById.get(exchangeId));
+    }
+
+    public ExchangeOutput getOutput(int exchangeId) {
+        return requireNonNull(outputsById.get(exchangeId));
+    }
+
+    /** Handles a message without blocking. {@code onFailure} may be called later, if its pages can't be spilled. */
+    public void receiveMessage(StreamMessage message, Consumer<Throwable> onFailure) {
+        StreamId id = message.streamId();
+        try {
+            switch (message) {
+                case StreamData data -> {
+                    var _ = getInput(id.exchangeId()).addData(data).whenComplete((_, exception) -> {
+                        if (exception != null) {
+                            onFailure.accept(exception);
+                        }
+                    });
+                }
+                case StreamCredit credit ->
+                    getOutput(id.exchangeId()).getStream(id.consumerIndex()).addCredit(credit.byteCount());
+                case StreamClose _ ->
+                    getOutput(id.exchangeId()).getStream(id.consumerIndex()).close();
+            }
+        } catch (RuntimeException exception) {
+            onFailure.accept(exception);
+        }
+    }
+
+    /** Returns the other workers with which a stream is still open. */
+    public Set<Integer> listOpenPeers() {
+        Set<Integer> peers = new HashSet<>();
+        inputsById.values().forEach(input -> input.collectOpenProducers(peers));
+        outputsById.values().forEach(output -> output.collectOpenConsumers(peers));
+        peers.remove(workerIndex);
+        peers.remove(StreamId.COORDINATOR);
+        return peers;
+    }
+
+    @Override
+    public void close() {
+        inputsById.values().forEach(ExchangeInput::close);
+    }
+}

@@ -1,0 +1,242 @@
+package gangway.worker.query;
+
+import static java.util.Objects.requireNonNull;
+
+import gangway.columnar.SqlError;
+import gangway.columnar.SqlState;
+import gangway.control.protocol.StorageManifest;
+import gangway.control.protocol.WorkerMessage;
+import gangway.control.ticket.WorkerGrant;
+import gangway.control.worker.WorkerController;
+import gangway.control.worker.WorkerEffect;
+import gangway.rpc.RpcEndpoint;
+import gangway.rpc.query.KeepAlive;
+import gangway.rpc.query.NodeTimer;
+import gangway.rpc.query.QueryFailure;
+import gangway.rpc.query.QueryMessage.CancelQuery;
+import gangway.rpc.query.QueryMessage.StartQuery;
+import gangway.rpc.query.QueryReport;
+import gangway.rpc.query.SilenceDetector;
+import gangway.rpc.query.StreamMessage;
+import gangway.rpc.query.WorkerStatus;
+import gangway.transport.NodeAddress;
+import gangway.worker.task.TaskServices;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Routes messages to the worker's queries, and performs the effects of its {@link WorkerController}. Thread-safe. */
+public final class QueryRegistry {
+    private static final QueryFailure CANCELED =
+            new QueryFailure(new SqlError(SqlState.QUERY_CANCELED, "the coordinator canceled the query"));
+
+    /** Receives the managers' answer to the registration. */
+    public interface MembershipListener {
+        void onRegistered(int workerIndex, long clusterId);
+
+        void onRefused(String reason);
+    }
+
+    /** The stream messages that have overtaken a start message. The streams' initial credit bounds their size. */
+    private record EarlyMessages(List<StreamMessage> messages, long expiryNanos) {}
+
+    private final RpcEndpoint endpoint;
+    private final WorkerController controller;
+    private final TaskServices services;
+    private final ThreadAccounting threads;
+    private final MembershipListener membershipListener;
+    private final Map<Long, WorkerQuery> queriesByGrantIndex = new ConcurrentHashMap<>();
+    private final Map<Long, EarlyMessages> earlyMessagesByGrantIndex = new HashMap<>();
+
+    /** Registers the message handlers with {@code endpoint}. */
+    public QueryRegistry(
+            RpcEndpoint endpoint,
+            WorkerController controller,
+            TaskServices services,
+            ThreadAccounting threads,
+            MembershipListener membershipListener) {
+        this.endpoint = endpoint;
+        this.controller = controller;
+        this.services = services;
+        this.threads = threads;
+        this.membershipListener = membershipListener;
+        endpoint.onMessage(
+                WorkerMessage.class,
+                (_, message) -> runStep(() -> controller.onMessage(message, NodeTimer.readClockMillis())));
+        endpoint.onMessage(StartQuery.class, this::startQuery);
+        endpoint.onMessage(CancelQuery.class, this::cancelQuery);
+        endpoint.onMessage(StreamMessage.class, (_, message) -> routeStreamMessage(message));
+        endpoint.onMessage(KeepAlive.class, (_, keepAlive) -> routeKeepAlive(keepAlive));
+        endpoint.onRequest(WorkerStatus.Request.class, (_, _) -> CompletableFuture.completedFuture(getStatus()));
+        endpoint.onConnectionLost(
+                address -> queriesByGrantIndex.values().forEach(query -> query.onConnectionLost(address)));
+    }
+
+    public void onControlTick() {
+        runStep(() -> controller.onTick(NodeTimer.readClockMillis()));
+    }
+
+    /** Sends one keep-alive to each node that waits for a long-running query here. */
+    public void onKeepAliveTick() {
+        Map<NodeAddress, KeepAlive> keepAlives = new HashMap<>();
+        for (WorkerQuery query : queriesByGrantIndex.values()) {
+            WorkerGrant grant = query.getGrant();
+            for (NodeAddress peer : query.advanceTick()) {
+                keepAlives
+                        .computeIfAbsent(peer, _ -> new KeepAlive(grant.workerIndex(), new ArrayList<>()))
+                        .grantIndexes()
+                        .add(grant.grantIndex());
+            }
+        }
+        keepAlives.forEach(endpoint::send);
+        runStep(this::dropExpiredMessages);
+    }
+
+    public synchronized void requestReconciliation() {
+        controller.requestReconciliation();
+    }
+
+    public void failAllQueries() {
+        QueryFailure failure = QueryFailure.fromLostNodes("a worker is shutting down", List.of());
+        queriesByGrantIndex.values().forEach(query -> query.fail(failure));
+    }
+
+    private void startQuery(NodeAddress coordinator, StartQuery start) {
+        WorkerGrant grant = start.grant();
+        WorkerQuery query = new WorkerQuery(start, coordinator, endpoint, services, threads, () -> releaseGrant(grant));
+        runStep(() -> {
+            // The early messages precede the registration, after which newer ones are delivered without this lock.
+            EarlyMessages early = earlyMessagesByGrantIndex.remove(grant.grantIndex());
+            if (early != null) {
+                early.messages().forEach(query::onStreamMessage);
+            }
+            queriesByGrantIndex.putIfAbsent(grant.grantIndex(), query);
+            return controller.requestStart(grant, NodeTimer.readClockMillis());
+        });
+    }
+
+    private void cancelQuery(NodeAddress coordinator, CancelQuery cancel) {
+        boolean isKnown;
+        synchronized (this) {
+            isKnown = queriesByGrantIndex.containsKey(cancel.grantIndex());
+            earlyMessagesByGrantIndex.remove(cancel.grantIndex());
+            runStep(() -> controller.cancelGrant(cancel.grantIndex()));
+        }
+        if (!isKnown) {
+            endpoint.send(
+                    coordinator,
+                    new QueryReport(cancel.grantIndex(), cancel.workerIndex(), CANCELED, 0, List.of(), null));
+        }
+    }
+
+    private void releaseGrant(WorkerGrant grant) {
+        runStep(() -> {
+            threads.recordRelease(grant);
+            return controller.onGrantExited(grant.grantIndex());
+        });
+    }
+
+    private void routeStreamMessage(StreamMessage message) {
+        WorkerQuery query = queriesByGrantIndex.get(message.streamId().grantIndex());
+        if (query == null) {
+            query = findQueryOrRetainMessage(message);
+        }
+        if (query != null) {
+            query.onStreamMessage(message);
+        }
+    }
+
+    private synchronized @Nullable WorkerQuery findQueryOrRetainMessage(StreamMessage message) {
+        long grantIndex = message.streamId().grantIndex();
+        WorkerQuery query = queriesByGrantIndex.get(grantIndex);
+        if (query == null && !controller.isFinished(grantIndex)) {
+            earlyMessagesByGrantIndex
+                    .computeIfAbsent(
+                            grantIndex,
+                            _ -> new EarlyMessages(
+                                    new ArrayList<>(), System.nanoTime() + SilenceDetector.TIMEOUT.toNanos()))
+                    .messages()
+                    .add(message);
+        }
+        return query;
+    }
+
+    /** A grant whose early messages are dropped gets a tombstone, so that a late start fails at once. */
+    private List<WorkerEffect> dropExpiredMessages() {
+        List<WorkerEffect> effects = new ArrayList<>();
+        Map.copyOf(earlyMessagesByGrantIndex).forEach((grantIndex, early) -> {
+            if (System.nanoTime() - early.expiryNanos() > 0) {
+                earlyMessagesByGrantIndex.remove(grantIndex);
+                effects.addAll(controller.cancelGrant(grantIndex));
+            }
+        });
+        return effects;
+    }
+
+    private void routeKeepAlive(KeepAlive keepAlive) {
+        for (long grantIndex : keepAlive.grantIndexes()) {
+            WorkerQuery query = queriesByGrantIndex.get(grantIndex);
+            if (query != null) {
+                query.onKeepAlive(keepAlive.workerIndex());
+            }
+        }
+    }
+
+    private synchronized WorkerStatus getStatus() {
+        return new WorkerStatus(
+                threads.listTeams(),
+                queriesByGrantIndex.size(),
+                controller.getTombstoneCount(),
+                controller.getViolationCount(),
+                services.memoryPool().getBorrowedBytes()
+                        + services.spoolSpace().memory().getReservedBytes(),
+                services.spoolSpace().disk().getReservedBytes());
+    }
+
+    /** Calls the controller under the lock, and performs the effects that need a system call after releasing it. */
+    private void runStep(Supplier<List<WorkerEffect>> step) {
+        List<Runnable> deferredActions = new ArrayList<>();
+        synchronized (this) {
+            for (WorkerEffect effect : step.get()) {
+                performEffect(effect, deferredActions);
+            }
+        }
+        deferredActions.forEach(Runnable::run);
+    }
+
+    private void performEffect(WorkerEffect effect, List<Runnable> deferredActions) {
+        switch (effect) {
+            case WorkerEffect.Send send ->
+                deferredActions.add(() -> endpoint.send(NodeAddress.parse(send.address()), send.message()));
+            case WorkerEffect.Registered(int workerIndex, long clusterId) ->
+                membershipListener.onRegistered(workerIndex, clusterId);
+            case WorkerEffect.RegistrationRefused(String reason) -> membershipListener.onRefused(reason);
+            case WorkerEffect.StartGrant(WorkerGrant grant) -> {
+                threads.recordReservation(grant);
+                deferredActions.add(getQuery(grant.grantIndex())::start);
+            }
+            case WorkerEffect.RejectGrant(long grantIndex, SqlError error) ->
+                getQuery(grantIndex).fail(new QueryFailure(error));
+            case WorkerEffect.StopGrant(long grantIndex, SqlError error) ->
+                getQuery(grantIndex).fail(new QueryFailure(error));
+            case WorkerEffect.ConfirmGrant(long grantIndex) -> {
+                WorkerQuery query = queriesByGrantIndex.remove(grantIndex);
+                if (query != null) {
+                    deferredActions.add(query::sendReport);
+                }
+            }
+            case WorkerEffect.ReconcileStorage(StorageManifest manifest) ->
+                services.maintenance()
+                        .startReconciliation(manifest, report -> runStep(() -> controller.onStorageReconciled(report)));
+        }
+    }
+
+    private WorkerQuery getQuery(long grantIndex) {
+        return requireNonNull(queriesByGrantIndex.get(grantIndex));
+    }
+}

@@ -1,0 +1,278 @@
+package gangway.worker.query;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Suppliers;
+import gangway.columnar.SqlError;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.control.ticket.WorkerGrant;
+import gangway.engine.context.Quota;
+import gangway.rpc.RpcEndpoint;
+import gangway.rpc.query.QueryFailure;
+import gangway.rpc.query.QueryMessage.StartQuery;
+import gangway.rpc.query.QueryReport;
+import gangway.rpc.query.SharedPlan;
+import gangway.rpc.query.SilenceDetector;
+import gangway.rpc.query.StreamId;
+import gangway.rpc.query.StreamMessage;
+import gangway.rpc.query.StreamMessage.StreamData;
+import gangway.rpc.query.TaskAssignment;
+import gangway.rpc.query.TaskReport;
+import gangway.storage.UnreadableSegmentException;
+import gangway.transport.NodeAddress;
+import gangway.worker.exchange.QueryExchanges;
+import gangway.worker.replica.UnwritableSegmentException;
+import gangway.worker.scheduler.CpuScheduler;
+import gangway.worker.task.Driver;
+import gangway.worker.task.MemoryPool;
+import gangway.worker.task.QueryContext;
+import gangway.worker.task.TaskRunner;
+import gangway.worker.task.TaskServices;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One grant on this worker: it runs the tasks phase by phase inside the grant's permits. Thread-safe. */
+final class WorkerQuery implements QueryContext {
+    private static final Logger LOG = LoggerFactory.getLogger(WorkerQuery.class);
+
+    private final StartQuery start;
+    private final WorkerGrant grant;
+    private final NodeAddress coordinator;
+    private final RpcEndpoint endpoint;
+    private final TaskServices services;
+    private final ThreadAccounting threads;
+    private final Runnable onExited;
+    private final Supplier<SharedPlan> plan;
+    private final QueryExchanges exchanges;
+    private final CpuScheduler.CpuAccount cpuAccount;
+    private final MemoryPool.QueryMemory memory;
+    private final QueryDisk disk;
+    private final SilenceDetector silenceDetector = new SilenceDetector();
+    private final List<Driver> drivers = new ArrayList<>();
+    private final List<TaskReport> taskReports = new ArrayList<>();
+    private int currentPhase = Integer.MIN_VALUE;
+    private int peakDriverCount;
+    private volatile @Nullable QueryFailure failure;
+    private volatile @Nullable StreamData resultTail;
+
+    WorkerQuery(
+            StartQuery start,
+            NodeAddress coordinator,
+            RpcEndpoint endpoint,
+            TaskServices services,
+            ThreadAccounting threads,
+            Runnable onExited) {
+        this.start = start;
+        this.coordinator = coordinator;
+        this.endpoint = endpoint;
+        this.services = services;
+        this.threads = threads;
+        this.onExited = onExited;
+        grant = start.grant();
+        plan = Suppliers.memoize(() -> SharedPlan.CODEC.decode(start.encodedPlan()));
+        cpuAccount = services.scheduler().openAccount(grant.team(), grant.teamWeight());
+        memory = services.memoryPool().openQuery(grant.threadCount());
+        disk = new QueryDisk(services.spoolSpace());
+        exchanges = new QueryExchanges(
+                grant.grantIndex(), grant.workerIndex(), start.tasks(), services.spoolSpace(), this::sendStreamMessage);
+    }
+
+    /** Starts the first phase. {@code onExited} runs when the last driver has finished. */
+    synchronized void start() {
+        checkState(startNextPhase(), "grant %s has no task", grant.grantIndex());
+    }
+
+    void onStreamMessage(StreamMessage message) {
+        exchanges.receiveMessage(message, this::failWithException);
+    }
+
+    void onKeepAlive(int workerIndex) {
+        silenceDetector.recordKeepAlive(workerIndex);
+    }
+
+    void onConnectionLost(NodeAddress address) {
+        if (address.equals(coordinator)) {
+            fail(QueryFailure.fromLostNodes("a worker lost its connection to the coordinator", List.of()));
+            return;
+        }
+        for (int workerIndex : exchanges.listOpenPeers()) {
+            if (getAddress(workerIndex).equals(address)) {
+                fail(QueryFailure.fromLostNodes(
+                        "the worker at %s lost its connection to the worker at %s"
+                                .formatted(endpoint.getLocalAddress(), address),
+                        List.of(workerIndex)));
+            }
+        }
+    }
+
+    /** Fails the query if a peer is silent. Returns the nodes that need a keep-alive. */
+    List<NodeAddress> advanceTick() {
+        if (!silenceDetector.advanceTick()) {
+            return List.of();
+        }
+        Set<Integer> peers = exchanges.listOpenPeers();
+        List<Integer> silentPeers = silenceDetector.findSilentNodes(peers);
+        if (!silentPeers.isEmpty()) {
+            // A worker that misses several peers at once is probably the one that is cut off.
+            fail(QueryFailure.fromLostNodes(
+                    "the worker at %s received no keep-alive from the worker at %s for %s s"
+                            .formatted(
+                                    endpoint.getLocalAddress(),
+                                    getAddress(silentPeers.getFirst()),
+                                    SilenceDetector.TIMEOUT.toSeconds()),
+                    silentPeers.size() == 1 ? silentPeers : List.of(grant.workerIndex())));
+        }
+        return Stream.concat(Stream.of(coordinator), peers.stream().map(this::getAddress))
+                .toList();
+    }
+
+    /** Makes every driver throw at its next checkpoint or wait. Only the first failure counts. */
+    synchronized void fail(QueryFailure cause) {
+        if (failure == null) {
+            failure = cause;
+            drivers.forEach(Driver::wakeForFailure);
+        }
+    }
+
+    /** Frees the query's buffers and confirms the grant. No driver exists. */
+    void sendReport() {
+        exchanges.close();
+        memory.close();
+        disk.close();
+        QueryReport report;
+        synchronized (this) {
+            report = new QueryReport(
+                    grant.grantIndex(), grant.workerIndex(), failure, peakDriverCount, taskReports, resultTail);
+        }
+        endpoint.send(coordinator, report);
+    }
+
+    @Override
+    public WorkerGrant getGrant() {
+        return grant;
+    }
+
+    @Override
+    public SharedPlan getPlan() {
+        return plan.get();
+    }
+
+    @Override
+    public NodeAddress getAddress(int workerIndex) {
+        return requireNonNull(start.peerAddresses().get(workerIndex));
+    }
+
+    @Override
+    public Quota getMemoryQuota() {
+        return memory;
+    }
+
+    @Override
+    public Quota getDiskQuota() {
+        return disk;
+    }
+
+    @Override
+    public void failWithException(Throwable exception) {
+        switch (exception) {
+            case CompletionException wrapper -> failWithException(requireNonNull(wrapper.getCause()));
+            case SqlException error -> fail(new QueryFailure(error.getError()));
+            case UnwritableSegmentException _ -> failOnLocalDisk(SqlState.DISK_FULL, exception);
+            case UnreadableSegmentException unreadable -> {
+                services.maintenance().checkSegment(unreadable.getSegmentId());
+                failOnLocalDisk(SqlState.IO_ERROR, exception);
+            }
+            default -> {
+                LOG.error("ticket_id={} failed", grant.ticketId(), exception);
+                fail(QueryFailure.fromThrowable(exception));
+            }
+        }
+    }
+
+    @Override
+    public void throwIfFailed() {
+        QueryFailure cause = failure;
+        if (cause != null) {
+            throw new SqlException(cause.error());
+        }
+    }
+
+    @Override
+    public synchronized void startDriver(TaskRunner task) {
+        checkState(
+                drivers.size() < grant.threadCount(),
+                "all %s permits of grant %s are in use",
+                grant.threadCount(),
+                grant.grantIndex());
+        Driver driver = new Driver(this, task, cpuAccount, self -> runDriver(task, self));
+        drivers.add(driver);
+        peakDriverCount = Math.max(peakDriverCount, drivers.size());
+        threads.recordDriverStart(grant);
+        driver.start();
+    }
+
+    private boolean startNextPhase() {
+        int nextPhase = Integer.MAX_VALUE;
+        for (TaskAssignment task : start.tasks()) {
+            if (task.phase() > currentPhase) {
+                nextPhase = Math.min(nextPhase, task.phase());
+            }
+        }
+        currentPhase = nextPhase;
+        for (TaskAssignment task : start.tasks()) {
+            if (task.phase() == currentPhase) {
+                startDriver(new TaskRunner(this, task, exchanges, services));
+            }
+        }
+        return !drivers.isEmpty();
+    }
+
+    private void runDriver(TaskRunner task, Driver driver) {
+        try {
+            task.runDriver(driver, this::addTaskReport);
+        } catch (RuntimeException | Error exception) {
+            failWithException(exception);
+        }
+        threads.recordDriverExit(grant, driver.getCpuNanos());
+        if (removeDriver(driver)) {
+            onExited.run();
+        }
+    }
+
+    private synchronized void addTaskReport(TaskReport report) {
+        taskReports.add(report);
+    }
+
+    /** Returns whether the query has ended. */
+    private synchronized boolean removeDriver(Driver driver) {
+        drivers.remove(driver);
+        return drivers.isEmpty() && (failure != null || !startNextPhase());
+    }
+
+    /** Fails with an error of this worker's disk, so that the next attempt uses other replicas. */
+    private void failOnLocalDisk(SqlState state, Throwable cause) {
+        String message = "the worker at %s %s".formatted(endpoint.getLocalAddress(), cause.getMessage());
+        fail(new QueryFailure(new SqlError(state, message), List.of(grant.workerIndex())));
+    }
+
+    private void sendStreamMessage(int nodeIndex, StreamMessage message) {
+        if (nodeIndex == grant.workerIndex()) {
+            onStreamMessage(message);
+        } else if (nodeIndex != StreamId.COORDINATOR) {
+            endpoint.send(getAddress(nodeIndex), message);
+        } else if (message instanceof StreamData data && data.endMarker() != null) {
+            resultTail = data;
+        } else {
+            endpoint.send(coordinator, message);
+        }
+    }
+}

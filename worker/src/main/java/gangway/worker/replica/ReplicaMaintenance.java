@@ -1,0 +1,170 @@
+package gangway.worker.replica;
+
+import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.RateLimiter;
+import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.FileId;
+import gangway.control.protocol.StorageManifest;
+import gangway.control.worker.StorageReconciler;
+import gangway.rpc.RpcEndpoint;
+import gangway.storage.SegmentId;
+import gangway.storage.SegmentStore;
+import gangway.storage.UnreadableSegmentException;
+import gangway.transport.NodeAddress;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Applies the managers' manifests to the disk in the background: it copies missing files, deletes obsolete ones, and
+ * finds damaged ones. Thread-safe.
+ *
+ * <p>A damaged file is reported as lost, but stays on disk until a good copy replaces it. A transient read error on every
+ * replica therefore destroys nothing.
+ */
+public final class ReplicaMaintenance implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaMaintenance.class);
+    private static final double REPAIR_BYTES_PER_SECOND = 128 << 20;
+
+    /** For how long each reconciliation verifies files in rotation, which finds damage that no query reads. */
+    private static final Duration SCRUB_TIME = Duration.ofMillis(5);
+
+    private static final Duration SCRUB_TIME_AFTER_DAMAGE = Duration.ofSeconds(1);
+
+    private final SegmentStore store;
+    private final SegmentTransfer transfer;
+    private final Runnable requestReconciliation;
+    private final ExecutorService reconciliationThread = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("replica-maintenance").daemon().factory());
+    private final Set<SegmentId> damagedIds = ConcurrentHashMap.newKeySet();
+
+    // Confined to the reconciliation thread.
+    private final StorageReconciler reconciler = new StorageReconciler(new LocalFiles());
+    private final RateLimiter repairLimiter = RateLimiter.create(REPAIR_BYTES_PER_SECOND);
+    private final Set<String> unreachableSources = new HashSet<>();
+    private final Queue<SegmentId> scrubQueue = new ArrayDeque<>();
+
+    /** {@code requestReconciliation} asks the managers for a manifest. */
+    public ReplicaMaintenance(
+            RpcEndpoint endpoint, SegmentStore store, SegmentTransfer transfer, Runnable requestReconciliation) {
+        this.store = store;
+        this.transfer = transfer;
+        this.requestReconciliation = requestReconciliation;
+        endpoint.onMessage(SegmentTransfer.CheckSegment.class, (_, message) -> checkSegment(message.id()));
+    }
+
+    /** Has a segment that could not be read verified, and repaired if it is missing or damaged. Does not block. */
+    public void checkSegment(SegmentId id) {
+        damagedIds.add(id);
+        requestReconciliation.run();
+    }
+
+    /** Calls {@code onFinished} with the report, or with null if the reconciliation failed. */
+    public void startReconciliation(
+            StorageManifest manifest, Consumer<CatalogChange.@Nullable ReportFiles> onFinished) {
+        reconciliationThread.execute(() -> {
+            CatalogChange.ReportFiles report = null;
+            try {
+                unreachableSources.clear();
+                verifyFiles(manifest);
+                report = reconciler.reconcileFiles(manifest);
+            } catch (RuntimeException exception) {
+                LOG.error("Could not reconcile the stored files", exception);
+            }
+            onFinished.accept(report);
+            if (report != null && !report.lostFiles().isEmpty()) {
+                LOG.warn(
+                        "{} files are missing or damaged, and will be copied from other replicas",
+                        report.lostFiles().size());
+                requestReconciliation.run();
+            }
+        });
+    }
+
+    @Override
+    public void close() {
+        reconciliationThread.shutdownNow();
+    }
+
+    /** Verifies the suspect files, those that are about to be reported as stored, and the next few of all others. */
+    private void verifyFiles(StorageManifest manifest) {
+        Set<SegmentId> storedIds =
+                new HashSet<>(Lists.transform(manifest.storedFiles(), ReplicaMaintenance::toSegmentId));
+        Set<SegmentId> candidates =
+                new HashSet<>(Lists.transform(manifest.missingFiles(), missing -> toSegmentId(missing.file())));
+        damagedIds.removeIf(id -> !storedIds.contains(id) && !candidates.contains(id));
+        candidates.addAll(damagedIds);
+        if (scrubQueue.isEmpty()) {
+            scrubQueue.addAll(storedIds);
+        }
+        candidates.forEach(this::verifyFile);
+        // Damage is seldom confined to one file, and each file that a query finds instead costs that query an attempt.
+        long deadlineNanos =
+                System.nanoTime() + (damagedIds.isEmpty() ? SCRUB_TIME : SCRUB_TIME_AFTER_DAMAGE).toNanos();
+        while (!scrubQueue.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
+            verifyFile(scrubQueue.remove());
+        }
+    }
+
+    private void verifyFile(SegmentId id) {
+        try {
+            if (store.hasSegment(id)) {
+                store.verifySegment(id);
+            }
+            damagedIds.remove(id);
+        } catch (UnreadableSegmentException exception) {
+            LOG.warn("Found a damaged file: {}", exception.getMessage());
+            damagedIds.add(id);
+        }
+    }
+
+    private static SegmentId toSegmentId(FileId file) {
+        return new SegmentId(file.tableId(), file.shard(), file.writeId());
+    }
+
+    private final class LocalFiles implements StorageReconciler.FileStore {
+        @Override
+        public Set<FileId> listFiles() {
+            return store.listSegments().stream()
+                    .filter(id -> !damagedIds.contains(id))
+                    .map(id -> new FileId(id.tableId(), id.shard(), id.writeId()))
+                    .collect(Collectors.toSet());
+        }
+
+        @Override
+        public boolean copyFile(FileId file, String sourceAddress) {
+            if (unreachableSources.contains(sourceAddress) || reconciliationThread.isShutdown()) {
+                return false;
+            }
+            SegmentId id = toSegmentId(file);
+            SegmentTransfer.CopyResult result = transfer.copySegment(
+                    NodeAddress.parse(sourceAddress), id, byteCount -> repairLimiter.acquire(Math.max(1, byteCount)));
+            switch (result) {
+                case STORED -> damagedIds.remove(id);
+                case SOURCE_UNREACHABLE -> unreachableSources.add(sourceAddress);
+                case FAILED -> {}
+            }
+            return result == SegmentTransfer.CopyResult.STORED;
+        }
+
+        @Override
+        public void deleteFile(FileId file) {
+            try {
+                store.deleteSegment(toSegmentId(file));
+            } catch (IOException exception) {
+                LOG.warn("Could not delete {}: {}", file, exception.toString());
+            }
+        }
+    }
+}

@@ -1,0 +1,196 @@
+package gangway.worker.replica;
+
+import com.google.common.collect.Lists;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.rpc.RpcEndpoint;
+import gangway.rpc.query.SilenceDetector;
+import gangway.rpc.query.WorkerStatus;
+import gangway.storage.PendingSegment;
+import gangway.storage.SegmentId;
+import gangway.storage.SegmentStore;
+import gangway.storage.UnreadableSegmentException;
+import gangway.transport.NodeAddress;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Copies segment files between workers. The receiver always pulls, in chunks, so a new write and a repair use the same
+ * code, and a slow disk needs no flow control. Thread-safe.
+ */
+public final class SegmentTransfer implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(SegmentTransfer.class);
+    private static final int CHUNK_BYTES = 1 << 20;
+    private static final int THREADS_PER_POOL = 8;
+    private static final Duration CHUNK_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration REPLICATION_TIMEOUT = Duration.ofHours(1);
+    private static final long PROBE_INTERVAL_MILLIS = 500;
+
+    /** Asks a replica to copy segments from the sender. */
+    record CopySegments(List<SegmentId> ids) {}
+
+    /** The segments of a {@link CopySegments} that are now durable on the replica. */
+    record DurableSegments(List<SegmentId> ids) {}
+
+    record ReadChunk(SegmentId id, long offset) {}
+
+    /** Fewer than {@link #CHUNK_BYTES} only at the end of the file. */
+    record Chunk(byte[] bytes) {}
+
+    /** Tells a source that its copy of a segment failed verification on the receiver. */
+    record CheckSegment(SegmentId id) {}
+
+    /** The result of one copy. */
+    enum CopyResult {
+        STORED,
+        FAILED,
+        SOURCE_UNREACHABLE
+    }
+
+    private final RpcEndpoint endpoint;
+    private final SegmentStore store;
+
+    /** Platform threads, because an fsync would block a carrier. Unlike {@link #copyThreads}, they wait for no peer. */
+    private final ExecutorService diskThreads = createPool("segment-disk-");
+
+    private final ExecutorService copyThreads = createPool("segment-copy-");
+
+    /** Registers the request handlers with {@code endpoint}. */
+    public SegmentTransfer(RpcEndpoint endpoint, SegmentStore store) {
+        this.endpoint = endpoint;
+        this.store = store;
+        endpoint.onRequest(
+                ReadChunk.class, (_, read) -> CompletableFuture.supplyAsync(() -> readChunk(read), diskThreads));
+        endpoint.onBlockingRequest(
+                CopySegments.class, (source, request) -> new DurableSegments(copySegments(source, request.ids())));
+    }
+
+    /** Makes {@code file} durable and readable, and closes it. */
+    public CompletableFuture<SegmentId> commitSegment(SegmentId id, PendingSegment file) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    try (file) {
+                        file.commit();
+                        return id;
+                    } catch (IOException exception) {
+                        throw new UnwritableSegmentException(id, exception);
+                    }
+                },
+                diskThreads);
+    }
+
+    /** Copies local segments to {@code replica}, and completes with those that are durable there, possibly none. */
+    public CompletableFuture<List<SegmentId>> replicateSegments(NodeAddress replica, List<SegmentId> ids) {
+        CompletableFuture<DurableSegments> reply =
+                endpoint.request(replica, new CopySegments(ids), DurableSegments.class, REPLICATION_TIMEOUT);
+        failIfSilent(replica, reply);
+        return reply.thenApply(DurableSegments::ids).exceptionally(failure -> {
+            LOG.warn("Could not replicate {} segments to {}: {}", ids.size(), replica, failure.toString());
+            return List.of();
+        });
+    }
+
+    /** Copies one segment durably from {@code source}. {@code throttle} receives the size of each chunk. */
+    CopyResult copySegment(NodeAddress source, SegmentId id, IntConsumer throttle) {
+        try (PendingSegment file = store.createSegment(id)) {
+            long offset = 0;
+            byte[] bytes;
+            do {
+                bytes = endpoint.request(source, new ReadChunk(id, offset), Chunk.class, CHUNK_TIMEOUT)
+                        .join()
+                        .bytes();
+                file.appendBytes(bytes);
+                offset += bytes.length;
+                throttle.accept(bytes.length);
+            } while (bytes.length == CHUNK_BYTES);
+            file.commit();
+            return CopyResult.STORED;
+        } catch (IOException exception) {
+            LOG.warn("Could not store {}: {}", id, exception.toString());
+            return CopyResult.FAILED;
+        } catch (CompletionException | UnreadableSegmentException exception) {
+            LOG.warn("Could not copy {} from {}: {}", id, source, exception.toString());
+            if (exception instanceof CompletionException && !(exception.getCause() instanceof SqlException)) {
+                return CopyResult.SOURCE_UNREACHABLE;
+            }
+            endpoint.send(source, new CheckSegment(id));
+            return CopyResult.FAILED;
+        }
+    }
+
+    @Override
+    public void close() {
+        copyThreads.shutdownNow();
+        diskThreads.close();
+    }
+
+    /** A copy may take long, so the replica is probed meanwhile, and only its silence ends the wait. */
+    private void failIfSilent(NodeAddress replica, CompletableFuture<?> reply) {
+        CompletableFuture.delayedExecutor(PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS, Thread::startVirtualThread)
+                .execute(() -> {
+                    try {
+                        if (!reply.isDone()) {
+                            endpoint.request(
+                                            replica,
+                                            new WorkerStatus.Request(),
+                                            WorkerStatus.class,
+                                            SilenceDetector.TIMEOUT)
+                                    .join();
+                            failIfSilent(replica, reply);
+                        }
+                    } catch (CompletionException exception) {
+                        reply.completeExceptionally(exception);
+                    }
+                });
+    }
+
+    private List<SegmentId> copySegments(NodeAddress source, List<SegmentId> ids) throws InterruptedException {
+        AtomicBoolean isSourceReachable = new AtomicBoolean(true);
+        Queue<SegmentId> storedIds = new ConcurrentLinkedQueue<>();
+        copyThreads.invokeAll(Lists.transform(
+                ids,
+                id -> Executors.callable(() -> {
+                    CopyResult result = isSourceReachable.get() ? copySegment(source, id, _ -> {}) : CopyResult.FAILED;
+                    if (result == CopyResult.STORED) {
+                        storedIds.add(id);
+                    } else if (result == CopyResult.SOURCE_UNREACHABLE) {
+                        isSourceReachable.set(false);
+                    }
+                })));
+        return List.copyOf(storedIds);
+    }
+
+    private Chunk readChunk(ReadChunk read) {
+        try {
+            return new Chunk(store.readBytes(read.id(), read.offset(), CHUNK_BYTES));
+        } catch (UnreadableSegmentException exception) {
+            throw new SqlException(SqlState.IO_ERROR, exception.toString(), exception);
+        }
+    }
+
+    private static ExecutorService createPool(String namePrefix) {
+        ThreadPoolExecutor pool = new ThreadPoolExecutor(
+                THREADS_PER_POOL,
+                THREADS_PER_POOL,
+                5,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                Thread.ofPlatform().name(namePrefix, 0).daemon().factory());
+        pool.allowCoreThreadTimeOut(true);
+        return pool;
+    }
+}

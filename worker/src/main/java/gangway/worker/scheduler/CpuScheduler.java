@@ -1,0 +1,209 @@
+package gangway.worker.scheduler;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs virtual threads cooperatively on a fixed number of cores, in the order of a {@link RunQueue}. Thread-safe.
+ *
+ * <p>A thread is started or unparked only once it has a core, so becoming runnable costs a single wake-up.
+ */
+public final class CpuScheduler {
+    private static final long TIME_SLICE_NANOS = 2_000_000;
+
+    private static final long GROWTH_INTERVAL_NANOS = 250_000;
+
+    private enum State {
+        RUNNABLE,
+        RUNNING,
+        /** Waits for {@link ScheduledThread#resume}. */
+        SUSPENDED,
+        /** Not started, exited, or between {@code releaseCore} and {@code acquireCore}. */
+        DETACHED
+    }
+
+    private final Object lock = new Object();
+    private final RunQueue<ScheduledThread> runQueue = new RunQueue<>();
+    private final int coreCount;
+    private int idleCoreCount;
+
+    public CpuScheduler(int coreCount) {
+        checkArgument(coreCount > 0, "coreCount must be positive, got %s", coreCount);
+        this.coreCount = coreCount;
+        idleCoreCount = coreCount;
+    }
+
+    public int getCoreCount() {
+        return coreCount;
+    }
+
+    public CpuAccount openAccount(String team, double weight) {
+        synchronized (lock) {
+            return new CpuAccount(runQueue.configureTeam(team, weight));
+        }
+    }
+
+    /** Assigns an idle core to the next runnable thread, which the caller wakes after it has released the lock. */
+    private @Nullable ScheduledThread assignIdleCore() {
+        ScheduledThread next = idleCoreCount == 0 ? null : runQueue.pollThread();
+        if (next != null) {
+            idleCoreCount--;
+            next.state = State.RUNNING;
+        }
+        return next;
+    }
+
+    private static void wakeThread(@Nullable ScheduledThread next) {
+        if (next == null || next.thread.equals(Thread.currentThread())) {
+            return;
+        }
+        if (next.isStarted) {
+            LockSupport.unpark(next.thread);
+        } else {
+            next.isStarted = true;
+            next.thread.start();
+        }
+    }
+
+    /** The threads of one query, and the time for which they have held cores. */
+    public final class CpuAccount {
+        private final RunQueue.Team<ScheduledThread> team;
+        private long serviceNanos;
+
+        private CpuAccount(RunQueue.Team<ScheduledThread> team) {
+            this.team = team;
+        }
+
+        /** Returns an unstarted thread. */
+        public ScheduledThread createThread(Runnable body) {
+            return new ScheduledThread(this, body);
+        }
+    }
+
+    /** A virtual thread that runs only while it holds a core. Others may call only {@code start} and {@code resume}. */
+    public final class ScheduledThread {
+        private final CpuAccount account;
+        private final Thread thread;
+        private volatile State state = State.DETACHED;
+        private boolean isStarted;
+        private boolean isResumePending;
+        private long sliceStartNanos;
+        private long lastCheckNanos;
+        private long serviceNanos;
+
+        private ScheduledThread(CpuAccount account, Runnable body) {
+            this.account = account;
+            thread = Thread.ofVirtual().unstarted(() -> {
+                awaitCore();
+                try {
+                    body.run();
+                } finally {
+                    releaseCore();
+                }
+            });
+        }
+
+        public void start() {
+            changeState(State.RUNNABLE);
+        }
+
+        /**
+         * Offers the core to other threads if the time slice has ended.
+         *
+         * @return whether one more thread of this query would get a core: one is idle, or the query is still first in
+         *     order after a whole slice. It is true at most once per {@link #GROWTH_INTERVAL_NANOS} of continuous work.
+         */
+        public boolean passCheckpoint() {
+            long nowNanos = System.nanoTime();
+            if (nowNanos - lastCheckNanos < GROWTH_INTERVAL_NANOS) {
+                return false;
+            }
+            lastCheckNanos = nowNanos;
+            ScheduledThread next;
+            synchronized (lock) {
+                if (nowNanos - sliceStartNanos < TIME_SLICE_NANOS) {
+                    return idleCoreCount > 0;
+                }
+                next = enterState(State.RUNNABLE);
+            }
+            wakeThread(next);
+            awaitCore();
+            return equals(next);
+        }
+
+        /** Waits without a core for {@link #resume}. Returns at once if that was called since the last suspension. */
+        public void suspend() {
+            ScheduledThread next;
+            synchronized (lock) {
+                if (isResumePending) {
+                    isResumePending = false;
+                    return;
+                }
+                next = enterState(State.SUSPENDED);
+            }
+            wakeThread(next);
+            awaitCore();
+        }
+
+        public void resume() {
+            ScheduledThread next;
+            synchronized (lock) {
+                if (state != State.SUSPENDED) {
+                    isResumePending = true;
+                    return;
+                }
+                next = enterState(State.RUNNABLE);
+            }
+            wakeThread(next);
+        }
+
+        /** Releases the core before a blocking call. */
+        public void releaseCore() {
+            changeState(State.DETACHED);
+        }
+
+        public void acquireCore() {
+            changeState(State.RUNNABLE);
+            awaitCore();
+        }
+
+        /** Returns the time for which this thread, which must be running, has held a core. */
+        public long getServiceNanos() {
+            return serviceNanos + System.nanoTime() - sliceStartNanos;
+        }
+
+        private void changeState(State newState) {
+            ScheduledThread next;
+            synchronized (lock) {
+                next = enterState(newState);
+            }
+            wakeThread(next);
+        }
+
+        private @Nullable ScheduledThread enterState(State newState) {
+            long nowNanos = System.nanoTime();
+            if (state == State.RUNNING) {
+                long sliceNanos = nowNanos - sliceStartNanos;
+                serviceNanos += sliceNanos;
+                account.serviceNanos += sliceNanos;
+                runQueue.chargeTeam(account.team, sliceNanos);
+                idleCoreCount++;
+            }
+            state = newState;
+            if (newState == State.RUNNABLE) {
+                runQueue.addThread(this, account.team, account.serviceNanos, nowNanos);
+            }
+            return assignIdleCore();
+        }
+
+        private void awaitCore() {
+            while (state != State.RUNNING) {
+                LockSupport.park(this);
+            }
+            sliceStartNanos = System.nanoTime();
+            lastCheckNanos = sliceStartNanos;
+        }
+    }
+}

@@ -1,0 +1,27 @@
+package gangway.worker.task;
+
+import gangway.control.ticket.WorkerGrant;
+import gangway.engine.context.Quota;
+import gangway.rpc.query.SharedPlan;
+import gangway.transport.NodeAddress;
+
+/** What the tasks of one query on one worker share. Thread-safe. */
+public interface QueryContext {
+    WorkerGrant getGrant();
+
+    SharedPlan getPlan();
+
+    NodeAddress getAddress(int workerIndex);
+
+    Quota getMemoryQuota();
+
+    Quota getDiskQuota();
+
+    /** Stops all of the query's drivers on this worker. Only the first failure counts. */
+    void failWithException(Throwable exception);
+
+    void throwIfFailed();
+
+    /** Starts a driver on a free permit. The plan guarantees one to a task that is below its thread count. */
+    void startDriver(TaskRunner task);
+}

@@ -1,0 +1,66 @@
+package gangway.worker.task;
+
+import com.google.common.collect.Lists;
+import gangway.engine.context.BatchReader;
+import gangway.engine.context.BatchSource;
+import gangway.engine.context.DriverContext;
+import gangway.plan.ScanAssignment;
+import gangway.plan.node.PlanNode;
+import gangway.plan.node.ScanColumn;
+import gangway.rpc.query.TaskAssignment;
+import gangway.storage.ColumnFilter;
+import gangway.storage.ScanCursor;
+import gangway.storage.SegmentStore;
+import gangway.storage.ShardVersion;
+import gangway.storage.StoredColumn;
+import gangway.storage.TableScan;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Presents the task's shards of one table, as of the grant's catalog version, to the engine. Thread-safe. */
+final class ScanSource implements BatchSource {
+    private final TableScan scan;
+    private final ScanAssignment scannedShards;
+    private final List<ScanCursor> cursors = new ArrayList<>();
+
+    ScanSource(SegmentStore store, PlanNode.TableScan node, TaskAssignment.ShardScan assignment) {
+        List<ShardVersion> shards = new ArrayList<>(assignment.shards().length);
+        for (int index = 0; index < assignment.shards().length; index++) {
+            shards.add(new ShardVersion(
+                    assignment.shards()[index], assignment.writeIds().get(index)));
+        }
+        scan = store.openScan(
+                node.tableId(),
+                shards,
+                List.copyOf(Lists.transform(node.columns(), ScanSource::convertColumn)),
+                List.copyOf(Lists.transform(
+                        node.domains(), domain -> new ColumnFilter(convertColumn(domain.column()), domain.domain()))));
+        scannedShards = new ScanAssignment(node.scanId(), node.tableId(), assignment.shards());
+    }
+
+    @Override
+    public BatchReader openReader(DriverContext driver) {
+        ScanCursor cursor = scan.openCursor();
+        synchronized (this) {
+            cursors.add(cursor);
+        }
+        Runnable checkpoint = driver::checkpoint;
+        return () -> cursor.readBatch(checkpoint);
+    }
+
+    ScanAssignment getScannedShards() {
+        return scannedShards;
+    }
+
+    synchronized long getScannedRowCount() {
+        long rowCount = 0;
+        for (ScanCursor cursor : cursors) {
+            rowCount += cursor.getScannedRowCount();
+        }
+        return rowCount;
+    }
+
+    private static StoredColumn convertColumn(ScanColumn column) {
+        return new StoredColumn(column.id(), column.type(), column.missingValue());
+    }
+}

@@ -1,0 +1,74 @@
+package gangway.worker.task;
+
+import gangway.rpc.query.TaskReport;
+import gangway.storage.PendingSegment;
+import gangway.storage.SegmentEncoder;
+import gangway.storage.SegmentId;
+import gangway.storage.SegmentStore;
+import gangway.storage.StoredColumn;
+import gangway.worker.replica.SegmentTransfer;
+import gangway.worker.replica.UnwritableSegmentException;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The segment that one write adds to one shard, while it is being encoded. Not thread-safe. */
+final class ShardWriter implements AutoCloseable {
+    private final SegmentId id;
+    private final PendingSegment file;
+    private final SegmentEncoder encoder;
+    private long deletedRowCount;
+    private long byteCount;
+    private boolean ownsFile = true;
+
+    ShardWriter(SegmentStore store, SegmentId id, List<StoredColumn> columns) {
+        this.id = id;
+        try {
+            file = store.createSegment(id);
+        } catch (IOException exception) {
+            throw new UnwritableSegmentException(id, exception);
+        }
+        encoder = new SegmentEncoder(id, columns, this::appendBytes);
+    }
+
+    SegmentId getId() {
+        return id;
+    }
+
+    SegmentEncoder getEncoder() {
+        return encoder;
+    }
+
+    /** Returns false if this write has already deleted the row. */
+    boolean deleteRow(long writeId, long rowIndex) {
+        boolean isFirstDeletion = encoder.deleteRow(writeId, rowIndex);
+        deletedRowCount += isFirstDeletion ? 1 : 0;
+        return isFirstDeletion;
+    }
+
+    /** Encodes the remaining rows. The future completes when the file is durable on this worker. */
+    CompletableFuture<SegmentId> finishFile(SegmentTransfer transfer) {
+        byteCount = encoder.finishSegment();
+        ownsFile = false;
+        return transfer.commitSegment(id, file);
+    }
+
+    TaskReport.ShardFile describeFile(List<Integer> durableWorkers) {
+        return new TaskReport.ShardFile(id.shard(), encoder.getRowCount(), deletedRowCount, byteCount, durableWorkers);
+    }
+
+    @Override
+    public void close() throws IOException {
+        if (ownsFile) {
+            file.close();
+        }
+    }
+
+    private void appendBytes(byte[] bytes) {
+        try {
+            file.appendBytes(bytes);
+        } catch (IOException exception) {
+            throw new UnwritableSegmentException(id, exception);
+        }
+    }
+}

@@ -1,0 +1,218 @@
+package gangway.worker.task;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import com.google.common.io.Closer;
+import gangway.columnar.Batch;
+import gangway.columnar.BatchBuilder;
+import gangway.columnar.ColumnStatistics;
+import gangway.columnar.LongVector;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.columnar.StatisticsCollector;
+import gangway.columnar.Vector;
+import gangway.engine.context.BatchSink;
+import gangway.plan.catalog.ColumnDefinition;
+import gangway.plan.node.PlanNode;
+import gangway.rpc.query.TaskReport;
+import gangway.storage.SegmentEncoder;
+import gangway.storage.SegmentId;
+import gangway.storage.StoredColumn;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The sink of a {@code TableWrite}. It encodes one segment for each shard that receives rows, in their arrival order,
+ * and makes the segments durable on the shards' replicas. Confined to one driver.
+ */
+final class TableWriter implements BatchSink, AutoCloseable {
+    private final PlanNode.TableWrite node;
+    private final QueryContext query;
+    private final TaskServices services;
+    private final List<ColumnDefinition> columns;
+    private final List<StoredColumn> storedColumns;
+    private final List<StatisticsCollector> statistics;
+    private final Map<Integer, ShardWriter> writersByShard = new TreeMap<>();
+    private final BatchBuilder shardRows;
+    private final int[] rowOffsetsByShard;
+    private final int[] insertedRows = new int[Batch.MAX_ROW_COUNT];
+    private final int[] selection = new int[Batch.MAX_ROW_COUNT];
+    private long retainedBytes;
+    private long reservedBytes;
+
+    TableWriter(PlanNode.TableWrite node, QueryContext query, TaskServices services) {
+        this.node = node;
+        this.query = query;
+        this.services = services;
+        columns = node.table().columns();
+        storedColumns = columns.stream()
+                .map(column -> new StoredColumn(column.id(), column.type()))
+                .toList();
+        statistics = columns.stream()
+                .map(column -> new StatisticsCollector(column.type()))
+                .toList();
+        shardRows =
+                new BatchBuilder(columns.stream().map(ColumnDefinition::type).toList());
+        rowOffsetsByShard = new int[node.table().getShardCount() + 1];
+    }
+
+    @Override
+    public void writeBatch(int worker, Batch batch) {
+        long[] shards = getLongs(batch, node.getShardColumn());
+        int insertedCount = 0;
+        for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
+            if (node.operation() == PlanNode.TableWrite.Operation.INSERT
+                    || batch.getColumn(node.getShardColumn() + 1).isNull(rowIndex)) {
+                insertedRows[insertedCount++] = rowIndex;
+            } else {
+                deleteRow((int) shards[rowIndex], batch, rowIndex);
+            }
+        }
+        insertRows(batch, shards, insertedCount);
+        reserveMemory();
+    }
+
+    /** Waits until each segment is durable here, and on each replica that is able to store it. */
+    TaskReport.Write finishWrite(Driver driver, Map<Integer, int[]> replicasByShard) {
+        List<CompletableFuture<SegmentId>> commits = new ArrayList<>();
+        for (ShardWriter writer : writersByShard.values()) {
+            commits.add(writer.finishFile(services.transfer()));
+            driver.checkpoint();
+        }
+        Map<Integer, List<SegmentId>> segmentsByReplica = new TreeMap<>();
+        Map<SegmentId, List<Integer>> durableWorkers = new HashMap<>();
+        for (CompletableFuture<SegmentId> commit : commits) {
+            SegmentId id = driver.awaitFuture(commit);
+            durableWorkers.put(id, Lists.newArrayList(query.getGrant().workerIndex()));
+            for (int replica : requireNonNull(replicasByShard.get(id.shard()))) {
+                segmentsByReplica
+                        .computeIfAbsent(replica, _ -> new ArrayList<>())
+                        .add(id);
+            }
+        }
+        Map<Integer, CompletableFuture<List<SegmentId>>> copies = new TreeMap<>();
+        segmentsByReplica.forEach((replica, ids) ->
+                copies.put(replica, services.transfer().replicateSegments(query.getAddress(replica), ids)));
+        copies.forEach((replica, copy) -> driver.awaitFuture(copy)
+                .forEach(id -> requireNonNull(durableWorkers.get(id)).add(replica)));
+
+        Map<Integer, ColumnStatistics> statisticsByColumnId = new TreeMap<>();
+        for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
+            statisticsByColumnId.put(
+                    columns.get(columnIndex).id(), statistics.get(columnIndex).build());
+        }
+        return new TaskReport.Write(
+                writersByShard.values().stream()
+                        .map(writer -> writer.describeFile(requireNonNull(durableWorkers.get(writer.getId()))))
+                        .toList(),
+                statisticsByColumnId);
+    }
+
+    /** Deletes the files that were not finished. */
+    @Override
+    public void close() {
+        query.getMemoryQuota().release(reservedBytes);
+        try (Closer closer = Closer.create()) {
+            writersByShard.values().forEach(writer -> closer.register(writer::close));
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    private void deleteRow(int shard, Batch batch, int rowIndex) {
+        long writeId = getLongs(batch, node.getShardColumn() + 1)[rowIndex];
+        long storedRowIndex = getLongs(batch, node.getShardColumn() + 2)[rowIndex];
+        if (!getWriter(shard).deleteRow(writeId, storedRowIndex)
+                && node.operation() == PlanNode.TableWrite.Operation.UPDATE) {
+            throw new SqlException(
+                    SqlState.CARDINALITY_VIOLATION,
+                    "UPDATE cannot affect a row a second time",
+                    "Ensure that at most one row of the FROM clause matches each row.");
+        }
+    }
+
+    /** Groups the first {@code count} of {@link #insertedRows} by shard with a counting sort, which keeps their order. */
+    private void insertRows(Batch batch, long[] shards, int count) {
+        Arrays.fill(rowOffsetsByShard, 0);
+        for (int index = 0; index < count; index++) {
+            rowOffsetsByShard[(int) shards[insertedRows[index]] + 1]++;
+        }
+        for (int shard = 1; shard < rowOffsetsByShard.length; shard++) {
+            rowOffsetsByShard[shard] += rowOffsetsByShard[shard - 1];
+        }
+        for (int index = 0; index < count; index++) {
+            selection[rowOffsetsByShard[(int) shards[insertedRows[index]]]++] = insertedRows[index];
+        }
+        int startOffset = 0;
+        for (int shard = 0; startOffset < count; shard++) {
+            int endOffset = rowOffsetsByShard[shard];
+            if (endOffset > startOffset) {
+                shardRows.clear();
+                shardRows.appendSelected(batch, selection, startOffset, endOffset - startOffset);
+                appendRows(shard, shardRows.build());
+            }
+            startOffset = endOffset;
+        }
+    }
+
+    private void appendRows(int shard, Batch rows) {
+        for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
+            checkNotNull(columns.get(columnIndex), rows.getColumn(columnIndex), rows.rowCount());
+            statistics.get(columnIndex).addVector(rows.getColumn(columnIndex), rows.rowCount());
+        }
+        SegmentEncoder encoder = getWriter(shard).getEncoder();
+        retainedBytes -= encoder.getRetainedBytes();
+        encoder.appendBatch(rows);
+        retainedBytes += encoder.getRetainedBytes();
+    }
+
+    private void checkNotNull(ColumnDefinition column, Vector vector, int rowCount) {
+        if (column.isNullable() || vector.nulls() == null) {
+            return;
+        }
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            if (vector.isNull(rowIndex)) {
+                throw new SqlException(
+                        SqlState.NOT_NULL_VIOLATION,
+                        "null value in column \"%s\" of relation \"%s\" violates not-null constraint"
+                                .formatted(column.name(), node.table().name().name()));
+            }
+        }
+    }
+
+    /** Ends the largest row groups early while the quota does not cover the buffered rows. */
+    private void reserveMemory() {
+        while (retainedBytes > reservedBytes && !query.getMemoryQuota().tryReserve(retainedBytes - reservedBytes)) {
+            SegmentEncoder largest = writersByShard.values().stream()
+                    .map(ShardWriter::getEncoder)
+                    .max(Comparator.comparingLong(SegmentEncoder::getRetainedBytes))
+                    .orElseThrow();
+            retainedBytes -= largest.getRetainedBytes();
+            largest.flushRowGroup();
+            retainedBytes += largest.getRetainedBytes();
+        }
+        reservedBytes = Math.max(reservedBytes, retainedBytes);
+    }
+
+    private ShardWriter getWriter(int shard) {
+        return writersByShard.computeIfAbsent(
+                shard,
+                _ -> new ShardWriter(
+                        services.store(),
+                        new SegmentId(node.table().id(), shard, query.getGrant().grantIndex()),
+                        storedColumns));
+    }
+
+    private static long[] getLongs(Batch batch, int columnIndex) {
+        return ((LongVector) batch.getColumn(columnIndex)).values();
+    }
+}

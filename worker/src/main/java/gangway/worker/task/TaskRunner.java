@@ -1,0 +1,151 @@
+package gangway.worker.task;
+
+import com.google.common.collect.Iterables;
+import gangway.engine.TaskExecution;
+import gangway.engine.context.BatchSource;
+import gangway.engine.context.Quota;
+import gangway.engine.context.TaskContext;
+import gangway.plan.ScanAssignment;
+import gangway.plan.Stage;
+import gangway.plan.node.PlanNode;
+import gangway.rpc.query.StreamId;
+import gangway.rpc.query.TaskAssignment;
+import gangway.rpc.query.TaskReport;
+import gangway.worker.exchange.ExchangeOutput;
+import gangway.worker.exchange.QueryExchanges;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One stage on this worker. It starts with one driver, and gains more, up to its thread count, only while it has work
+ * for them and the scheduler has cores for them. Thread-safe.
+ */
+public final class TaskRunner implements TaskContext {
+    private final QueryContext query;
+    private final TaskAssignment assignment;
+    private final QueryExchanges exchanges;
+    private final ExchangeOutput output;
+    private final TaskServices services;
+    private final long startNanos = System.nanoTime();
+    private final List<ScanSource> scans = new ArrayList<>();
+    private @Nullable TaskExecution execution;
+    private TaskReport.@Nullable Write write;
+    private int startedDriverCount = 1;
+    private int exitedDriverCount;
+    private long cpuNanos;
+
+    /** Creates a task whose first driver the caller starts. */
+    public TaskRunner(QueryContext query, TaskAssignment assignment, QueryExchanges exchanges, TaskServices services) {
+        this.query = query;
+        this.assignment = assignment;
+        this.exchanges = exchanges;
+        this.services = services;
+        output = exchanges.getOutput(assignment.stageId());
+    }
+
+    /** Works on the task in {@code driver}'s thread. The last driver to leave passes the report to {@code onExited}. */
+    public void runDriver(Driver driver, Consumer<TaskReport> onExited) {
+        try {
+            query.throwIfFailed();
+            Stage stage = query.getPlan().stages().get(assignment.stageId());
+            // The first driver gets here before it starts any other.
+            if (execution == null) {
+                execution = new TaskExecution(stage.root(), stage.output(), this);
+            }
+            if (stage.root() instanceof PlanNode.TableWrite node) {
+                try (TableWriter writer = new TableWriter(node, query, services)) {
+                    execution.runDriver(driver, writer);
+                    write = writer.finishWrite(driver, assignment.replicasByShard());
+                }
+            } else {
+                execution.runDriver(driver, output.openSink(driver));
+            }
+            output.finishStreams();
+        } catch (RuntimeException | Error exception) {
+            query.failWithException(exception);
+        }
+        if (recordExit(driver)) {
+            onExited.accept(createReport());
+            if (execution != null) {
+                execution.close();
+            }
+        }
+    }
+
+    @Override
+    public BatchSource openSource(PlanNode leaf) {
+        return switch (leaf) {
+            case PlanNode.TableScan scan -> openScan(scan);
+            case PlanNode.ExchangeSource source -> new ExchangeSource(exchanges.getInput(source.sourceStageId()));
+            case PlanNode.ClientInput _ -> new ExchangeSource(exchanges.getInput(StreamId.CLIENT_INPUT));
+            default -> throw new IllegalArgumentException("a worker has no source for " + leaf);
+        };
+    }
+
+    @Override
+    public Quota getMemoryQuota() {
+        return query.getMemoryQuota();
+    }
+
+    @Override
+    public Quota getDiskQuota() {
+        return query.getDiskQuota();
+    }
+
+    @Override
+    public Path getSpillDirectory() {
+        return services.spoolSpace().directory();
+    }
+
+    /** Starts another driver if the task may have one. Called by a running driver of this task. */
+    void addDriver() {
+        synchronized (this) {
+            if (exitedDriverCount > 0
+                    || startedDriverCount
+                            >= Math.min(
+                                    assignment.threadCount(),
+                                    services.scheduler().getCoreCount())) {
+                return;
+            }
+            startedDriverCount++;
+        }
+        query.startDriver(this);
+    }
+
+    private ScanSource openScan(PlanNode.TableScan node) {
+        ScanSource scan = new ScanSource(
+                services.store(), node, Iterables.find(assignment.scans(), shards -> shards.scanId() == node.scanId()));
+        synchronized (this) {
+            scans.add(scan);
+        }
+        return scan;
+    }
+
+    private synchronized boolean recordExit(Driver driver) {
+        cpuNanos += driver.getCpuNanos();
+        return ++exitedDriverCount == startedDriverCount;
+    }
+
+    private synchronized TaskReport createReport() {
+        long scannedRowCount = 0;
+        List<ScanAssignment> scannedShards = new ArrayList<>(scans.size());
+        for (ScanSource scan : scans) {
+            scannedRowCount += scan.getScannedRowCount();
+            scannedShards.add(scan.getScannedShards());
+        }
+        return new TaskReport(
+                assignment.stageId(),
+                startedDriverCount,
+                cpuNanos,
+                System.nanoTime() - startNanos,
+                scannedRowCount,
+                output.getRowCount(),
+                output.getSentBytes(),
+                execution == null ? 0 : execution.getSpilledBytes(),
+                scannedShards,
+                write);
+    }
+}

@@ -1,0 +1,16 @@
+package gangway.worker.task;
+
+import gangway.rpc.query.SpoolSpace;
+import gangway.storage.SegmentStore;
+import gangway.worker.replica.ReplicaMaintenance;
+import gangway.worker.replica.SegmentTransfer;
+import gangway.worker.scheduler.CpuScheduler;
+
+/** What the tasks of one worker share. */
+public record TaskServices(
+        CpuScheduler scheduler,
+        MemoryPool memoryPool,
+        SpoolSpace spoolSpace,
+        SegmentStore store,
+        SegmentTransfer transfer,
+        ReplicaMaintenance maintenance) {}
