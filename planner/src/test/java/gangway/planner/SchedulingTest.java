@@ -1,0 +1,199 @@
+package gangway.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import gangway.columnar.Batch;
+import gangway.columnar.DataType;
+import gangway.columnar.KeyHash;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.plan.DistributedPlan;
+import gangway.plan.ResourceVector;
+import gangway.plan.Task;
+import gangway.plan.catalog.Distribution;
+import gangway.plan.catalog.TableDefinition;
+import gangway.planner.cost.Costs;
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SchedulingTest {
+    private static final String SHUFFLE_QUERY = """
+            SELECT e.delay, count(DISTINCT s.customer_id) FROM events e JOIN shipments s USING (shipment_id)
+            JOIN events f ON f.shipment_id = e.trip_id GROUP BY 1 ORDER BY 2""";
+
+    @AutoClose
+    private final Planner planner = new Planner();
+
+    @Test
+    void touchesOnlyShardsOfListedKeys() {
+        FakeCatalog catalog = FakeCatalog.createFreight(400);
+        Set<Integer> expectedShards = Stream.of(3L, 50L, 700L, 9000L)
+                .map(key -> KeyHash.getPartition(KeyHash.hashLong(key), 400))
+                .collect(Collectors.toSet());
+
+        DistributedPlan plan = catalog.planQuery(
+                planner,
+                "SELECT sum(amount) FROM shipments s JOIN charges USING (shipment_id) WHERE s.shipment_id IN (3, 50, 700.0, 9000)");
+
+        assertThat(getScannedShards(plan, catalog.getTable("charges")))
+                .containsExactlyInAnyOrderElementsOf(expectedShards);
+        assertThat(plan.vector().getWorkerCount()).isLessThanOrEqualTo(4);
+        assertThat(plan.vector().getMaxThreads()).isEqualTo(1);
+    }
+
+    @Test
+    void fusesStagesOfTinyQueryIntoOneTask() {
+        DistributedPlan plan = FakeCatalog.createFreight(3)
+                .planQuery(
+                        planner,
+                        "SELECT amount, count(*) FROM charges WHERE shipment_id IN (1, 2, 3, 4) GROUP BY 1 ORDER BY 1");
+
+        assertThat(plan.tasks()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4, 64, 1000})
+    void spreadsLargeScanEvenly(int workerCount) {
+        FakeCatalog catalog = FakeCatalog.createFreight(workerCount);
+        int shardCount = catalog.getTable("charges").getShardCount();
+
+        DistributedPlan plan = catalog.planQuery(planner, "SELECT amount FROM charges");
+
+        assertThat(plan.tasks())
+                .hasSize(workerCount)
+                .allMatch(task -> task.scans().getFirst().shards().length == shardCount / workerCount);
+        assertThat(getScannedShards(plan, catalog.getTable("charges")))
+                .hasSize(shardCount)
+                .doesNotHaveDuplicates();
+        assertThat(plan.vector().runs()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 5})
+    void lowersVectorToThreadLimit(int threadLimit) {
+        FakeCatalog catalog = FakeCatalog.createFreight(4);
+        BoundQuery query = catalog.bindQuery(planner, SHUFFLE_QUERY);
+        assertThat(query.planDistributed(new ExecutionTarget(catalog, 48))
+                        .vector()
+                        .getMaxThreads())
+                .isGreaterThan(threadLimit);
+
+        DistributedPlan plan = query.planDistributed(new ExecutionTarget(catalog, threadLimit));
+
+        assertThat(plan.vector().getMaxThreads()).isLessThanOrEqualTo(threadLimit);
+        int[] expectedThreads = new int[4];
+        plan.tasks().stream()
+                .collect(Collectors.groupingBy(
+                        task -> List.of(
+                                task.worker(), plan.stages().get(task.stageId()).phase()),
+                        Collectors.summingInt(Task::threadCount)))
+                .forEach((key, threadCount) ->
+                        expectedThreads[key.getFirst()] = Math.max(expectedThreads[key.getFirst()], threadCount));
+        assertThat(plan.vector()).isEqualTo(ResourceVector.of(expectedThreads));
+        assertThat(plan.stages().subList(0, plan.stages().size() - 1))
+                .allMatch(stage -> stage.phase()
+                        <= plan.stages().get(stage.consumerStageId()).phase());
+    }
+
+    @Test
+    void boundsStreamsOfShuffleOnLargeCluster() {
+        FakeCatalog catalog = new FakeCatalog(1000);
+        catalog.addTable(
+                "facts",
+                new Distribution.Hashed(List.of(0), 1000),
+                10_000_000_000L,
+                new FakeCatalog.Column("id", DataType.BIGINT, 4_000_000),
+                new FakeCatalog.Column("parent_id", DataType.BIGINT, 4_000_000));
+
+        DistributedPlan plan =
+                catalog.planQuery(planner, "SELECT a.id FROM facts a FULL JOIN facts b ON a.parent_id = b.id");
+
+        assertThat(plan.getRootStage().workers().length).isBetween(16, Costs.MAX_STREAM_COUNT / 1000);
+    }
+
+    @Test
+    void usesAvoidedWorkerOnlyForShardWithoutOtherReplica() {
+        FakeCatalog catalog = FakeCatalog.createFreight(4);
+        catalog.setReplicas("charges", 5, 2);
+
+        DistributedPlan plan = catalog.bindQuery(planner, "SELECT sum(amount) FROM charges")
+                .planDistributed(new ExecutionTarget(catalog, 48, Set.of(2)));
+
+        assertThat(plan.tasks())
+                .filteredOn(task -> task.worker() == 2)
+                .singleElement()
+                .satisfies(task -> assertThat(task.scans().getFirst().shards()).containsExactly(5));
+    }
+
+    @Test
+    void usesExchangeWhenColocatedShardsHaveNoCommonReplica() {
+        FakeCatalog catalog = FakeCatalog.createFreight(4);
+        catalog.setReplicas("shipments", 0, 0);
+        catalog.setReplicas("charges", 0, 1);
+
+        DistributedPlan plan =
+                catalog.planQuery(planner, "SELECT lane_id, amount FROM shipments JOIN charges USING (shipment_id)");
+
+        assertThat(plan.stages()).hasSize(2);
+        assertThat(plan.isValid(catalog)).isTrue();
+    }
+
+    @Test
+    void refusesShardWithoutReplica() {
+        FakeCatalog catalog = FakeCatalog.createFreight(4);
+        catalog.setReplicas("charges", 3);
+
+        assertThatThrownBy(() -> catalog.planQuery(planner, "SELECT count(*) FROM charges"))
+                .isInstanceOfSatisfying(
+                        SqlException.class,
+                        exception -> assertThat(exception.getState()).isEqualTo(SqlState.IO_ERROR))
+                .hasMessage("shard 3 of table \"public.charges\" has no readable replica");
+    }
+
+    @Test
+    void invalidatesPlanWhenSkippedShardReceivesRows() {
+        FakeCatalog catalog = new FakeCatalog(64);
+        catalog.addTable("notes", new Distribution.Unkeyed(64), 0, new FakeCatalog.Column("note", DataType.TEXT, 1));
+        DistributedPlan plan = catalog.planQuery(planner, "SELECT note FROM notes");
+        assertThat(plan.tasks()).hasSize(1);
+        assertThat(plan.isValid(catalog)).isTrue();
+
+        catalog.setShardRowCount("notes", 9, 1);
+
+        assertThat(plan.isValid(catalog)).isFalse();
+    }
+
+    @Test
+    void writesOnlyToShardsOfAffectedRows() {
+        FakeCatalog catalog = FakeCatalog.createFreight(64);
+        TableDefinition table = catalog.getTable("charges");
+        ExecutionTarget target = new ExecutionTarget(catalog, 48);
+        Batch row = Batch.fromRows(table.getColumnTypes(), List.of(List.of(7L, new BigDecimal("1.00"))));
+
+        assertThat(Planner.planInsert(table, List.of(row), target).tasks()).hasSize(1);
+        assertThat(catalog.planQuery(planner, "DELETE FROM charges WHERE shipment_id = 7")
+                        .tasks())
+                .hasSize(1);
+        assertThat(catalog.planQuery(planner, "UPDATE charges SET amount = 1 WHERE shipment_id = 7")
+                        .tasks())
+                .hasSize(1);
+        assertThat(Planner.planCopy(table, target).getRootStage().workers()).hasSize(64);
+    }
+
+    private static List<Integer> getScannedShards(DistributedPlan plan, TableDefinition table) {
+        return plan.tasks().stream()
+                .flatMap(task -> task.scans().stream())
+                .filter(scan -> scan.tableId() == table.id())
+                .flatMap(scan -> Arrays.stream(scan.shards()).boxed())
+                .toList();
+    }
+}
