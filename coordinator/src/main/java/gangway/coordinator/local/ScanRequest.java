@@ -1,13 +1,35 @@
 package gangway.coordinator.local;
 
 import gangway.columnar.ValueDomain;
+import gangway.control.catalog.Catalog;
+import gangway.coordinator.security.AccessControl;
 import gangway.coordinator.security.Identity;
 import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One scan of a virtual table.
  *
+ * @param settings returns the session's value of a built-in setting
  * @param domains by column name, the values that the query can use. The engine filters the rows again, so a table uses
  *     these only to avoid work.
  */
-public record ScanRequest(Identity identity, Map<String, ValueDomain> domains) {}
+public record ScanRequest(
+        AccessControl access,
+        VirtualTables virtualTables,
+        Function<String, @Nullable String> settings,
+        Map<String, ValueDomain> domains) {
+    public Identity identity() {
+        return access.identity();
+    }
+
+    /** Returns the catalog replica with the uncommitted changes of the client's transaction. */
+    public Catalog catalog() {
+        return access.catalog();
+    }
+
+    ScanRequest withDomains(Map<String, ValueDomain> newDomains) {
+        return new ScanRequest(access, virtualTables, settings, newDomains);
+    }
+}

@@ -19,7 +19,54 @@ import java.util.List;
 final class SessionFunctions {
     /** Stable functions that {@link gangway.expression.EvaluationContext#callServerFunction} evaluates. */
     private static final ImmutableList<String> CATALOG_FUNCTIONS = ImmutableList.of(
-            "current_setting(text,bool?) text", "pg_get_userbyid(oid) name", "pg_table_is_visible(oid) bool");
+            "col_description(oid,int4) text",
+            "current_setting(text,bool?) text",
+            "has_schema_privilege(oid,text) bool",
+            "has_schema_privilege(text,text) bool",
+            "has_table_privilege(oid,text) bool",
+            "has_table_privilege(text,text) bool",
+            "obj_description(oid,name?) text",
+            "pg_collation_is_visible(oid) bool",
+            "pg_encoding_to_char(int4) name",
+            "pg_function_is_visible(oid) bool",
+            "pg_get_constraintdef(oid,bool?) text",
+            "pg_get_expr(text,oid,bool?) text",
+            "pg_get_function_arguments(oid) text",
+            "pg_get_function_result(oid) text",
+            "pg_get_indexdef(oid) text",
+            "pg_get_indexdef(oid,int4,bool) text",
+            "pg_get_partkeydef(oid) text",
+            "pg_get_ruledef(oid,bool?) text",
+            "pg_get_serial_sequence(text,text) text",
+            "pg_get_statisticsobjdef_columns(oid) text",
+            "pg_get_triggerdef(oid,bool?) text",
+            "pg_get_userbyid(oid) name",
+            "pg_get_viewdef(oid,bool?) text",
+            "pg_get_viewdef(text,bool?) text",
+            "pg_is_other_temp_schema(oid) bool",
+            "pg_my_temp_schema() oid",
+            "pg_partition_ancestors(oid) oid",
+            "pg_relation_is_publishable(oid) bool",
+            "pg_relation_size(oid) int8",
+            "pg_relation_size(text) int8",
+            "pg_size_pretty(int8) text",
+            "pg_table_is_visible(oid) bool",
+            "pg_type_is_visible(oid) bool",
+            "regclassin(text) oid",
+            "regclassout(oid) text",
+            "regnamespacein(text) oid",
+            "regnamespaceout(oid) text",
+            "regprocin(text) oid",
+            "regprocout(oid) text",
+            "regrolein(text) oid",
+            "regroleout(oid) text",
+            "regtypein(text) oid",
+            "regtypeout(oid) text",
+            "shobj_description(oid,name) text",
+            "to_regclass(text) oid",
+            "to_regnamespace(text) oid",
+            "to_regrole(text) oid",
+            "to_regtype(text) oid");
 
     /** Functions with side effects that {@link gangway.expression.EvaluationContext#callServerFunction} evaluates. */
     private static final ImmutableList<String> COMMAND_FUNCTIONS = ImmutableList.of(
@@ -31,6 +78,13 @@ final class SessionFunctions {
         defineClockFunctions(library);
         defineIdentityFunctions(library);
         CATALOG_FUNCTIONS.forEach(declaration -> defineServerFunction(library, declaration, Volatility.STABLE));
+        library.defineAlias("pg_table_size", "pg_relation_size");
+        library.defineAlias("pg_total_relation_size", "pg_relation_size");
+        library.define(
+                        "format_type(oid,int4) text",
+                        row -> row.getContext().callServerFunction("format_type", row.getValues()))
+                .setVolatility(Volatility.STABLE)
+                .acceptNulls();
         COMMAND_FUNCTIONS.forEach(declaration -> defineServerFunction(library, declaration, Volatility.VOLATILE));
         library.define("pg_sleep(float8) void", row -> sleepSeconds(row, row.getDouble(0)))
                 .setVolatility(Volatility.VOLATILE);

@@ -2,6 +2,7 @@ package gangway.planner.syntax;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
 import java.util.Set;
 
 /** The words whose use as names PostgreSQL restricts, as {@code pg_get_keywords()} classifies them. */
@@ -25,6 +26,10 @@ final class Keywords {
             varying where window with within without year""");
 
     private Keywords() {}
+
+    static Set<String> getReservedWords() {
+        return Sets.union(FULLY_RESERVED, FUNCTION_NAMES);
+    }
 
     static boolean isReserved(String word) {
         return FULLY_RESERVED.contains(word) || FUNCTION_NAMES.contains(word);

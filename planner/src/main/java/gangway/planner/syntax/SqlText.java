@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Operations on SQL text that need only the lexer. */
 public final class SqlText {
@@ -76,6 +77,11 @@ public final class SqlText {
             key.append(' ');
         }
         return new NormalizedStatement(key.toString(), literals, occurrences);
+    }
+
+    /** Returns the lower-case words that must be quoted to name a table or column. */
+    public static Set<String> getReservedWords() {
+        return Keywords.getReservedWords();
     }
 
     /** Returns {@code name} as a quoted identifier. */

@@ -1,0 +1,36 @@
+package gangway.coordinator;
+
+import gangway.rpc.node.NodeCommand;
+import gangway.rpc.node.NodeConfig;
+import java.io.IOException;
+import picocli.CommandLine.Option;
+
+/** The {@code gangway coordinator} command. */
+public final class CoordinatorMain extends NodeCommand {
+    @Option(
+            names = "--sql-port",
+            paramLabel = "PORT",
+            defaultValue = "5430",
+            description = "The port for PostgreSQL clients.")
+    private int sqlPort;
+
+    @Option(
+            names = "--http-port",
+            paramLabel = "PORT",
+            defaultValue = "5431",
+            description = "The port for the HTTP API and the console.")
+    private int httpPort;
+
+    private CoordinatorMain() {
+        super("coordinator", 5436);
+    }
+
+    public static void main(String[] arguments) {
+        new CoordinatorMain().runMain(arguments);
+    }
+
+    @Override
+    protected AutoCloseable startNode(NodeConfig config) throws IOException {
+        return CoordinatorNode.start(config, sqlPort, httpPort);
+    }
+}

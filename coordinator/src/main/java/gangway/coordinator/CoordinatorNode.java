@@ -1,0 +1,67 @@
+package gangway.coordinator;
+
+import com.google.common.io.Closer;
+import gangway.coordinator.activity.SessionDirectory;
+import gangway.coordinator.execution.QueryService;
+import gangway.coordinator.local.VirtualTables;
+import gangway.coordinator.pgcatalog.PostgresCatalog;
+import gangway.coordinator.pgwire.PostgresServer;
+import gangway.coordinator.security.Authenticator;
+import gangway.coordinator.session.SessionManager;
+import gangway.coordinator.state.CoordinatorServices;
+import gangway.planner.Planner;
+import gangway.rpc.RpcEndpoint;
+import gangway.rpc.node.Credentials;
+import gangway.rpc.node.NodeConfig;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+
+/** A running coordinator. */
+public final class CoordinatorNode implements AutoCloseable {
+    private final Closer resources = Closer.create();
+
+    private CoordinatorNode() {}
+
+    /** Binds the ports and returns. Clients wait until the managers have registered the coordinator. */
+    public static CoordinatorNode start(NodeConfig config, int sqlPort, int httpPort) throws IOException {
+        CoordinatorNode node = new CoordinatorNode();
+        try {
+            node.startServices(config, sqlPort, httpPort);
+            return node;
+        } catch (IOException | RuntimeException exception) {
+            node.close();
+            throw exception;
+        }
+    }
+
+    private void startServices(NodeConfig config, int sqlPort, @SuppressWarnings("unused") int httpPort)
+            throws IOException {
+        Planner planner = new Planner();
+        resources.register(planner::close);
+        CompletableFuture<Void> warmUp = CompletableFuture.runAsync(() -> PlannerWarmUp.planStatements(planner));
+        RpcEndpoint endpoint = RpcEndpoint.bind(config);
+        resources.register(endpoint::close);
+        QueryService queries = new QueryService(config, endpoint);
+        resources.register(queries::close);
+        SessionDirectory directory = new SessionDirectory(config.name(), queries.getControlPlane(), endpoint);
+        resources.register(directory::terminateLocalSessions);
+        PostgresServer sqlServer = new PostgresServer(config.listenAddress(), sqlPort);
+        resources.register(sqlServer::close);
+
+        Credentials credentials = config.credentials();
+        Authenticator authenticator = new Authenticator(queries.getControlPlane(), credentials);
+        VirtualTables virtualTables = new VirtualTables(PostgresCatalog.createTables(directory));
+        SessionManager sessions =
+                new SessionManager(new CoordinatorServices(queries, planner, virtualTables, authenticator), directory);
+
+        endpoint.start();
+        queries.start(sessions::analyzeDetached);
+        warmUp.join();
+        sqlServer.start(sessions, authenticator, credentials == null ? null : credentials.sslContext());
+    }
+
+    @Override
+    public void close() throws IOException {
+        resources.close();
+    }
+}

@@ -1,0 +1,130 @@
+package gangway.coordinator.administration;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Ascii;
+import gangway.columnar.SqlError;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.control.catalog.Catalog;
+import gangway.control.catalog.CatalogChange;
+import gangway.control.protocol.ReadRequest;
+import gangway.control.protocol.ReadResult;
+import gangway.control.ticket.Ticket;
+import gangway.coordinator.query.QueryRunner;
+import gangway.coordinator.security.Identity;
+import gangway.coordinator.state.CatalogView;
+import gangway.coordinator.state.SessionState;
+import gangway.planner.syntax.AdministrationStatement;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Runs one administration statement. None needs a ticket, so they work while every queue is full. */
+public final class AdministrationStatements {
+    private final SessionState session;
+    private final QueryRunner queries;
+
+    public AdministrationStatements(SessionState session, QueryRunner queries) {
+        this.session = session;
+        this.queries = queries;
+    }
+
+    /** Returns the command tag. */
+    public String executeStatement(AdministrationStatement statement) {
+        session.synchronizeCatalog();
+        CatalogView view = session.getCatalogView();
+        Catalog catalog = view.getCatalog();
+        UserChanges users =
+                new UserChanges(view.getAccess(), session.getServices().authenticator());
+        return switch (statement) {
+            case AdministrationStatement.CreateTeam create ->
+                applyAsAdministrator("CREATE TEAM", TeamChanges.createTeam(create));
+            case AdministrationStatement.AlterTeam alter ->
+                applyAsAdministrator(
+                        "ALTER TEAM",
+                        new CatalogChange.AlterTeam(alter.name(), TeamChanges.parseOptions(alter.options())));
+            case AdministrationStatement.PauseTeam pause ->
+                applyAsAdministrator("ALTER TEAM", new CatalogChange.SetTeamPaused(pause.name(), pause.isPaused()));
+            case AdministrationStatement.DropTeam drop
+            when drop.ifExists() && !catalog.teams().containsKey(drop.name()) -> skipDrop("team", drop.name());
+            case AdministrationStatement.DropTeam drop ->
+                applyChanges("DROP TEAM", TeamChanges.dropTeam(view.getAccess(), drop.name()));
+            case AdministrationStatement.CreateUser create -> applyChanges("CREATE ROLE", users.createUser(create));
+            case AdministrationStatement.AlterUser alter -> applyChanges("ALTER ROLE", List.of(users.alterUser(alter)));
+            case AdministrationStatement.DropUser drop
+            when drop.ifExists() && !catalog.users().containsKey(drop.name()) -> skipDrop("role", drop.name());
+            case AdministrationStatement.DropUser drop ->
+                applyAsAdministrator("DROP ROLE", UserChanges.dropUser(drop.name()));
+            case AdministrationStatement.ChangeMembership change ->
+                applyChanges(change.isGrant() ? "GRANT ROLE" : "REVOKE ROLE", users.changeMembership(change));
+            case AdministrationStatement.ChangePrivileges change ->
+                applyChanges(change.isGrant() ? "GRANT" : "REVOKE", PrivilegeChanges.planChanges(view, change));
+            case AdministrationStatement.DrainNode drain ->
+                applyAsAdministrator("ALTER NODE", new CatalogChange.DrainWorker(drain.name()));
+            case AdministrationStatement.DropNode drop ->
+                applyAsAdministrator("DROP NODE", new CatalogChange.DropWorker(drop.name()));
+            case AdministrationStatement.CancelTicket cancel ->
+                cancelTicket(view.getAccess().identity(), cancel.ticketId());
+            case AdministrationStatement.CancelTickets cancel ->
+                cancelMatchingTickets(view.getAccess().identity(), cancel.conditionText());
+        };
+    }
+
+    private String applyAsAdministrator(String command, CatalogChange change) {
+        session.getCatalogView().getAccess().requireAdministrator("run " + command);
+        return applyChanges(command, List.of(change));
+    }
+
+    private String applyChanges(String command, List<CatalogChange> changes) {
+        session.getTransaction().requireWritable(command);
+        changes.forEach(session.getTransaction()::addChange);
+        return command;
+    }
+
+    private String skipDrop(String kind, String name) {
+        session.sendNotice("%s \"%s\" does not exist, skipping".formatted(kind, name));
+        return "DROP " + Ascii.toUpperCase(kind);
+    }
+
+    private String cancelTicket(Identity identity, long ticketId) {
+        List<Ticket> tickets = session.getCancellation()
+                .awaitFuture(session.getServices()
+                        .getControlPlane()
+                        .readState(new ReadRequest.GetTicket(ticketId), ReadResult.Tickets.class))
+                .tickets();
+        if (tickets.isEmpty()) {
+            throw new SqlException(SqlState.UNDEFINED_OBJECT, "ticket %s does not exist".formatted(ticketId));
+        }
+        if (!identity.canActFor(tickets.getFirst().team())) {
+            throw new SqlException(
+                    SqlState.INSUFFICIENT_PRIVILEGE,
+                    "permission denied to cancel ticket %s of another team".formatted(ticketId));
+        }
+        cancelTickets(identity, List.of(ticketId));
+        return "CANCEL TICKET";
+    }
+
+    private String cancelMatchingTickets(Identity identity, String conditionSql) {
+        // The newest go first, so that cancelling a running ticket does not admit one that is about to be cancelled.
+        List<Long> ticketIds = queries
+                .queryRows(
+                        "SELECT ticket_id, team FROM gangway.tickets WHERE state IN ('queued', 'running') AND (%s) ORDER BY ticket_id DESC"
+                                .formatted(conditionSql))
+                .stream()
+                .filter(row -> identity.canActFor((String) requireNonNull(row.get(1))))
+                .map(row -> (Long) requireNonNull(row.getFirst()))
+                .toList();
+        cancelTickets(identity, ticketIds);
+        return "CANCEL TICKETS " + ticketIds.size();
+    }
+
+    private void cancelTickets(Identity identity, List<Long> ticketIds) {
+        SqlError cause = new SqlError(
+                SqlState.QUERY_CANCELED,
+                "canceling statement due to a request of user \"%s\"".formatted(identity.userName()));
+        List<CompletableFuture<Catalog>> replies = ticketIds.stream()
+                .map(ticketId -> session.getServices().getControlPlane().cancelTicket(ticketId, cause))
+                .toList();
+        replies.forEach(session.getCancellation()::awaitFuture);
+    }
+}

@@ -1,0 +1,96 @@
+package gangway.coordinator.administration;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
+import gangway.columnar.SqlException;
+import gangway.control.catalog.AttributeChange;
+import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.ObjectAttributes;
+import gangway.control.catalog.Privilege;
+import gangway.coordinator.state.CatalogView;
+import gangway.plan.catalog.Relation;
+import gangway.planner.syntax.AdministrationStatement.ChangePrivileges;
+import gangway.planner.syntax.AdministrationStatement.PrivilegeTarget;
+import gangway.planner.syntax.QualifiedName;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+
+/** Authorizes and translates {@code GRANT} and {@code REVOKE} of privileges. */
+final class PrivilegeChanges {
+    private static final ImmutableSet<Privilege> SCHEMA_PRIVILEGES =
+            Sets.immutableEnumSet(Privilege.USAGE, Privilege.CREATE);
+
+    private final CatalogView view;
+    private final ChangePrivileges statement;
+    private final List<CatalogChange> changes = new ArrayList<>();
+
+    private PrivilegeChanges(CatalogView view, ChangePrivileges statement) {
+        this.view = view;
+        this.statement = statement;
+    }
+
+    static List<CatalogChange> planChanges(CatalogView view, ChangePrivileges statement) {
+        PrivilegeChanges planner = new PrivilegeChanges(view, statement);
+        for (String grantee : statement.grantees()) {
+            if (!grantee.equals(ObjectAttributes.PUBLIC)) {
+                view.getAccess().requireTeamExists(grantee);
+            }
+            statement.objects().forEach(name -> planner.addObject(name, grantee));
+        }
+        return planner.changes.stream().distinct().toList();
+    }
+
+    private void addObject(QualifiedName name, String grantee) {
+        AttributeChange change = statement.isGrant()
+                ? new AttributeChange.GrantPrivileges(grantee, parsePrivileges())
+                : new AttributeChange.RevokePrivileges(grantee, parsePrivileges());
+        switch (statement.target()) {
+            case TABLE -> addRelation(view.requireRelation(name), grantee, change);
+            case SCHEMA -> {
+                view.requireSchema(name.getName());
+                view.getAccess().requireSchemaOwner(name.getName());
+                changes.add(new CatalogChange.AlterSchemaAttributes(name.getName(), change));
+            }
+            case ALL_TABLES_IN_SCHEMA -> {
+                view.requireSchema(name.getName());
+                view.getCatalog().relationIds().keySet().stream()
+                        .filter(relationName -> relationName.schema().equals(name.getName()))
+                        .forEach(relationName -> addRelation(
+                                requireNonNull(view.getCatalog().findRelation(relationName)), grantee, change));
+            }
+        }
+    }
+
+    /** A grant from the schema's owner includes {@code USAGE} of the schema, without which it would have no effect. */
+    private void addRelation(Relation relation, String grantee, AttributeChange change) {
+        view.getAccess().requireOwner(relation);
+        changes.add(new CatalogChange.AlterRelationAttributes(view.getRelationId(relation), change));
+        String schema = relation.name().schema();
+        if (statement.isGrant() && view.getAccess().isSchemaOwner(schema)) {
+            changes.add(new CatalogChange.AlterSchemaAttributes(
+                    schema, new AttributeChange.GrantPrivileges(grantee, Set.of(Privilege.USAGE))));
+        }
+    }
+
+    private Set<Privilege> parsePrivileges() {
+        boolean isSchema = statement.target() == PrivilegeTarget.SCHEMA;
+        Set<Privilege> applicablePrivileges = isSchema ? SCHEMA_PRIVILEGES : Sets.complementOf(SCHEMA_PRIVILEGES);
+        Set<Privilege> privileges = EnumSet.noneOf(Privilege.class);
+        for (String keyword : statement.privileges()) {
+            Set<Privilege> matches = Sets.filter(
+                    applicablePrivileges,
+                    privilege -> keyword.equals("all") || Ascii.equalsIgnoreCase(keyword, privilege.name()));
+            if (matches.isEmpty()) {
+                throw SqlException.createUnsupported(
+                        "privilege %s on a %s".formatted(Ascii.toUpperCase(keyword), isSchema ? "schema" : "table"));
+            }
+            privileges.addAll(matches);
+        }
+        return privileges;
+    }
+}

@@ -1,0 +1,98 @@
+package gangway.coordinator.administration;
+
+import com.google.common.base.Ascii;
+import gangway.columnar.DataType;
+import gangway.columnar.Interval;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.control.catalog.Catalog;
+import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.ObjectAttributes;
+import gangway.control.catalog.TeamOptions;
+import gangway.control.catalog.TeamSettings;
+import gangway.coordinator.security.AccessControl;
+import gangway.coordinator.state.Setting;
+import gangway.coordinator.state.SettingValue;
+import gangway.expression.SessionValues;
+import gangway.expression.text.TextCodec;
+import gangway.planner.syntax.AdministrationStatement;
+import gangway.planner.syntax.Option;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+
+/** Translates the statements about teams. The catalog checks the ranges of their settings. */
+final class TeamChanges {
+    private TeamChanges() {}
+
+    static CatalogChange createTeam(AdministrationStatement.CreateTeam statement) {
+        checkName(statement.name());
+        return new CatalogChange.CreateTeam(
+                statement.name(), parseOptions(statement.options()), statement.ifNotExists());
+    }
+
+    /** Refuses the words to which {@code GRANT} and {@code SET ROLE} give another meaning. */
+    static void checkName(String name) {
+        if (name.equals(ObjectAttributes.PUBLIC) || name.equals(Setting.ROLE.getDefaultValue())) {
+            throw new SqlException(SqlState.RESERVED_NAME, "role name \"%s\" is reserved".formatted(name));
+        }
+    }
+
+    /** Refuses to leave objects or privileges behind, which a later team of the same name would inherit. */
+    static List<CatalogChange> dropTeam(AccessControl access, String name) {
+        access.requireAdministrator("run DROP TEAM");
+        Catalog catalog = access.catalog();
+        BiConsumer<Object, ObjectAttributes> checkObject = (objectName, attributes) -> {
+            if (attributes.owner().equals(name)
+                    || !attributes
+                            .privilegesByGrantee()
+                            .getOrDefault(name, Set.of())
+                            .isEmpty()) {
+                throw new SqlException(
+                        SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                        "team \"%s\" cannot be dropped because it owns or has privileges on %s"
+                                .formatted(name, objectName));
+            }
+        };
+        catalog.schemas().forEach(checkObject);
+        catalog.relationIds()
+                .forEach((relationName, id) -> checkObject.accept(relationName, catalog.getRelationAttributes(id)));
+        return List.of(new CatalogChange.DropTeam(name));
+    }
+
+    static TeamOptions parseOptions(List<Option> options) {
+        Integer threadLimit = null;
+        Double weight = null;
+        Long maxRunTimeMillis = null;
+        Integer maxQueuedCount = null;
+        TeamSettings.QueueOrder queueOrder = null;
+        for (Option option : options) {
+            SettingValue value = new SettingValue(option.name(), option.requireValue());
+            switch (option.name()) {
+                case "thread_limit" -> threadLimit = value.parseInteger(0, Integer.MAX_VALUE);
+                case "weight" -> weight = value.parseDouble();
+                case "max_run_time" -> maxRunTimeMillis = parseIntervalMillis(value.text());
+                case "max_queued_count" -> maxQueuedCount = value.parseInteger(0, Integer.MAX_VALUE);
+                case "queue_order" ->
+                    queueOrder =
+                            TeamSettings.QueueOrder.valueOf(Ascii.toUpperCase(value.parseChoice("fifo", "backfill")));
+                default ->
+                    throw new SqlException(
+                            SqlState.INVALID_PARAMETER_VALUE,
+                            "unrecognized parameter \"%s\"".formatted(option.name()),
+                            "A team has thread_limit, weight, max_run_time, max_queued_count and queue_order.");
+            }
+        }
+        return new TeamOptions(threadLimit, weight, maxRunTimeMillis, maxQueuedCount, queueOrder);
+    }
+
+    private static long parseIntervalMillis(String text) {
+        Interval interval = (Interval)
+                TextCodec.forType(DataType.INTERVAL, SessionValues.DEFAULT).parseValue(text);
+        return Duration.ofDays((long) interval.months() * Interval.DAYS_PER_MONTH + interval.days())
+                .plus(interval.micros(), ChronoUnit.MICROS)
+                .toMillis();
+    }
+}

@@ -1,0 +1,211 @@
+package gangway.coordinator.ddl;
+
+import com.google.common.collect.Streams;
+import gangway.columnar.DataType;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.Privilege;
+import gangway.coordinator.pgcatalog.Identifiers;
+import gangway.coordinator.pgcatalog.Oids;
+import gangway.coordinator.query.AnalyzedQuery;
+import gangway.coordinator.query.QueryRunner;
+import gangway.coordinator.state.CatalogView;
+import gangway.coordinator.state.SessionState;
+import gangway.coordinator.state.Transaction;
+import gangway.plan.catalog.ColumnDefinition;
+import gangway.plan.catalog.QualifiedName;
+import gangway.plan.catalog.Relation;
+import gangway.plan.catalog.TableDefinition;
+import gangway.plan.catalog.ViewDefinition;
+import gangway.planner.PreparedQuery;
+import gangway.planner.syntax.SchemaStatement;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** {@code CREATE TABLE}, {@code CREATE TABLE AS} and {@code CREATE VIEW}. One object runs one statement. */
+public final class RelationCreator {
+    private final SessionState session;
+    private final Transaction transaction;
+    private final QueryRunner queries;
+    private final CatalogView view;
+    private final String owner;
+
+    public RelationCreator(SessionState session, QueryRunner queries) {
+        this.session = session;
+        this.queries = queries;
+        transaction = session.getTransaction();
+        view = session.getCatalogView();
+        owner = view.getAccess().identity().team();
+    }
+
+    String createTable(SchemaStatement.CreateTable statement) {
+        QualifiedName name = resolveNewName(statement.name(), statement.isTemporary());
+        if (!skipIfPresent(name, statement.ifNotExists())) {
+            List<ColumnDefinition> columns = new ArrayList<>();
+            statement.columns().forEach(column -> columns.add(TableDefinitions.createColumn(columns.size(), column)));
+            TableDefinitions.checkColumns(columns);
+            TableDefinition table = addTable(name, columns, statement.layout());
+            statement.constraints().forEach(constraint -> TableDefinitions.checkConstraint(table, constraint));
+        }
+        return "CREATE TABLE";
+    }
+
+    String createTableAs(
+            SchemaStatement.CreateTableAs statement, List<DataType> parameterTypes, List<@Nullable Object> parameters) {
+        if (skipIfPresent(resolveNewName(statement.name(), statement.isTemporary()), statement.ifNotExists())) {
+            return "CREATE TABLE AS";
+        }
+        String insertSql = createTableForQuery(statement, parameterTypes);
+        return statement.withData()
+                ? "SELECT " + queries.runWrite(queries.analyzeQuery(insertSql, parameterTypes), parameters)
+                : "CREATE TABLE AS";
+    }
+
+    /** Adds the empty table to the transaction, and returns the {@code INSERT} statement that fills it. */
+    public String createTableForQuery(SchemaStatement.CreateTableAs statement, List<DataType> parameterTypes) {
+        QualifiedName name = resolveNewName(statement.name(), statement.isTemporary());
+        PreparedQuery query =
+                queries.analyzeQuery(statement.query().text(), parameterTypes).prepared();
+        addTable(
+                name,
+                TableDefinitions.deriveColumns(
+                        query.getColumns(), statement.columnNames(), TableDefinitions::toStoredType),
+                statement.layout());
+        PreparedQuery queryAfterCreation =
+                queries.analyzeQuery(statement.query().text(), parameterTypes).prepared();
+        if (queryAfterCreation.getReadRelations().stream()
+                .anyMatch(relation -> relation.name().equals(name))) {
+            throw new SqlException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "the new table \"%s\" hides a relation that its query reads".formatted(name.name()),
+                    "Qualify that relation with its schema.");
+        }
+        return "INSERT INTO " + Identifiers.quoteName(name) + " "
+                + statement.query().text();
+    }
+
+    String createView(SchemaStatement.CreateView statement) {
+        QualifiedName name = resolveNewName(statement.name(), false);
+        AnalyzedQuery query = queries.analyzeQuery(statement.query().text(), List.of());
+        if (!query.prepared().getParameterTypes().isEmpty()) {
+            throw new SqlException(SqlState.UNDEFINED_PARAMETER, "a view cannot have parameters");
+        }
+        List<QualifiedName> dependencies = query.prepared().getReadRelations().stream()
+                .map(Relation::name)
+                .distinct()
+                .toList();
+        if (Stream.concat(Stream.of(name), dependencies.stream())
+                .map(QualifiedName::schema)
+                .anyMatch(CatalogView::isTemporarySchema)) {
+            throw SqlException.createUnsupported("a temporary view, or a view of a temporary table,");
+        }
+        List<ColumnDefinition> columns =
+                TableDefinitions.deriveColumns(query.prepared().getColumns(), statement.columnNames(), type -> type);
+        List<String> searchPath = query.searchPath().stream()
+                .filter(schema -> !CatalogView.isTemporarySchema(schema))
+                .toList();
+        if (statement.orReplace() && view.findRelation(name) instanceof ViewDefinition oldView) {
+            replaceView(
+                    oldView, new ViewDefinition(oldView.id(), name, columns, query.sql(), searchPath, dependencies));
+        } else {
+            transaction.addChange(new CatalogChange.CreateView(
+                    new ViewDefinition(allocateRelationId(), name, columns, query.sql(), searchPath, dependencies),
+                    owner));
+        }
+        return "CREATE VIEW";
+    }
+
+    private void replaceView(ViewDefinition oldView, ViewDefinition newView) {
+        view.getAccess().requireOwner(oldView);
+        if (newView.columns().size() < oldView.columns().size()) {
+            throw new SqlException(SqlState.INVALID_TABLE_DEFINITION, "cannot drop columns from view");
+        }
+        Streams.forEachPair(oldView.columns().stream(), newView.columns().stream(), (oldColumn, newColumn) -> {
+            if (!oldColumn.name().equals(newColumn.name())
+                    || oldColumn.type().getOid() != newColumn.type().getOid()) {
+                throw new SqlException(
+                        SqlState.INVALID_TABLE_DEFINITION,
+                        "cannot change name or data type of view column \"%s\"".formatted(oldColumn.name()));
+            }
+        });
+        if (dependsOn(newView, oldView.name(), new HashSet<>())) {
+            throw new SqlException(
+                    SqlState.INVALID_RECURSION,
+                    "view \"%s\" would depend on itself"
+                            .formatted(oldView.name().name()));
+        }
+        new DependentViews(session).applyChange(oldView.name(), new CatalogChange.AlterView(newView), false);
+    }
+
+    private boolean dependsOn(ViewDefinition dependent, QualifiedName target, Set<QualifiedName> visitedNames) {
+        return dependent.dependencies().stream()
+                .filter(visitedNames::add)
+                .anyMatch(name -> name.equals(target)
+                        || (view.findRelation(name) instanceof ViewDefinition inner
+                                && dependsOn(inner, target, visitedNames)));
+    }
+
+    private TableDefinition addTable(
+            QualifiedName name, List<ColumnDefinition> columns, SchemaStatement.TableLayout layout) {
+        if (!view.hasSchema(name.schema())) {
+            transaction.addChange(new CatalogChange.CreateSchema(view.getTemporarySchema(), owner));
+        }
+        TableDefinition table = new TableDefinition(
+                allocateRelationId(),
+                name,
+                List.copyOf(columns),
+                TableDefinitions.createDistribution(layout, columns, view.getCatalog()));
+        transaction.addChange(new CatalogChange.CreateTable(table, owner));
+        return table;
+    }
+
+    private QualifiedName resolveNewName(gangway.planner.syntax.QualifiedName name, boolean isTemporary) {
+        String schema = CatalogView.getSchemaQualifier(name);
+        if ((isTemporary && schema == null)
+                || CatalogView.TEMPORARY_SCHEMA.equals(schema)
+                || view.getTemporarySchema().equals(schema)) {
+            return new QualifiedName(view.getTemporarySchema(), name.getName());
+        }
+        if (schema == null) {
+            schema = view.getExplicitSearchPath().stream()
+                    .findFirst()
+                    .orElseThrow(() ->
+                            new SqlException(SqlState.INVALID_SCHEMA_NAME, "no schema has been selected to create in"));
+        }
+        if (isTemporary || CatalogView.isTemporarySchema(schema)) {
+            throw new SqlException(
+                    SqlState.INVALID_TABLE_DEFINITION,
+                    "cannot create a temporary relation in schema \"%s\"".formatted(schema));
+        }
+        view.requireSchema(schema);
+        view.getAccess().requireSchemaPrivilege(schema, Privilege.CREATE);
+        return new QualifiedName(schema, name.getName());
+    }
+
+    /** Applies {@code IF NOT EXISTS}, and returns whether the statement has nothing to do. */
+    private boolean skipIfPresent(QualifiedName name, boolean ifNotExists) {
+        if (!ifNotExists || view.findRelation(name) == null) {
+            return false;
+        }
+        session.sendNotice("relation \"%s\" already exists, skipping".formatted(name.name()));
+        return true;
+    }
+
+    /** Skips an id whose object identifier, which is a hash of it, belongs to another relation. */
+    private long allocateRelationId() {
+        Set<Integer> usedOids = view.getCatalog().relationIds().values().stream()
+                .map(Oids::getRelationOid)
+                .collect(Collectors.toSet());
+        return LongStream.generate(session.getServices().getControlPlane()::allocateObjectId)
+                .filter(relationId -> !usedOids.contains(Oids.getRelationOid(relationId)))
+                .findFirst()
+                .orElseThrow();
+    }
+}

@@ -1,0 +1,283 @@
+package gangway.coordinator.ddl;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
+import gangway.columnar.DataType;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.columnar.TypeKind;
+import gangway.control.catalog.AttributeChange;
+import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.Privilege;
+import gangway.coordinator.pgcatalog.Identifiers;
+import gangway.coordinator.query.QueryRunner;
+import gangway.coordinator.state.CatalogView;
+import gangway.coordinator.state.SessionState;
+import gangway.coordinator.state.Transaction;
+import gangway.expression.Expression;
+import gangway.expression.Volatility;
+import gangway.expression.evaluation.Evaluator;
+import gangway.expression.function.FunctionRegistry;
+import gangway.plan.catalog.ColumnDefinition;
+import gangway.plan.catalog.QualifiedName;
+import gangway.plan.catalog.Relation;
+import gangway.plan.catalog.TableDefinition;
+import gangway.plan.catalog.ViewDefinition;
+import gangway.planner.analysis.TypeNames;
+import gangway.planner.syntax.AlterAction;
+import gangway.planner.syntax.SqlText;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+
+/** Applies the actions of {@code ALTER TABLE} and {@code ALTER VIEW}. Only a type change that alters values rewrites rows. */
+final class RelationEditor {
+    private static final ImmutableList<TypeKind> INTEGER_KINDS =
+            ImmutableList.of(TypeKind.SMALLINT, TypeKind.INTEGER, TypeKind.BIGINT);
+    private static final ImmutableSet<TypeKind> STRING_KINDS = Sets.immutableEnumSet(TypeKind.TEXT, TypeKind.VARCHAR);
+    private static final String CONVERTED_COLUMN_NAME = "$converted";
+
+    private final SessionState session;
+    private final Transaction transaction;
+    private final QueryRunner queries;
+
+    RelationEditor(SessionState session, QueryRunner queries) {
+        this.session = session;
+        this.queries = queries;
+        transaction = session.getTransaction();
+    }
+
+    void applyAction(CatalogView view, Relation relation, AlterAction action) {
+        switch (action) {
+            case AlterAction.Rename(String newName) ->
+                renameRelation(view, relation, new QualifiedName(relation.name().schema(), newName));
+            case AlterAction.SetSchema(String schema) -> {
+                view.requireSchema(schema);
+                if (CatalogView.isTemporarySchema(schema)
+                        || CatalogView.isTemporarySchema(relation.name().schema())) {
+                    throw SqlException.createUnsupported("moving a relation into or out of a temporary schema");
+                }
+                renameRelation(
+                        view,
+                        relation,
+                        new QualifiedName(schema, relation.name().name()));
+            }
+            case AlterAction.SetOwner(String owner) -> {
+                view.getAccess().requireMembership(owner);
+                transaction.addChange(new CatalogChange.AlterRelationAttributes(
+                        view.getRelationId(relation), new AttributeChange.SetOwner(owner)));
+            }
+            case AlterAction.AddColumn add -> addColumn(requireTable(relation), add);
+            case AlterAction.DropColumn drop -> dropColumn(requireTable(relation), drop);
+            case AlterAction.RenameColumn(String columnName, String newName) ->
+                editColumn(
+                        requireTable(relation),
+                        columnName,
+                        old -> new ColumnDefinition(
+                                old.id(), newName, old.type(), old.isNullable(), old.defaultSql(), old.missingValue()));
+            case AlterAction.SetDefault set ->
+                editColumn(
+                        requireTable(relation),
+                        set.columnName(),
+                        old -> new ColumnDefinition(
+                                old.id(),
+                                old.name(),
+                                old.type(),
+                                old.isNullable(),
+                                set.defaultText(),
+                                old.missingValue()));
+            case AlterAction.SetNotNull(String columnName, boolean isNotNull) -> {
+                if (isNotNull) {
+                    requireNoNulls(requireTable(relation), columnName, SqlText.quoteIdentifier(columnName));
+                }
+                editColumn(
+                        requireTable(relation),
+                        columnName,
+                        old -> new ColumnDefinition(
+                                old.id(), old.name(), old.type(), !isNotNull, old.defaultSql(), old.missingValue()));
+            }
+            case AlterAction.SetColumnType set -> changeColumnType(requireTable(relation), set);
+            case AlterAction.AddConstraint add ->
+                TableDefinitions.checkConstraint(requireTable(relation), add.constraint());
+        }
+    }
+
+    private void renameRelation(CatalogView view, Relation relation, QualifiedName newName) {
+        view.getAccess().requireSchemaPrivilege(newName.schema(), Privilege.CREATE);
+        if (relation instanceof ViewDefinition old) {
+            transaction.addChange(new CatalogChange.AlterView(new ViewDefinition(
+                    old.id(), newName, old.columns(), old.querySql(), old.searchPath(), old.dependencies())));
+        } else {
+            TableDefinition old = requireTable(relation);
+            transaction.addChange(new CatalogChange.AlterTable(new TableDefinition(
+                    old.id(),
+                    newName,
+                    old.columns(),
+                    old.distribution(),
+                    old.schemaVersion() + 1,
+                    old.nextColumnId())));
+        }
+    }
+
+    private void addColumn(TableDefinition table, AlterAction.AddColumn action) {
+        if (action.ifNotExists() && table.findColumnIndex(action.column().name()) >= 0) {
+            session.sendNotice("column \"%s\" of relation \"%s\" already exists, skipping"
+                    .formatted(action.column().name(), table.name().name()));
+            return;
+        }
+        ColumnDefinition column = TableDefinitions.createColumn(table.nextColumnId(), action.column());
+        Expression defaultValue = TableDefinitions.analyzeDefault(column);
+        if (FunctionRegistry.getVolatility(defaultValue) == Volatility.VOLATILE) {
+            throw new SqlException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "adding a column with a volatile default is not supported",
+                    "Add the column without a default, then use UPDATE and SET DEFAULT.");
+        }
+        Object missingValue = Evaluator.evaluateConstant(defaultValue, queries.createContext(session.getCatalogView()));
+        if (missingValue == null && !column.isNullable()) {
+            requireNoNulls(table, column.name(), "NULL");
+        }
+        appendColumn(
+                table,
+                new ColumnDefinition(
+                        column.id(),
+                        column.name(),
+                        column.type(),
+                        column.isNullable(),
+                        column.defaultSql(),
+                        missingValue));
+    }
+
+    private void dropColumn(TableDefinition table, AlterAction.DropColumn action) {
+        if (action.ifExists() && table.findColumnIndex(action.columnName()) < 0) {
+            session.sendNotice("column \"%s\" of relation \"%s\" does not exist, skipping"
+                    .formatted(action.columnName(), table.name().name()));
+            return;
+        }
+        int columnIndex = CatalogView.requireColumnIndex(table, action.columnName());
+        requireOutsideDistributionKey(table, columnIndex);
+        List<ColumnDefinition> columns = new ArrayList<>(table.columns());
+        columns.remove(columnIndex);
+        setColumns(table, columns, action.isCascade());
+    }
+
+    private void changeColumnType(TableDefinition table, AlterAction.SetColumnType action) {
+        int columnIndex = CatalogView.requireColumnIndex(table, action.columnName());
+        ColumnDefinition old = table.columns().get(columnIndex);
+        DataType newType = TypeNames.resolveType(action.type());
+        if (action.usingText() == null && preservesStoredValues(old.type(), newType)) {
+            editColumn(
+                    table,
+                    old.name(),
+                    _ -> new ColumnDefinition(
+                            old.id(), old.name(), newType, old.isNullable(), old.defaultSql(), old.missingValue()));
+            return;
+        }
+        requireOutsideDistributionKey(table, columnIndex);
+        ColumnDefinition converted = new ColumnDefinition(
+                table.nextColumnId(), old.name(), newType, old.isNullable(), old.defaultSql(), null);
+        TableDefinitions.analyzeDefault(converted);
+        excludeConcurrentWrites(table);
+        TableDefinition widenedTable = appendColumn(
+                table, new ColumnDefinition(converted.id(), CONVERTED_COLUMN_NAME, newType, old.isNullable()));
+        String updateSql = "UPDATE %s SET %s = %s"
+                .formatted(
+                        Identifiers.quoteName(table.name()),
+                        SqlText.quoteIdentifier(CONVERTED_COLUMN_NAME),
+                        requireNonNullElse(action.usingText(), SqlText.quoteIdentifier(old.name())));
+        queries.runWrite(queries.analyzeQuery(updateSql, List.of()), List.of());
+        List<ColumnDefinition> columns = new ArrayList<>(table.columns());
+        columns.set(columnIndex, converted);
+        setColumns(widenedTable, columns, false);
+    }
+
+    /** Returns whether every value of {@code oldType} is valid, and has the same representation, in {@code newType}. */
+    private static boolean preservesStoredValues(DataType oldType, DataType newType) {
+        if (INTEGER_KINDS.contains(oldType.kind())) {
+            return INTEGER_KINDS.indexOf(newType.kind()) >= INTEGER_KINDS.indexOf(oldType.kind());
+        }
+        boolean isSameFamily = (STRING_KINDS.contains(oldType.kind()) && STRING_KINDS.contains(newType.kind()))
+                || (oldType.hasFixedScale() && newType.hasFixedScale() && oldType.scale() == newType.scale());
+        boolean isWider = newType.precision() == DataType.UNSPECIFIED
+                || (oldType.precision() != DataType.UNSPECIFIED && newType.precision() >= oldType.precision());
+        return oldType.equals(newType) || (isSameFamily && isWider);
+    }
+
+    private TableDefinition appendColumn(TableDefinition table, ColumnDefinition column) {
+        return setColumns(
+                table,
+                ImmutableList.<ColumnDefinition>builder()
+                        .addAll(table.columns())
+                        .add(column)
+                        .build(),
+                false);
+    }
+
+    private void editColumn(TableDefinition table, String columnName, UnaryOperator<ColumnDefinition> edit) {
+        int columnIndex = CatalogView.requireColumnIndex(table, columnName);
+        List<ColumnDefinition> columns = new ArrayList<>(table.columns());
+        columns.set(columnIndex, edit.apply(columns.get(columnIndex)));
+        TableDefinitions.analyzeDefault(columns.get(columnIndex));
+        setColumns(table, columns, false);
+    }
+
+    private TableDefinition setColumns(TableDefinition table, List<ColumnDefinition> columns, boolean isCascade) {
+        TableDefinitions.checkColumns(columns);
+        int nextColumnId = columns.stream().mapToInt(column -> column.id() + 1).reduce(table.nextColumnId(), Math::max);
+        TableDefinition newTable = new TableDefinition(
+                table.id(),
+                table.name(),
+                List.copyOf(columns),
+                table.distribution(),
+                table.schemaVersion() + 1,
+                nextColumnId);
+        new DependentViews(session).applyChange(table.name(), new CatalogChange.AlterTable(newTable), isCascade);
+        return newTable;
+    }
+
+    /** Throws 23502 if {@code valueSql}, the value of {@code columnName}, is NULL for any row. */
+    private void requireNoNulls(TableDefinition table, String columnName, String valueSql) {
+        excludeConcurrentWrites(table);
+        if (!queries.queryRows("SELECT 1 FROM %s WHERE %s IS NULL LIMIT 1"
+                        .formatted(Identifiers.quoteName(table.name()), valueSql))
+                .isEmpty()) {
+            throw new SqlException(
+                    SqlState.NOT_NULL_VIOLATION,
+                    "column \"%s\" of relation \"%s\" contains null values"
+                            .formatted(columnName, table.name().name()));
+        }
+    }
+
+    /** Makes the commit fail with 40001 if another transaction adds rows that this statement has not seen. */
+    private void excludeConcurrentWrites(TableDefinition table) {
+        Set<Long> writeIds = transaction.getCatalog().getTable(table.id()).shards().stream()
+                .flatMap(shard -> LongStream.of(shard.getWriteIds()).boxed())
+                .collect(Collectors.toSet());
+        transaction.addChange(new CatalogChange.RequireWrites(table.id(), writeIds));
+    }
+
+    private static void requireOutsideDistributionKey(TableDefinition table, int columnIndex) {
+        if (table.getDistributionColumnIndexes().contains(columnIndex)) {
+            throw new SqlException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "dropping or converting the distribution column \"%s\" is not supported"
+                            .formatted(table.columns().get(columnIndex).name()),
+                    "Copy the table with CREATE TABLE AS.");
+        }
+    }
+
+    private static TableDefinition requireTable(Relation relation) {
+        if (relation instanceof TableDefinition table) {
+            return table;
+        }
+        throw new SqlException(
+                SqlState.WRONG_OBJECT_TYPE,
+                "\"%s\" is not a table".formatted(relation.name().name()));
+    }
+}

@@ -1,0 +1,236 @@
+package gangway.coordinator.ddl;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.Strings;
+import com.google.common.collect.ImmutableSet;
+import gangway.columnar.DataType;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.control.catalog.AttributeChange;
+import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.ObjectAttributes;
+import gangway.control.catalog.Privilege;
+import gangway.coordinator.query.QueryRunner;
+import gangway.coordinator.security.AccessControl;
+import gangway.coordinator.state.CatalogView;
+import gangway.coordinator.state.SessionState;
+import gangway.coordinator.state.Transaction;
+import gangway.plan.catalog.Relation;
+import gangway.plan.catalog.TableDefinition;
+import gangway.plan.catalog.ViewDefinition;
+import gangway.planner.syntax.AlterAction;
+import gangway.planner.syntax.QualifiedName;
+import gangway.planner.syntax.SchemaStatement;
+import gangway.planner.syntax.SchemaStatement.ObjectKind;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Runs one statement that defines schemas, tables or views. */
+public final class SchemaStatements {
+    private final SessionState session;
+    private final Transaction transaction;
+    private final QueryRunner queries;
+
+    public SchemaStatements(SessionState session, QueryRunner queries) {
+        this.session = session;
+        this.queries = queries;
+        transaction = session.getTransaction();
+    }
+
+    /** Returns the command tag. Only the query of {@code CREATE TABLE AS} can have parameters. */
+    public String executeStatement(
+            SchemaStatement statement, List<DataType> parameterTypes, List<@Nullable Object> parameters) {
+        transaction.requireWritable("a schema change");
+        session.synchronizeCatalog();
+        RelationCreator creator = new RelationCreator(session, queries);
+        return switch (statement) {
+            case SchemaStatement.CreateTable create -> creator.createTable(create);
+            case SchemaStatement.CreateTableAs create -> creator.createTableAs(create, parameterTypes, parameters);
+            case SchemaStatement.CreateView create -> creator.createView(create);
+            case SchemaStatement.CreateSchema create -> createSchema(create);
+            case SchemaStatement.CreateIndex create -> createIndex(create);
+            case SchemaStatement.Drop drop -> dropObjects(drop);
+            case SchemaStatement.Alter alter -> alterObject(alter);
+            case SchemaStatement.Truncate truncate -> truncateTables(truncate);
+            case SchemaStatement.Comment comment -> setComment(comment);
+            case SchemaStatement.Maintain maintain -> {
+                // Every write gathers statistics, and compaction runs in the background.
+                maintain.tables().forEach(session.getCatalogView()::requireRelation);
+                yield maintain.commandTag();
+            }
+        };
+    }
+
+    private String createSchema(SchemaStatement.CreateSchema statement) {
+        CatalogView view = session.getCatalogView();
+        AccessControl access = view.getAccess();
+        if (statement.ifNotExists() && view.hasSchema(statement.name())) {
+            session.sendNotice("schema \"%s\" already exists, skipping".formatted(statement.name()));
+        } else {
+            checkNewSchemaName(view, statement.name());
+            String owner =
+                    requireNonNullElse(statement.owner(), access.identity().team());
+            access.requireMembership(owner);
+            transaction.addChange(new CatalogChange.CreateSchema(statement.name(), owner));
+        }
+        return "CREATE SCHEMA";
+    }
+
+    private static void checkNewSchemaName(CatalogView view, String name) {
+        AccessControl access = view.getAccess();
+        // A schema with a team's name comes first in that team's search path, so no other team may create it.
+        if (!access.isLocalCluster() && !name.equals(access.identity().team())) {
+            access.requireAdministrator("create a schema that is not named after the team");
+        }
+        if (name.startsWith("pg_")) {
+            throw new SqlException(
+                    SqlState.RESERVED_NAME,
+                    "unacceptable schema name \"%s\"".formatted(name),
+                    "The prefix \"pg_\" is reserved for system schemas.");
+        }
+        if (view.hasSchema(name)) {
+            throw new SqlException(SqlState.DUPLICATE_SCHEMA, "schema \"%s\" already exists".formatted(name));
+        }
+    }
+
+    /** An index that is not unique changes no answer, and clients such as pandas create one with every table. */
+    private String createIndex(SchemaStatement.CreateIndex statement) {
+        if (statement.isUnique()) {
+            throw SqlException.createUnsupported("CREATE UNIQUE INDEX");
+        }
+        CatalogView view = session.getCatalogView();
+        TableDefinition table = view.requireTable(statement.table());
+        view.getAccess().requireOwner(table);
+        statement.columnNames().forEach(name -> CatalogView.requireColumnIndex(table, name));
+        session.sendNotice("no index is created, because every column has a zone map");
+        return "CREATE INDEX";
+    }
+
+    private String dropObjects(SchemaStatement.Drop statement) {
+        if (statement.kind() == ObjectKind.SCHEMA) {
+            statement.names().forEach(name -> dropSchema(name.getName(), statement));
+        } else {
+            CatalogView view = session.getCatalogView();
+            var names = statement.names().stream()
+                    .filter(name -> !skipIfMissing(view, statement.kind(), name, statement.ifExists()))
+                    .map(name ->
+                            requireOwnedRelation(view, statement.kind(), name).name())
+                    .collect(ImmutableSet.toImmutableSet());
+            DropPlanner.planRelationDrops(view.getCatalog(), names, statement.isCascade())
+                    .forEach(transaction::addChange);
+        }
+        return "DROP " + statement.kind();
+    }
+
+    private void dropSchema(String name, SchemaStatement.Drop statement) {
+        CatalogView view = session.getCatalogView();
+        if (statement.ifExists() && !view.hasSchema(name)) {
+            session.sendNotice("schema \"%s\" does not exist, skipping".formatted(name));
+            return;
+        }
+        requireOwnedSchema(view, name);
+        if (statement.isCascade()) {
+            DropPlanner.planSchemaDrop(view.getCatalog(), name).forEach(transaction::addChange);
+        } else {
+            transaction.addChange(new CatalogChange.DropSchema(name));
+        }
+    }
+
+    private String alterObject(SchemaStatement.Alter statement) {
+        for (AlterAction action : statement.actions()) {
+            CatalogView view = session.getCatalogView();
+            if (statement.kind() == ObjectKind.SCHEMA) {
+                alterSchema(view, statement.name().getName(), action);
+            } else if (!skipIfMissing(view, statement.kind(), statement.name(), statement.ifExists())) {
+                // As in PostgreSQL, ALTER TABLE also accepts a view.
+                ObjectKind kind = view.requireRelation(statement.name()) instanceof ViewDefinition
+                        ? ObjectKind.VIEW
+                        : statement.kind();
+                new RelationEditor(session, queries)
+                        .applyAction(view, requireOwnedRelation(view, kind, statement.name()), action);
+            }
+        }
+        return "ALTER " + statement.kind();
+    }
+
+    private void alterSchema(CatalogView view, String name, AlterAction action) {
+        requireOwnedSchema(view, name);
+        switch (action) {
+            case AlterAction.Rename(String newName)
+            when !CatalogView.isTemporarySchema(name) -> {
+                checkNewSchemaName(view, newName);
+                transaction.addChange(new CatalogChange.RenameSchema(name, newName));
+            }
+            case AlterAction.SetOwner(String owner) -> {
+                view.getAccess().requireMembership(owner);
+                transaction.addChange(
+                        new CatalogChange.AlterSchemaAttributes(name, new AttributeChange.SetOwner(owner)));
+            }
+            default -> throw SqlException.createUnsupported("this form of ALTER SCHEMA");
+        }
+    }
+
+    private String truncateTables(SchemaStatement.Truncate statement) {
+        CatalogView view = session.getCatalogView();
+        for (QualifiedName name : statement.tables()) {
+            TableDefinition table = view.requireTable(name);
+            view.getAccess().requirePrivilege(table, Privilege.TRUNCATE);
+            transaction.addChange(new CatalogChange.TruncateTable(table.id()));
+        }
+        return "TRUNCATE TABLE";
+    }
+
+    private String setComment(SchemaStatement.Comment statement) {
+        CatalogView view = session.getCatalogView();
+        String text = Strings.emptyToNull(statement.text());
+        String columnName = statement.columnName();
+        if (statement.kind() == ObjectKind.SCHEMA) {
+            String schema = statement.name().getName();
+            requireOwnedSchema(view, schema);
+            transaction.addChange(new CatalogChange.AlterSchemaAttributes(
+                    schema, new AttributeChange.SetComment(ObjectAttributes.WHOLE_OBJECT, text)));
+        } else {
+            Relation relation = columnName == null
+                    ? requireOwnedRelation(view, statement.kind(), statement.name())
+                    : view.requireRelation(statement.name());
+            view.getAccess().requireOwner(relation);
+            int columnId = columnName == null
+                    ? ObjectAttributes.WHOLE_OBJECT
+                    : relation.columns()
+                            .get(CatalogView.requireColumnIndex(relation, columnName))
+                            .id();
+            transaction.addChange(new CatalogChange.AlterRelationAttributes(
+                    view.getRelationId(relation), new AttributeChange.SetComment(columnId, text)));
+        }
+        return "COMMENT";
+    }
+
+    /** Applies {@code IF EXISTS}, and returns whether the statement skips {@code name}. */
+    private boolean skipIfMissing(CatalogView view, ObjectKind kind, QualifiedName name, boolean ifExists) {
+        if (!ifExists || view.searchRelation(name) != null) {
+            return false;
+        }
+        session.sendNotice("%s \"%s\" does not exist, skipping".formatted(Ascii.toLowerCase(kind.name()), name));
+        return true;
+    }
+
+    private static Relation requireOwnedRelation(CatalogView view, ObjectKind kind, QualifiedName name) {
+        if (kind == ObjectKind.INDEX) {
+            throw new SqlException(SqlState.UNDEFINED_OBJECT, "index \"%s\" does not exist".formatted(name));
+        }
+        Relation relation = view.requireRelation(name);
+        if ((kind == ObjectKind.VIEW) != (relation instanceof ViewDefinition)) {
+            throw new SqlException(
+                    SqlState.WRONG_OBJECT_TYPE, "\"%s\" is not a %s".formatted(name, Ascii.toLowerCase(kind.name())));
+        }
+        view.getAccess().requireOwner(relation);
+        return relation;
+    }
+
+    private static void requireOwnedSchema(CatalogView view, String name) {
+        view.requireSchema(name);
+        view.getAccess().requireSchemaOwner(name);
+    }
+}

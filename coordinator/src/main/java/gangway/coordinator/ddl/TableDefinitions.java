@@ -1,0 +1,159 @@
+package gangway.coordinator.ddl;
+
+import gangway.columnar.DataType;
+import gangway.columnar.SqlError;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.columnar.TypeKind;
+import gangway.control.catalog.Catalog;
+import gangway.control.catalog.Worker;
+import gangway.coordinator.state.CatalogView;
+import gangway.coordinator.state.SettingValue;
+import gangway.expression.Expression;
+import gangway.plan.catalog.ColumnDefinition;
+import gangway.plan.catalog.Distribution;
+import gangway.plan.catalog.TableDefinition;
+import gangway.planner.OutputColumn;
+import gangway.planner.analysis.Analyzer;
+import gangway.planner.analysis.TypeNames;
+import gangway.planner.syntax.Option;
+import gangway.planner.syntax.SchemaStatement;
+import gangway.planner.syntax.SqlText;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+
+/** Validates the columns and the distribution that a statement gives a table. */
+final class TableDefinitions {
+    private static final int MAX_COLUMN_COUNT = 1600;
+    private static final int MAX_SHARD_COUNT = 4096;
+    /** Lets a table of a small cluster spread over workers that are added later. */
+    private static final int MIN_DEFAULT_SHARD_COUNT = 8;
+
+    private TableDefinitions() {}
+
+    static ColumnDefinition createColumn(int columnId, SchemaStatement.ColumnSpecification specification) {
+        ColumnDefinition column = new ColumnDefinition(
+                columnId,
+                specification.name(),
+                TypeNames.resolveType(specification.type()),
+                !specification.isNotNull(),
+                specification.defaultText(),
+                null);
+        analyzeDefault(column);
+        return column;
+    }
+
+    /** Analyzes a default. An error has no position, since that would refer to the text of the default alone. */
+    static Expression analyzeDefault(ColumnDefinition column) {
+        try {
+            return Analyzer.analyzeDefault(column);
+        } catch (SqlException exception) {
+            throw new SqlException(exception.getError().withPosition(0), exception);
+        }
+    }
+
+    /** Returns the columns of a relation that a query defines. {@code columnNames} renames the leading ones. */
+    static List<ColumnDefinition> deriveColumns(
+            List<OutputColumn> outputs, List<String> columnNames, UnaryOperator<DataType> typeMapping) {
+        if (columnNames.size() > outputs.size()) {
+            throw new SqlException(SqlState.SYNTAX_ERROR, "too many column names were specified");
+        }
+        List<ColumnDefinition> columns = new ArrayList<>();
+        for (int index = 0; index < outputs.size(); index++) {
+            String name = index < columnNames.size()
+                    ? columnNames.get(index)
+                    : outputs.get(index).name();
+            columns.add(new ColumnDefinition(
+                    index, name, typeMapping.apply(outputs.get(index).type()), true));
+        }
+        checkColumns(columns);
+        return columns;
+    }
+
+    /** The scale that the analyzer derives for an expression must not round the values that are inserted later. */
+    static DataType toStoredType(DataType type) {
+        if (type.elementType() != null) {
+            return DataType.ofArray(toStoredType(type.elementType()));
+        }
+        return type.hasFixedScale() && type.precision() == DataType.UNSPECIFIED ? DataType.NUMERIC : type;
+    }
+
+    static void checkColumns(List<ColumnDefinition> columns) {
+        if (columns.size() > MAX_COLUMN_COUNT) {
+            throw new SqlException(
+                    SqlState.TOO_MANY_COLUMNS, "tables can have at most %s columns".formatted(MAX_COLUMN_COUNT));
+        }
+        Set<String> names = new HashSet<>();
+        for (ColumnDefinition column : columns) {
+            if (!names.add(column.name())) {
+                throw new SqlException(
+                        SqlState.DUPLICATE_COLUMN, "column \"%s\" specified more than once".formatted(column.name()));
+            }
+            if (column.type().kind() == TypeKind.VOID || column.type().kind() == TypeKind.UNKNOWN) {
+                throw new SqlException(
+                        SqlState.INVALID_TABLE_DEFINITION,
+                        "column \"%s\" has pseudo-type %s".formatted(column.name(), column.type()));
+            }
+        }
+    }
+
+    /** Accepts a constraint only as documentation. It is not stored, and no plan relies on it. */
+    static void checkConstraint(TableDefinition table, SchemaStatement.Constraint constraint) {
+        if (constraint.isEnforced()) {
+            throw new SqlException(new SqlError(
+                            SqlState.FEATURE_NOT_SUPPORTED,
+                            "enforcing a %s constraint is not supported"
+                                    .formatted(constraint.kind().name().replace('_', ' ')))
+                    .withHint("Remove the constraint, or declare it NOT ENFORCED.")
+                    .withPosition(constraint.position()));
+        }
+        constraint.columnNames().forEach(name -> CatalogView.requireColumnIndex(table, name));
+    }
+
+    static Distribution createDistribution(
+            SchemaStatement.TableLayout layout, List<ColumnDefinition> columns, Catalog catalog) {
+        int workerCount = Math.max(
+                1, (int) catalog.workers().stream().filter(Worker::isActive).count());
+        int shardCount = Math.ceilDiv(MIN_DEFAULT_SHARD_COUNT, workerCount) * workerCount;
+        for (Option option : layout.options()) {
+            if (!option.name().equals("shards")) {
+                throw SqlText.createError(
+                        SqlState.INVALID_PARAMETER_VALUE,
+                        "unrecognized parameter \"%s\"".formatted(option.name()),
+                        option.position());
+            }
+            if (layout.isReplicated()) {
+                throw SqlText.createError(
+                        SqlState.INVALID_TABLE_DEFINITION,
+                        "a replicated table cannot have the parameter \"shards\"",
+                        option.position());
+            }
+            shardCount = new SettingValue(option.name(), option.requireValue()).parseInteger(1, MAX_SHARD_COUNT);
+        }
+        if (layout.isReplicated()) {
+            return new Distribution.Replicated();
+        }
+        if (layout.distributionColumns().isEmpty()) {
+            return new Distribution.Unkeyed(shardCount);
+        }
+        return new Distribution.Hashed(
+                layout.distributionColumns().stream()
+                        .map(name -> findColumnId(columns, name))
+                        .distinct()
+                        .toList(),
+                shardCount);
+    }
+
+    private static int findColumnId(List<ColumnDefinition> columns, String name) {
+        return columns.stream()
+                .filter(column -> column.name().equals(name))
+                .findFirst()
+                .orElseThrow(() -> new SqlException(
+                        SqlState.UNDEFINED_COLUMN,
+                        "column \"%s\" named in DISTRIBUTED BY does not exist".formatted(name)))
+                .id();
+    }
+}

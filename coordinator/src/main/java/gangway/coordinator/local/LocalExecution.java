@@ -1,0 +1,155 @@
+package gangway.coordinator.local;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import gangway.columnar.Batch;
+import gangway.columnar.BatchBuilder;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.engine.TaskExecution;
+import gangway.engine.context.BatchSource;
+import gangway.engine.context.DriverContext;
+import gangway.engine.context.Quota;
+import gangway.engine.context.TaskContext;
+import gangway.expression.EvaluationContext;
+import gangway.expression.SessionValues;
+import gangway.plan.LocalPlan;
+import gangway.plan.Partitioning;
+import gangway.plan.node.PlanNode;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
+
+/** Runs one local plan to completion on the calling thread. */
+public final class LocalExecution implements TaskContext, DriverContext, Quota {
+    private static final long MAX_MEMORY_BYTES = 256L << 20;
+    private static final Duration MAX_COMPUTE_TIME = Duration.ofSeconds(30);
+    private static final Duration TIME_SLICE = Duration.ofMillis(2);
+
+    private final PlanNode root;
+    private final ScanRequest request;
+    private final EvaluationContext context;
+    private long reservedBytes;
+    private long computeNanos;
+    private long sliceStartNanos = System.nanoTime();
+
+    private LocalExecution(PlanNode root, ScanRequest request, EvaluationContext context) {
+        this.root = root;
+        this.request = request;
+        this.context = context;
+    }
+
+    /** Returns the whole result in one batch, which the caller owns. */
+    public static Batch runPlan(LocalPlan plan, ScanRequest request, EvaluationContext context) {
+        LocalExecution execution = new LocalExecution(plan.root(), request, context);
+        BatchBuilder result = new BatchBuilder(plan.getOutputTypes());
+        try (TaskExecution task = new TaskExecution(plan.root(), new Partitioning.Result(), execution)) {
+            task.runDriver(execution, (_, batch) -> {
+                long previousBytes = result.getRetainedBytes();
+                result.appendBatch(batch);
+                execution.reserve(result.getRetainedBytes() - previousBytes);
+            });
+        }
+        return result.build();
+    }
+
+    @Override
+    public BatchSource openSource(PlanNode leaf) {
+        PlanNode.VirtualScan scan = (PlanNode.VirtualScan) leaf;
+        endSlice();
+        Iterator<Batch> batches = request.virtualTables()
+                .readBatches(
+                        scan.table(), scan.columnIndexes(), request.withDomains(ScanDomains.deriveDomains(root, scan)));
+        sliceStartNanos = System.nanoTime();
+        return _ -> () -> batches.hasNext() ? batches.next() : null;
+    }
+
+    @Override
+    public Quota getMemoryQuota() {
+        return this;
+    }
+
+    @Override
+    public Quota getDiskQuota() {
+        throw createMemoryError();
+    }
+
+    @Override
+    public Path getSpillDirectory() {
+        throw createMemoryError();
+    }
+
+    @Override
+    public boolean tryReserve(long byteCount) {
+        if (reservedBytes + byteCount > MAX_MEMORY_BYTES) {
+            return false;
+        }
+        reservedBytes += byteCount;
+        return true;
+    }
+
+    @Override
+    public void reserve(long byteCount) {
+        if (!tryReserve(byteCount)) {
+            throw createMemoryError();
+        }
+    }
+
+    @Override
+    public void release(long byteCount) {
+        reservedBytes -= byteCount;
+    }
+
+    @Override
+    public SessionValues getSession() {
+        return context.getSession();
+    }
+
+    @Override
+    @SuppressWarnings(
+            "ThreadPriorityCheck") // Virtual threads are not preempted, and other connections need the carrier.
+    public void checkpoint() {
+        context.checkpoint();
+        if (System.nanoTime() - sliceStartNanos > TIME_SLICE.toNanos()) {
+            endSlice();
+            Thread.yield();
+            sliceStartNanos = System.nanoTime();
+        }
+    }
+
+    @Override
+    public void sleep(long durationNanos) {
+        endSlice();
+        context.sleep(durationNanos);
+        sliceStartNanos = System.nanoTime();
+    }
+
+    @Override
+    public @Nullable Object callServerFunction(String name, List<@Nullable Object> arguments) {
+        return context.callServerFunction(name, arguments);
+    }
+
+    @Override
+    public void awaitLatch(CountDownLatch latch) {
+        checkState(latch.getCount() == 0, "the only driver of a local plan waits for another driver");
+    }
+
+    private void endSlice() {
+        computeNanos += System.nanoTime() - sliceStartNanos;
+        if (computeNanos > MAX_COMPUTE_TIME.toNanos()) {
+            throw new SqlException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "query without a ticket exceeds the limit of %s s of computation"
+                            .formatted(MAX_COMPUTE_TIME.toSeconds()));
+        }
+    }
+
+    private static SqlException createMemoryError() {
+        return new SqlException(
+                SqlState.OUT_OF_MEMORY,
+                "query without a ticket exceeds the limit of %s MiB of memory".formatted(MAX_MEMORY_BYTES >> 20));
+    }
+}

@@ -1,0 +1,62 @@
+package gangway.coordinator.local;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableSet;
+import gangway.columnar.Batch;
+import gangway.plan.catalog.ColumnDefinition;
+import gangway.plan.catalog.QualifiedName;
+import gangway.plan.catalog.VirtualTableDefinition;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** All virtual tables of a coordinator. Immutable. */
+public final class VirtualTables {
+    private final Map<QualifiedName, VirtualTable<?>> tables = new HashMap<>();
+    private final Map<QualifiedName, VirtualTableDefinition> definitions = new LinkedHashMap<>();
+    private final ImmutableSet<String> schemaNames;
+
+    public VirtualTables(Iterable<VirtualTable<?>> allTables) {
+        for (VirtualTable<?> table : allTables) {
+            QualifiedName name = new QualifiedName(table.getSchemaName(), table.getName());
+            List<ColumnDefinition> columns = new ArrayList<>();
+            table.getColumns()
+                    .forEach(column ->
+                            columns.add(new ColumnDefinition(columns.size(), column.name(), column.type(), true)));
+            checkArgument(tables.put(name, table) == null, "virtual table %s is defined twice", name);
+            definitions.put(name, new VirtualTableDefinition(name, List.copyOf(columns)));
+        }
+        schemaNames = definitions.keySet().stream().map(QualifiedName::schema).collect(ImmutableSet.toImmutableSet());
+    }
+
+    public ImmutableSet<String> getSchemaNames() {
+        return schemaNames;
+    }
+
+    public List<VirtualTableDefinition> getDefinitions() {
+        return List.copyOf(definitions.values());
+    }
+
+    public @Nullable VirtualTableDefinition findDefinition(QualifiedName name) {
+        return definitions.get(name);
+    }
+
+    /** Returns every row and column of {@code table} as boxed values. */
+    public List<List<@Nullable Object>> readRows(VirtualTableDefinition table, ScanRequest request) {
+        List<List<@Nullable Object>> rows = new ArrayList<>();
+        readBatches(table, IntStream.range(0, table.columns().size()).boxed().toList(), request)
+                .forEachRemaining(batch -> rows.addAll(batch.toRows(table.getColumnTypes())));
+        return rows;
+    }
+
+    Iterator<Batch> readBatches(VirtualTableDefinition table, List<Integer> columnIndexes, ScanRequest request) {
+        return requireNonNull(tables.get(table.name())).readBatches(request, columnIndexes);
+    }
+}

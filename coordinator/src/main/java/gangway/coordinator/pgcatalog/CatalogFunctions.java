@@ -1,0 +1,241 @@
+package gangway.coordinator.pgcatalog;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.Enums;
+import com.google.common.base.Splitter;
+import com.google.common.base.Suppliers;
+import com.google.common.collect.ImmutableList;
+import com.google.common.primitives.Ints;
+import gangway.columnar.DataType;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.control.catalog.Privilege;
+import gangway.control.catalog.Segment;
+import gangway.coordinator.pgcatalog.CatalogObjects.ColumnEntry;
+import gangway.coordinator.pgcatalog.CatalogObjects.RelationEntry;
+import gangway.coordinator.state.CatalogView;
+import gangway.plan.catalog.TableDefinition;
+import gangway.planner.analysis.TypeNames;
+import gangway.planner.syntax.QualifiedName;
+import gangway.planner.syntax.SqlParser;
+import gangway.planner.syntax.TypeName;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Evaluates the functions that look up catalog objects, for one statement. The function registry declares their signatures. */
+public final class CatalogFunctions {
+    private static final ImmutableList<String> SIZE_UNITS = ImmutableList.of("bytes", "kB", "MB", "GB", "TB", "PB");
+
+    private final CatalogView view;
+    private final CatalogObjects objects;
+    private final Supplier<Map<Integer, RelationEntry>> relationsByOid;
+    private final Supplier<Map<Integer, String>> schemasByOid;
+    private final Supplier<Map<Integer, String>> rolesByOid;
+
+    public CatalogFunctions(CatalogView view) {
+        this.view = view;
+        objects = new CatalogObjects(view.createScanRequest());
+        relationsByOid = createIndex(objects::listRelations, RelationEntry::oid);
+        schemasByOid = createIndex(objects::listSchemas, Oids::getSchemaOid);
+        rolesByOid = createIndex(objects::listRoles, Oids::getRoleOid);
+    }
+
+    private static <T> Supplier<Map<Integer, T>> createIndex(
+            Supplier<Stream<T>> elements, Function<T, Integer> oidGetter) {
+        return Suppliers.memoize(
+                () -> elements.get().collect(Collectors.toMap(oidGetter, element -> element, (first, _) -> first)));
+    }
+
+    public @Nullable Object callFunction(String name, FunctionArguments arguments) {
+        Object result = evaluateFunction(name, arguments).orElse(null);
+        return result instanceof Integer number ? Long.valueOf(number) : result;
+    }
+
+    private Optional<?> evaluateFunction(String name, FunctionArguments arguments) {
+        return switch (name) {
+            case "format_type" ->
+                arguments.isNull(0)
+                        ? Optional.empty()
+                        : Optional.of(formatType(arguments.getInt(0), arguments.isNull(1) ? -1 : arguments.getInt(1)));
+            case "to_regclass", "to_regtype", "to_regnamespace", "to_regrole" ->
+                findOid(name.substring("to_".length()), arguments.getString(0));
+            case "regclassin", "regtypein", "regnamespacein", "regrolein", "regprocin" ->
+                Optional.of(requireOid(name.substring(0, name.length() - "in".length()), arguments.getString(0)));
+            case "regclassout", "regtypeout", "regnamespaceout", "regroleout", "regprocout" ->
+                findName(name.substring(0, name.length() - "out".length()), arguments.getInt(0))
+                        .or(() -> Optional.of(arguments.getLong(0) == 0 ? "-" : Long.toString(arguments.getLong(0))));
+            case "pg_get_userbyid" ->
+                Optional.of(rolesByOid
+                        .get()
+                        .getOrDefault(arguments.getInt(0), "unknown (OID=%s)".formatted(arguments.getLong(0))));
+            case "pg_table_is_visible" -> findRelation(arguments).map(this::isVisible);
+            case "pg_type_is_visible" ->
+                PostgresTypes.findType(arguments.getInt(0)).map(_ -> true);
+            case "pg_collation_is_visible" ->
+                Optional.of(true).filter(_ -> arguments.getInt(0) == Oids.DEFAULT_COLLATION);
+            case "pg_my_temp_schema" ->
+                Optional.of(
+                        view.hasSchema(view.getTemporarySchema()) ? Oids.getSchemaOid(view.getTemporarySchema()) : 0);
+            case "pg_is_other_temp_schema" ->
+                findSchema(arguments)
+                        .map(schema ->
+                                CatalogView.isTemporarySchema(schema) && !schema.equals(view.getTemporarySchema()));
+            case "pg_get_expr" -> Optional.of(arguments.getString(0));
+            case "pg_get_viewdef" -> findRelation(arguments).map(RelationEntry::findViewSql);
+            case "pg_relation_is_publishable" -> findRelation(arguments).map(_ -> false);
+            case "pg_encoding_to_char" -> Optional.of(arguments.getInt(0) == ServerRows.UTF8_ENCODING ? "UTF8" : "");
+            case "obj_description" ->
+                findRelation(arguments)
+                        .map(RelationEntry::attributes)
+                        .or(() -> findSchema(arguments).map(objects::getSchemaAttributes))
+                        .map(RelationRows::findComment);
+            case "col_description" ->
+                findRelation(arguments)
+                        .flatMap(entry -> entry.listColumns()
+                                .filter(column -> column.number() == arguments.getInt(1))
+                                .findFirst())
+                        .map(ColumnEntry::findComment);
+            case "has_table_privilege" ->
+                findRelation(arguments)
+                        .map(entry -> parsePrivileges(arguments.getString(1))
+                                .anyMatch(privilege -> view.getAccess().hasPrivilege(entry.relation(), privilege)));
+            case "has_schema_privilege" ->
+                findSchema(arguments)
+                        .map(schema -> parsePrivileges(arguments.getString(1))
+                                .anyMatch(privilege -> view.getAccess().hasSchemaPrivilege(schema, privilege)));
+            case "pg_relation_size" ->
+                findRelation(arguments).filter(RelationEntry::isReadable).map(this::countStoredBytes);
+            case "pg_size_pretty" -> Optional.of(formatSize(arguments.getLong(0)));
+            // No object of these kinds exists, and PostgreSQL returns NULL for an identifier that names none.
+            case "pg_function_is_visible",
+                    "pg_get_constraintdef",
+                    "pg_get_function_arguments",
+                    "pg_get_function_result",
+                    "pg_get_indexdef",
+                    "pg_get_partkeydef",
+                    "pg_get_ruledef",
+                    "pg_get_serial_sequence",
+                    "pg_get_statisticsobjdef_columns",
+                    "pg_get_triggerdef",
+                    "pg_partition_ancestors",
+                    "shobj_description" -> Optional.empty();
+            default -> throw SqlException.createUnsupported("function " + name);
+        };
+    }
+
+    /** Finds the relation that the first argument identifies, by name or by identifier. */
+    private Optional<RelationEntry> findRelation(FunctionArguments arguments) {
+        return Optional.ofNullable(relationsByOid
+                .get()
+                .get(arguments.isString(0) ? requireOid("regclass", arguments.getString(0)) : arguments.getInt(0)));
+    }
+
+    private Optional<String> findSchema(FunctionArguments arguments) {
+        return Optional.ofNullable(schemasByOid
+                .get()
+                .get(arguments.isString(0) ? requireOid("regnamespace", arguments.getString(0)) : arguments.getInt(0)));
+    }
+
+    private int requireOid(String identifierType, String text) {
+        return Optional.ofNullable(Ints.tryParse(text))
+                .or(() -> findOid(identifierType, text))
+                .orElseThrow(() -> switch (identifierType) {
+                    case "regclass" ->
+                        new SqlException(SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist".formatted(text));
+                    case "regnamespace" ->
+                        new SqlException(SqlState.INVALID_SCHEMA_NAME, "schema \"%s\" does not exist".formatted(text));
+                    default ->
+                        new SqlException(
+                                SqlState.UNDEFINED_OBJECT,
+                                "%s \"%s\" does not exist".formatted(identifierType.substring("reg".length()), text));
+                });
+    }
+
+    private Optional<Integer> findOid(String identifierType, String text) {
+        if (identifierType.equals("regtype")) {
+            return findType(SqlParser.parseTypeName(text)).map(DataType::getOid);
+        }
+        QualifiedName name = SqlParser.parseQualifiedName(text);
+        return switch (identifierType) {
+            case "regclass" ->
+                Optional.ofNullable(view.searchRelation(name))
+                        .map(relation -> Oids.getRelationOid(view.getCatalog(), relation.name()));
+            case "regnamespace" ->
+                Optional.of(Oids.getSchemaOid(name.getName())).filter(schemasByOid.get()::containsKey);
+            case "regrole" -> Optional.of(Oids.getRoleOid(name.getName())).filter(rolesByOid.get()::containsKey);
+            default -> Optional.of(Oids.getFunctionOid(name.getName()));
+        };
+    }
+
+    private static Optional<DataType> findType(TypeName name) {
+        try {
+            return Optional.of(TypeNames.resolveType(name));
+        } catch (SqlException _) {
+            return Optional.empty();
+        }
+    }
+
+    private Optional<String> findName(String identifierType, int oid) {
+        return switch (identifierType) {
+            case "regclass" ->
+                Optional.ofNullable(relationsByOid.get().get(oid))
+                        .map(entry -> (isVisible(entry) ? "" : Identifiers.quoteIfNeeded(entry.getSchema()) + ".")
+                                + Identifiers.quoteIfNeeded(entry.getName()));
+            case "regtype" -> PostgresTypes.findType(oid).map(DataType::toString);
+            case "regnamespace" ->
+                Optional.ofNullable(schemasByOid.get().get(oid)).map(Identifiers::quoteIfNeeded);
+            case "regrole" -> Optional.ofNullable(rolesByOid.get().get(oid)).map(Identifiers::quoteIfNeeded);
+            default -> Optional.empty();
+        };
+    }
+
+    private boolean isVisible(RelationEntry entry) {
+        return entry.relation().equals(view.searchRelation(new QualifiedName(List.of(entry.getName()), 0)));
+    }
+
+    /** Returns the size of one replica of each shard. */
+    private long countStoredBytes(RelationEntry entry) {
+        return entry.relation() instanceof TableDefinition table
+                ? view.getCatalog().getTable(table.id()).shards().stream()
+                        .flatMap(shard -> shard.segments().stream())
+                        .mapToLong(Segment::byteCount)
+                        .sum()
+                : 0;
+    }
+
+    private static Stream<Privilege> parsePrivileges(String text) {
+        return Splitter.on(',')
+                .trimResults()
+                .splitToStream(text)
+                .map(name -> Enums.getIfPresent(Privilege.class, Ascii.toUpperCase(name))
+                        .toJavaUtil()
+                        .orElseThrow(() -> new SqlException(
+                                SqlState.INVALID_PARAMETER_VALUE,
+                                "unrecognized privilege type: \"%s\"".formatted(name))));
+    }
+
+    private static String formatType(int oid, int modifier) {
+        return PostgresTypes.findType(oid)
+                // The precision of a time precedes the words about its zone.
+                .map(type -> PostgresTypes.applyModifier(type, modifier)
+                        .toString()
+                        .replaceFirst("( with(?:out)? time zone)(\\(\\d+\\))", "$2$1"))
+                .orElse(oid == 0 ? "-" : "???");
+    }
+
+    /** Uses the smallest unit in which the number is below 10,240. */
+    private static String formatSize(long byteCount) {
+        double size = (double) byteCount;
+        int unitIndex = 0;
+        for (; Math.round(Math.abs(size)) >= 10 * 1024 && unitIndex < SIZE_UNITS.size() - 1; unitIndex++) {
+            size /= 1024;
+        }
+        return Math.round(size) + " " + SIZE_UNITS.get(unitIndex);
+    }
+}

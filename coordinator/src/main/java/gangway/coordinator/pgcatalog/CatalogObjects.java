@@ -1,0 +1,108 @@
+package gangway.coordinator.pgcatalog;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Streams;
+import gangway.control.catalog.Catalog;
+import gangway.control.catalog.ObjectAttributes;
+import gangway.control.catalog.Privilege;
+import gangway.coordinator.local.ScanRequest;
+import gangway.coordinator.security.Authenticator;
+import gangway.coordinator.state.CatalogView;
+import gangway.plan.catalog.ColumnDefinition;
+import gangway.plan.catalog.QualifiedName;
+import gangway.plan.catalog.Relation;
+import gangway.plan.catalog.TableDefinition;
+import gangway.plan.catalog.ViewDefinition;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The relations, schemas and roles of one catalog version, as the system catalogs list them. */
+record CatalogObjects(ScanRequest request) {
+    private static final ObjectAttributes BUILT_IN =
+            new ObjectAttributes(Authenticator.ADMINISTRATOR_NAME, Map.of(), Map.of());
+
+    /** A relation. Its name and columns are public; its size and query are shown only if {@code isReadable}. */
+    record RelationEntry(Relation relation, int oid, ObjectAttributes attributes, boolean isReadable) {
+        String getSchema() {
+            return relation.name().schema();
+        }
+
+        String getName() {
+            return relation.name().name();
+        }
+
+        boolean isTable() {
+            return relation instanceof TableDefinition;
+        }
+
+        boolean isTemporary() {
+            return CatalogView.isTemporarySchema(getSchema());
+        }
+
+        @Nullable
+        String findViewSql() {
+            return isReadable && relation instanceof ViewDefinition view ? view.querySql() : null;
+        }
+
+        Stream<ColumnEntry> listColumns() {
+            return IntStream.range(0, relation.columns().size())
+                    .mapToObj(index ->
+                            new ColumnEntry(this, index + 1, relation.columns().get(index)));
+        }
+    }
+
+    /** A column, whose {@code number} counts from 1. */
+    record ColumnEntry(RelationEntry owner, int number, ColumnDefinition definition) {
+        @Nullable
+        String findComment() {
+            return owner.attributes().comments().get(definition.id());
+        }
+    }
+
+    Catalog getCatalog() {
+        return request.catalog();
+    }
+
+    Stream<RelationEntry> listRelations() {
+        Catalog catalog = getCatalog();
+        Stream<RelationEntry> storedRelations = catalog.relationIds().entrySet().stream()
+                .map(entry -> {
+                    Relation relation = requireNonNull(catalog.findRelation(entry.getKey()));
+                    return new RelationEntry(
+                            relation,
+                            Oids.getRelationOid(entry.getValue()),
+                            catalog.getRelationAttributes(entry.getValue()),
+                            request.access().hasPrivilege(relation, Privilege.SELECT));
+                });
+        return Stream.concat(
+                storedRelations,
+                request.virtualTables().getDefinitions().stream()
+                        .map(table ->
+                                new RelationEntry(table, Oids.getRelationOid(catalog, table.name()), BUILT_IN, true)));
+    }
+
+    Stream<String> listSchemas() {
+        return Stream.concat(
+                request.virtualTables().getSchemaNames().stream(), getCatalog().schemas().keySet().stream());
+    }
+
+    ObjectAttributes getSchemaAttributes(String schema) {
+        return getCatalog().schemas().getOrDefault(schema, BUILT_IN);
+    }
+
+    /** A user and a team with the same name are one role. */
+    Stream<String> listRoles() {
+        return Streams.concat(
+                        Stream.of(Authenticator.ADMINISTRATOR_NAME),
+                        getCatalog().users().keySet().stream(),
+                        getCatalog().teams().keySet().stream())
+                .distinct();
+    }
+
+    int getSystemTableOid(String name) {
+        return Oids.getRelationOid(getCatalog(), new QualifiedName(CatalogView.SYSTEM_SCHEMA, name));
+    }
+}

@@ -1,0 +1,115 @@
+package gangway.coordinator.pgcatalog;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.io.Resources;
+import gangway.columnar.DataType;
+import gangway.coordinator.activity.SessionDirectory;
+import gangway.coordinator.local.VirtualTable;
+import gangway.coordinator.state.CatalogView;
+import gangway.plan.catalog.ColumnDefinition;
+import gangway.plan.catalog.Relation;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Builds the tables that {@code columns.txt} declares, and connects each to the source of its rows. */
+public final class PostgresCatalog {
+    private static final Pattern COLUMN = Pattern.compile("(?<name>\\w+):(?<type>\\w+)(?<array>\\[])?(?<required>!)?");
+
+    private PostgresCatalog() {}
+
+    /** Returns whether the rows of {@code relation} come from the catalog replica, which must then be current. */
+    public static boolean describesCatalog(Relation relation) {
+        return relation.name().schema().equals(CatalogView.SYSTEM_SCHEMA)
+                || relation.name().schema().equals("information_schema");
+    }
+
+    public static List<VirtualTable<?>> createTables(SessionDirectory sessions) throws IOException {
+        String declarations = Resources.toString(Resources.getResource(PostgresCatalog.class, "columns.txt"), UTF_8);
+        List<VirtualTable<?>> tables = new ArrayList<>();
+        for (String paragraph : Splitter.on("\n\n").trimResults().split(declarations)) {
+            if (!paragraph.startsWith("#")) {
+                List<String> words = Splitter.on(CharMatcher.anyOf(" \n."))
+                        .omitEmptyStrings()
+                        .splitToList(paragraph);
+                tables.add(createTable(
+                        words.get(0),
+                        words.get(1),
+                        words.stream().skip(2).map(PostgresCatalog::parseColumn).toList(),
+                        sessions));
+            }
+        }
+        return tables;
+    }
+
+    private static ColumnDefinition parseColumn(String declaration) {
+        Matcher matcher = COLUMN.matcher(declaration);
+        checkArgument(matcher.matches(), "invalid column declaration %s", declaration);
+        String typeName = (matcher.group("array") == null ? "" : "_") + matcher.group("type");
+        DataType type = Iterables.find(
+                PostgresTypes.listTypes(),
+                candidate -> PostgresTypes.getCatalogName(candidate).equals(typeName));
+        return new ColumnDefinition(0, matcher.group("name"), type, matcher.group("required") == null);
+    }
+
+    private static VirtualTable<CatalogRow> createTable(
+            String schema, String name, List<ColumnDefinition> columns, SessionDirectory sessions) {
+        Set<String> columnNames = Set.copyOf(Lists.transform(columns, ColumnDefinition::name));
+        VirtualTable<CatalogRow> table = new VirtualTable<>(schema, name, request -> {
+            List<CatalogRow> rows =
+                    readRows(name, new CatalogObjects(request), sessions).toList();
+            checkState(
+                    rows.isEmpty() || columnNames.containsAll(rows.getFirst().getColumnNames()),
+                    "a row of %s has an undeclared column",
+                    name);
+            return rows;
+        });
+        for (ColumnDefinition column : columns) {
+            table = table.withColumn(column.name(), column.type(), row -> row.getValue(column));
+        }
+        return table;
+    }
+
+    private static Stream<CatalogRow> readRows(String tableName, CatalogObjects objects, SessionDirectory sessions) {
+        return switch (tableName) {
+            case "pg_class" -> RelationRows.listClasses(objects);
+            case "pg_attribute" -> RelationRows.listAttributes(objects);
+            case "pg_attrdef" -> RelationRows.listDefaults(objects);
+            case "pg_namespace" -> RelationRows.listNamespaces(objects);
+            case "pg_description" -> RelationRows.listDescriptions(objects);
+            case "pg_rewrite" -> RelationRows.listViewRules(objects);
+            case "pg_depend" -> RelationRows.listDependencies(objects);
+            case "pg_tables" -> RelationRows.listTables(objects);
+            case "pg_views" -> RelationRows.listViews(objects);
+            case "pg_type" -> ServerRows.listTypes();
+            case "pg_database" -> ServerRows.listDatabases();
+            case "pg_am" -> ServerRows.listAccessMethods();
+            case "pg_collation" -> ServerRows.listCollations();
+            case "pg_tablespace" -> ServerRows.listTablespaces();
+            case "pg_get_keywords" -> ServerRows.listKeywords();
+            case "pg_settings" -> ServerRows.listSettings(objects);
+            case "pg_roles" -> ServerRows.listRoles(objects);
+            case "pg_user" -> ServerRows.listUsers(objects);
+            case "pg_auth_members" -> ServerRows.listMemberships(objects);
+            case "pg_stat_activity" ->
+                sessions.listSessions(objects.request().identity()).stream().map(ServerRows::describeActivity);
+            case "schemata" -> InformationSchemaRows.listSchemata(objects);
+            case "tables" -> InformationSchemaRows.listTables(objects);
+            case "views" -> InformationSchemaRows.listViews(objects);
+            case "columns" -> InformationSchemaRows.listColumns(objects);
+            case "table_privileges", "role_table_grants" -> InformationSchemaRows.listGrants(objects);
+            default -> Stream.empty();
+        };
+    }
+}

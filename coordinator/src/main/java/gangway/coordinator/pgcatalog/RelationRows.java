@@ -1,0 +1,208 @@
+package gangway.coordinator.pgcatalog;
+
+import com.google.common.collect.Streams;
+import gangway.columnar.DataType;
+import gangway.control.catalog.ObjectAttributes;
+import gangway.control.catalog.Privilege;
+import gangway.coordinator.pgcatalog.CatalogObjects.RelationEntry;
+import gangway.plan.catalog.Distribution;
+import gangway.plan.catalog.TableDefinition;
+import gangway.plan.catalog.ViewDefinition;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The rows of the {@code pg_catalog} tables about schemas, relations and columns. */
+final class RelationRows {
+    private RelationRows() {}
+
+    static Stream<CatalogRow> listNamespaces(CatalogObjects objects) {
+        return objects.listSchemas()
+                .map(schema -> new CatalogRow()
+                        .set("oid", Oids.getSchemaOid(schema))
+                        .set("nspname", schema)
+                        .set(
+                                "nspowner",
+                                Oids.getRoleOid(
+                                        objects.getSchemaAttributes(schema).owner()))
+                        .set("nspacl", formatAccessList(objects.getSchemaAttributes(schema))));
+    }
+
+    static Stream<CatalogRow> listClasses(CatalogObjects objects) {
+        return objects.listRelations()
+                .map(entry -> new CatalogRow()
+                        .set("oid", entry.oid())
+                        .set("relname", entry.getName())
+                        .set("relnamespace", Oids.getSchemaOid(entry.getSchema()))
+                        .set("relowner", Oids.getRoleOid(entry.attributes().owner()))
+                        .set("relam", entry.isTable() ? Oids.ACCESS_METHOD : 0)
+                        .set(
+                                "reltuples",
+                                entry.isReadable() && entry.relation() instanceof TableDefinition table
+                                        ? (double) objects.getCatalog().getRowCount(table.id())
+                                        : -1.0)
+                        .set("relpersistence", entry.isTemporary() ? "t" : "p")
+                        .set("relkind", entry.isTable() ? "r" : "v")
+                        .set("relnatts", entry.relation().columns().size())
+                        .set("relispopulated", true)
+                        .set("relreplident", entry.isTable() ? "d" : "n")
+                        .set("relacl", formatAccessList(entry.attributes()))
+                        .set(
+                                "reloptions",
+                                entry.relation() instanceof TableDefinition table ? formatDistribution(table) : null));
+    }
+
+    static Stream<CatalogRow> listAttributes(CatalogObjects objects) {
+        return objects.listRelations().flatMap(RelationEntry::listColumns).map(column -> {
+            DataType type = column.definition().type();
+            return new CatalogRow()
+                    .set("attrelid", column.owner().oid())
+                    .set("attname", column.definition().name())
+                    .set("atttypid", type.getOid())
+                    .set("attlen", PostgresTypes.getLength(type))
+                    .set("attnum", column.number())
+                    .set("atttypmod", PostgresTypes.getModifier(type))
+                    .set("attndims", type.elementType() == null ? 0 : 1)
+                    .set("attstorage", "p")
+                    .set("attnotnull", !column.definition().isNullable())
+                    .set("atthasdef", column.definition().defaultSql() != null)
+                    .set("attislocal", true)
+                    .set("attcollation", PostgresTypes.getCollationOid(type));
+        });
+    }
+
+    /** {@code adbin} holds SQL text, which {@code pg_get_expr} returns unchanged. */
+    static Stream<CatalogRow> listDefaults(CatalogObjects objects) {
+        return objects.listRelations()
+                .flatMap(RelationEntry::listColumns)
+                .filter(column -> column.definition().defaultSql() != null)
+                .map(column -> new CatalogRow()
+                        .set("oid", Oids.getPartOid(column.owner().oid(), column.number()))
+                        .set("adrelid", column.owner().oid())
+                        .set("adnum", column.number())
+                        .set("adbin", column.definition().defaultSql()));
+    }
+
+    static Stream<CatalogRow> listDescriptions(CatalogObjects objects) {
+        int relationClass = objects.getSystemTableOid("pg_class");
+        int schemaClass = objects.getSystemTableOid("pg_namespace");
+        return Streams.concat(
+                objects.listSchemas()
+                        .flatMap(schema -> describeObject(
+                                schemaClass,
+                                Oids.getSchemaOid(schema),
+                                0,
+                                findComment(objects.getSchemaAttributes(schema)))),
+                objects.listRelations()
+                        .flatMap(entry ->
+                                describeObject(relationClass, entry.oid(), 0, findComment(entry.attributes()))),
+                objects.listRelations()
+                        .flatMap(RelationEntry::listColumns)
+                        .flatMap(column -> describeObject(
+                                relationClass, column.owner().oid(), column.number(), column.findComment())));
+    }
+
+    static @Nullable String findComment(ObjectAttributes attributes) {
+        return attributes.comments().get(ObjectAttributes.WHOLE_OBJECT);
+    }
+
+    private static Stream<CatalogRow> describeObject(
+            int classOid, int objectOid, int columnNumber, @Nullable String comment) {
+        return comment == null
+                ? Stream.empty()
+                : Stream.of(new CatalogRow()
+                        .set("objoid", objectOid)
+                        .set("classoid", classOid)
+                        .set("objsubid", columnNumber)
+                        .set("description", comment));
+    }
+
+    static Stream<CatalogRow> listViewRules(CatalogObjects objects) {
+        return objects.listRelations()
+                .filter(entry -> entry.relation() instanceof ViewDefinition)
+                .map(entry -> new CatalogRow()
+                        .set("oid", Oids.getPartOid(entry.oid(), 0))
+                        .set("rulename", "_RETURN")
+                        .set("ev_class", entry.oid())
+                        .set("ev_type", "1")
+                        .set("ev_enabled", "O")
+                        .set("is_instead", true));
+    }
+
+    /** In PostgreSQL a view's rule depends on the view itself and on each relation that it reads. */
+    static Stream<CatalogRow> listDependencies(CatalogObjects objects) {
+        return objects.listRelations()
+                .flatMap(entry -> entry.relation() instanceof ViewDefinition view
+                        ? Stream.concat(Stream.of(view.name()), view.dependencies().stream())
+                                .map(name -> new CatalogRow()
+                                        .set("classid", objects.getSystemTableOid("pg_rewrite"))
+                                        .set("objid", Oids.getPartOid(entry.oid(), 0))
+                                        .set("refclassid", objects.getSystemTableOid("pg_class"))
+                                        .set("refobjid", Oids.getRelationOid(objects.getCatalog(), name))
+                                        .set("deptype", name.equals(view.name()) ? "i" : "n"))
+                        : Stream.empty());
+    }
+
+    static Stream<CatalogRow> listTables(CatalogObjects objects) {
+        return objects.listRelations()
+                .filter(RelationEntry::isTable)
+                .map(entry -> new CatalogRow()
+                        .set("schemaname", entry.getSchema())
+                        .set("tablename", entry.getName())
+                        .set("tableowner", entry.attributes().owner())
+                        .set("hasindexes", false)
+                        .set("hasrules", false)
+                        .set("hastriggers", false)
+                        .set("rowsecurity", false));
+    }
+
+    static Stream<CatalogRow> listViews(CatalogObjects objects) {
+        return objects.listRelations()
+                .filter(entry -> !entry.isTable())
+                .map(entry -> new CatalogRow()
+                        .set("schemaname", entry.getSchema())
+                        .set("viewname", entry.getName())
+                        .set("viewowner", entry.attributes().owner())
+                        .set("definition", entry.findViewSql()));
+    }
+
+    private static List<String> formatDistribution(TableDefinition table) {
+        String key = table.getDistributionColumnIndexes().stream()
+                .map(index -> table.columns().get(index).name())
+                .collect(Collectors.joining(","));
+        return switch (table.distribution()) {
+            case Distribution.Replicated _ -> List.of("distribution=replicated");
+            case Distribution.Unkeyed _ -> List.of("shards=" + table.getShardCount());
+            case Distribution.Hashed _ -> List.of("shards=" + table.getShardCount(), "distributed_by=" + key);
+        };
+    }
+
+    /** Returns the items {@code grantee=privileges/grantor}, or null if nothing was granted. */
+    private static @Nullable List<String> formatAccessList(ObjectAttributes attributes) {
+        List<String> items = attributes.privilegesByGrantee().entrySet().stream()
+                .filter(grant -> !grant.getValue().isEmpty())
+                .map(grant -> "%s=%s/%s"
+                        .formatted(
+                                grant.getKey().equals(ObjectAttributes.PUBLIC) ? "" : grant.getKey(),
+                                grant.getValue().stream()
+                                        .sorted()
+                                        .map(RelationRows::getPrivilegeLetter)
+                                        .collect(Collectors.joining()),
+                                attributes.owner()))
+                .toList();
+        return items.isEmpty() ? null : items;
+    }
+
+    private static String getPrivilegeLetter(Privilege privilege) {
+        return switch (privilege) {
+            case SELECT -> "r";
+            case INSERT -> "a";
+            case UPDATE -> "w";
+            case DELETE -> "d";
+            case TRUNCATE -> "D";
+            case USAGE -> "U";
+            case CREATE -> "C";
+        };
+    }
+}

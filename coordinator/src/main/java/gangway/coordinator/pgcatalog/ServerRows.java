@@ -1,0 +1,167 @@
+package gangway.coordinator.pgcatalog;
+
+import gangway.columnar.DataType;
+import gangway.columnar.TypeKind;
+import gangway.control.catalog.Catalog;
+import gangway.control.catalog.User;
+import gangway.coordinator.activity.SessionActivity;
+import gangway.coordinator.security.Authenticator;
+import gangway.coordinator.state.CatalogView;
+import gangway.coordinator.state.Setting;
+import gangway.planner.syntax.SqlText;
+import java.util.stream.Stream;
+
+/** The rows of the {@code pg_catalog} tables about types, roles, sessions and the server itself. */
+final class ServerRows {
+    static final int UTF8_ENCODING = 6;
+
+    private static final int SYSTEM_SCHEMA_OID = Oids.getSchemaOid(CatalogView.SYSTEM_SCHEMA);
+    private static final int ADMINISTRATOR_OID = Oids.getRoleOid(Authenticator.ADMINISTRATOR_NAME);
+    private static final int UNLIMITED = -1;
+
+    private ServerRows() {}
+
+    static Stream<CatalogRow> listTypes() {
+        return PostgresTypes.listTypes().stream().map(type -> {
+            DataType elementType = type.elementType();
+            return new CatalogRow()
+                    .set("oid", type.getOid())
+                    .set("typname", PostgresTypes.getCatalogName(type))
+                    .set("typnamespace", SYSTEM_SCHEMA_OID)
+                    .set("typowner", ADMINISTRATOR_OID)
+                    .set("typlen", PostgresTypes.getLength(type))
+                    .set("typtype", type.kind() == TypeKind.VOID || type.kind() == TypeKind.UNKNOWN ? "p" : "b")
+                    .set("typcategory", PostgresTypes.getCategory(type))
+                    .set("typisdefined", true)
+                    .set("typdelim", ",")
+                    .set("typelem", elementType == null ? 0 : elementType.getOid())
+                    .set("typarray", type.kind().getArrayOid())
+                    .set(
+                            "typinput",
+                            Oids.getFunctionOid(
+                                    elementType == null ? type.kind().getCatalogName() + "in" : "array_in"))
+                    .set("typtypmod", PostgresTypes.getModifier(type))
+                    .set("typcollation", PostgresTypes.getCollationOid(type));
+        });
+    }
+
+    static Stream<CatalogRow> listDatabases() {
+        return Stream.of(new CatalogRow()
+                .set("oid", Oids.DATABASE)
+                .set("datname", CatalogView.DATABASE_NAME)
+                .set("datdba", ADMINISTRATOR_OID)
+                .set("encoding", UTF8_ENCODING)
+                .set("datlocprovider", "c")
+                .set("datallowconn", true)
+                .set("datconnlimit", UNLIMITED)
+                .set("dattablespace", Oids.DEFAULT_TABLESPACE)
+                .set("datcollate", "C")
+                .set("datctype", "C.UTF-8"));
+    }
+
+    static Stream<CatalogRow> listAccessMethods() {
+        return Stream.of(new CatalogRow()
+                .set("oid", Oids.ACCESS_METHOD)
+                .set("amname", Setting.DEFAULT_TABLE_ACCESS_METHOD.getDefaultValue())
+                .set("amtype", "t"));
+    }
+
+    static Stream<CatalogRow> listCollations() {
+        return Stream.of(new CatalogRow()
+                .set("oid", Oids.DEFAULT_COLLATION)
+                .set("collname", "default")
+                .set("collnamespace", SYSTEM_SCHEMA_OID)
+                .set("collowner", ADMINISTRATOR_OID)
+                .set("collprovider", "d")
+                .set("collisdeterministic", true)
+                .set("collencoding", UTF8_ENCODING));
+    }
+
+    static Stream<CatalogRow> listTablespaces() {
+        return Stream.of(new CatalogRow()
+                .set("oid", Oids.DEFAULT_TABLESPACE)
+                .set("spcname", "pg_default")
+                .set("spcowner", ADMINISTRATOR_OID));
+    }
+
+    static Stream<CatalogRow> listKeywords() {
+        return SqlText.getReservedWords().stream()
+                .map(word ->
+                        new CatalogRow().set("word", word).set("catcode", "R").set("catdesc", "reserved"));
+    }
+
+    static Stream<CatalogRow> listSettings(CatalogObjects objects) {
+        return Stream.of(Setting.values())
+                .map(setting -> new CatalogRow()
+                        .set("name", setting.getSqlName())
+                        .set("setting", objects.request().settings().apply(setting.getSqlName()))
+                        .set("boot_val", setting.getDefaultValue()));
+    }
+
+    static Stream<CatalogRow> listRoles(CatalogObjects objects) {
+        Catalog catalog = objects.getCatalog();
+        return objects.listRoles()
+                .map(name -> new CatalogRow()
+                        .set("oid", Oids.getRoleOid(name))
+                        .set("rolname", name)
+                        .set("rolsuper", isAdministrator(catalog, name))
+                        .set("rolinherit", true)
+                        .set("rolcreaterole", isAdministrator(catalog, name))
+                        .set("rolcreatedb", false)
+                        .set("rolcanlogin", isUser(catalog, name))
+                        .set("rolreplication", false)
+                        .set("rolconnlimit", UNLIMITED)
+                        .set("rolpassword", "********")
+                        .set("rolbypassrls", false));
+    }
+
+    static Stream<CatalogRow> listUsers(CatalogObjects objects) {
+        Catalog catalog = objects.getCatalog();
+        return objects.listRoles()
+                .filter(name -> isUser(catalog, name))
+                .map(name -> new CatalogRow()
+                        .set("usename", name)
+                        .set("usesysid", Oids.getRoleOid(name))
+                        .set("usecreatedb", false)
+                        .set("usesuper", isAdministrator(catalog, name))
+                        .set("userepl", false)
+                        .set("usebypassrls", false)
+                        .set("passwd", "********"));
+    }
+
+    static Stream<CatalogRow> listMemberships(CatalogObjects objects) {
+        return objects.getCatalog().users().values().stream()
+                .flatMap(user -> user.teams().stream()
+                        .filter(team -> !team.equals(user.name()))
+                        .map(team -> new CatalogRow()
+                                .set("roleid", Oids.getRoleOid(team))
+                                .set("member", Oids.getRoleOid(user.name()))
+                                .set("grantor", ADMINISTRATOR_OID)
+                                .set("set_option", true)));
+    }
+
+    static CatalogRow describeActivity(SessionActivity session) {
+        return new CatalogRow()
+                .set("datid", Oids.DATABASE)
+                .set("datname", CatalogView.DATABASE_NAME)
+                .set("pid", session.processId())
+                .set("usesysid", Oids.getRoleOid(session.userName()))
+                .set("usename", session.userName())
+                .set("application_name", session.applicationName())
+                .set("backend_start", session.connectedAtMicros())
+                .set("xact_start", session.state().equals("idle") ? null : session.transactionStartMicros())
+                .set("query_start", session.statementStartMicros())
+                .set("state", session.state())
+                .set("query", session.sql())
+                .set("backend_type", "client backend");
+    }
+
+    private static boolean isUser(Catalog catalog, String name) {
+        return name.equals(Authenticator.ADMINISTRATOR_NAME) || catalog.users().containsKey(name);
+    }
+
+    private static boolean isAdministrator(Catalog catalog, String name) {
+        User user = catalog.users().get(name);
+        return name.equals(Authenticator.ADMINISTRATOR_NAME) || (user != null && user.isAdministrator());
+    }
+}

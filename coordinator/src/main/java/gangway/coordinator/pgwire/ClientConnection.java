@@ -1,0 +1,84 @@
+package gangway.coordinator.pgwire;
+
+import gangway.columnar.SqlError;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.coordinator.session.Session;
+import gangway.coordinator.state.SessionClient;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** The life cycle of one connection: the handshake, its requests, and the error that ends it. */
+final class ClientConnection implements SessionClient {
+    private static final Duration STARTUP_TIMEOUT = Duration.ofMinutes(1);
+    /** The time in which a terminated connection may still send its error. */
+    private static final Duration TERMINATION_TIMEOUT = Duration.ofSeconds(1);
+    /** Shorter requests are not monitored, which saves a thread and a hand-over for each. */
+    private static final Duration READ_AHEAD_DELAY = Duration.ofMillis(500);
+
+    private final ClientSocket socket;
+    private final MessageReader reader;
+    private final MessageWriter writer;
+    private volatile @Nullable Session session;
+    private volatile @Nullable SqlError terminationError;
+    /** Applies before the session opens and after it is terminated. */
+    private volatile long closeDeadlineNanos = System.nanoTime() + STARTUP_TIMEOUT.toNanos();
+
+    ClientConnection(ClientSocket socket) {
+        this.socket = socket;
+        reader = new MessageReader(socket);
+        writer = new MessageWriter(socket);
+    }
+
+    void serveClient(StartupHandshake handshake) {
+        try (Session openedSession = handshake.openSession(socket, reader, writer, this)) {
+            if (openedSession != null) {
+                session = openedSession;
+                new QueryProtocol(reader, writer, openedSession).serveRequests();
+            }
+        } catch (SqlException exception) {
+            sendFatalError(exception.getError());
+        } catch (FatalException exception) {
+            sendFatalError(exception.getError());
+        } catch (ClientDisconnectedException exception) {
+            SqlError error = terminationError;
+            if (error == null) {
+                throw exception;
+            }
+            sendFatalError(error);
+        }
+    }
+
+    private void sendFatalError(SqlError error) {
+        writer.writeFatalError(error);
+        writer.flush();
+    }
+
+    /** Called periodically by the server's monitor thread. Does not block. */
+    void checkLiveness(long nowNanos) {
+        Session currentSession = session;
+        if (currentSession == null || terminationError != null) {
+            if (nowNanos - closeDeadlineNanos > 0) {
+                socket.close();
+            }
+        } else if (currentSession.isActiveSince(nowNanos - READ_AHEAD_DELAY.toNanos())) {
+            socket.startReadAhead(() -> currentSession.terminate(
+                    new SqlError(SqlState.QUERY_CANCELED, "canceling statement because the client disconnected")));
+        }
+    }
+
+    @Override
+    public void sendNotice(SqlError notice) {
+        writer.writeNotice(notice);
+        writer.flush();
+    }
+
+    @Override
+    public void disconnect(SqlError error) {
+        if (terminationError == null) {
+            closeDeadlineNanos = System.nanoTime() + TERMINATION_TIMEOUT.toNanos();
+            terminationError = error;
+            socket.closeInput();
+        }
+    }
+}

@@ -1,0 +1,85 @@
+package gangway.coordinator.pgwire;
+
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.coordinator.query.CopyTarget;
+import gangway.expression.text.Utf8Text;
+import java.nio.ByteBuffer;
+
+/** Reads the fields of one message in order. A body that is too short or too long is reported as 08P01. */
+final class ClientMessage {
+    private final char type;
+    private final ByteBuffer body;
+
+    ClientMessage(char type, ByteBuffer body) {
+        this.type = type;
+        this.body = body;
+    }
+
+    char getType() {
+        return type;
+    }
+
+    char readChar() {
+        requireBytes(1);
+        return (char) Byte.toUnsignedInt(body.get());
+    }
+
+    int readUnsignedShort() {
+        requireBytes(Short.BYTES);
+        return Short.toUnsignedInt(body.getShort());
+    }
+
+    int readInt() {
+        requireBytes(Integer.BYTES);
+        return body.getInt();
+    }
+
+    byte[] readBytes(int length) {
+        requireBytes(length);
+        byte[] bytes = new byte[length];
+        body.get(bytes);
+        return bytes;
+    }
+
+    /** Reads a zero-terminated string. */
+    String readString() {
+        for (int index = body.position(); index < body.limit(); index++) {
+            if (body.get(index) == 0) {
+                byte[] bytes = readBytes(index - body.position());
+                body.get();
+                return decodeText(bytes);
+            }
+        }
+        throw new SqlException(SqlState.PROTOCOL_VIOLATION, "string in message has no terminator");
+    }
+
+    String readRemainingText() {
+        return decodeText(readBytes(body.remaining()));
+    }
+
+    /** Passes the unread bytes to {@code target} without copying them. */
+    void transferRemainingBytes(CopyTarget target) {
+        target.writeChunk(body.array(), body.arrayOffset() + body.position(), body.remaining());
+    }
+
+    void requireEnd() {
+        if (body.hasRemaining()) {
+            throw new SqlException(
+                    SqlState.PROTOCOL_VIOLATION,
+                    "message has %s bytes after its last field".formatted(body.remaining()));
+        }
+    }
+
+    static String decodeText(byte[] bytes) {
+        return Utf8Text.decode(bytes, 0, bytes.length);
+    }
+
+    private void requireBytes(int length) {
+        if (length < 0 || length > body.remaining()) {
+            throw new SqlException(
+                    SqlState.PROTOCOL_VIOLATION,
+                    "message has a field of %s bytes, but only %s bytes remain".formatted(length, body.remaining()));
+        }
+    }
+}

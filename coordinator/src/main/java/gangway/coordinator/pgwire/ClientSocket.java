@@ -1,0 +1,131 @@
+package gangway.coordinator.pgwire;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.locks.ReentrantLock;
+import javax.net.ssl.SSLContext;
+
+/**
+ * A client's byte stream, with or without TLS.
+ *
+ * <p>A disconnect is visible only to a read, and the connection's thread does not read while a statement runs. Another
+ * thread therefore {@linkplain #startReadAhead reads ahead}, and keeps what it receives for the connection's thread.
+ */
+final class ClientSocket {
+    private static final int MIN_READ_AHEAD_BYTES = 512;
+    private static final int MAX_READ_AHEAD_BYTES = 16 << 20;
+
+    private final Socket tcpSocket;
+    private final ReentrantLock readLock = new ReentrantLock();
+    private final Queue<ByteBuffer> readAheadChunks = new ArrayDeque<>(0);
+    private InputStream input;
+    private OutputStream output;
+    private boolean isEncrypted;
+
+    ClientSocket(Socket tcpSocket) throws IOException {
+        this.tcpSocket = tcpSocket;
+        tcpSocket.setTcpNoDelay(true);
+        tcpSocket.setKeepAlive(true);
+        input = tcpSocket.getInputStream();
+        output = tcpSocket.getOutputStream();
+    }
+
+    void startTls(SSLContext sslContext) {
+        try {
+            Socket tlsSocket = sslContext.getSocketFactory().createSocket(tcpSocket, null, true);
+            input = tlsSocket.getInputStream();
+            output = tlsSocket.getOutputStream();
+            isEncrypted = true;
+        } catch (IOException exception) {
+            throw new ClientDisconnectedException(exception);
+        }
+    }
+
+    boolean isEncrypted() {
+        return isEncrypted;
+    }
+
+    /** Blocks until at least one byte is available, and returns the number of bytes read. */
+    int readBytes(byte[] target, int offset, int maxLength) {
+        readLock.lock();
+        try {
+            ByteBuffer chunk = readAheadChunks.peek();
+            if (chunk == null) {
+                return readFromSocket(target, offset, maxLength);
+            }
+            int length = Math.min(maxLength, chunk.remaining());
+            chunk.get(target, offset, length);
+            if (!chunk.hasRemaining()) {
+                readAheadChunks.remove();
+            }
+            return length;
+        } catch (IOException exception) {
+            throw new ClientDisconnectedException(exception);
+        } finally {
+            readLock.unlock();
+        }
+    }
+
+    /** Starts one read on a new thread, unless a read is in progress. It calls {@code onDisconnect} if it fails. */
+    void startReadAhead(Runnable onDisconnect) {
+        if (!readLock.isLocked()) {
+            Thread.startVirtualThread(() -> readAhead(onDisconnect));
+        }
+    }
+
+    private void readAhead(Runnable onDisconnect) {
+        if (!readLock.tryLock()) {
+            return;
+        }
+        try {
+            if (readAheadChunks.stream().mapToInt(ByteBuffer::capacity).sum() < MAX_READ_AHEAD_BYTES) {
+                byte[] chunk = new byte[Math.max(input.available(), MIN_READ_AHEAD_BYTES)];
+                readAheadChunks.add(ByteBuffer.wrap(chunk, 0, readFromSocket(chunk, 0, chunk.length)));
+            }
+        } catch (IOException _) {
+            onDisconnect.run();
+        } finally {
+            readLock.unlock();
+        }
+    }
+
+    private int readFromSocket(byte[] target, int offset, int maxLength) throws IOException {
+        int length = input.read(target, offset, maxLength);
+        if (length < 0) {
+            throw new EOFException("end of the client's stream");
+        }
+        return length;
+    }
+
+    void writeBytes(byte[] source, int length) {
+        try {
+            output.write(source, 0, length);
+        } catch (IOException exception) {
+            throw new ClientDisconnectedException(exception);
+        }
+    }
+
+    /** Makes reads fail, from any thread. Writes still work. */
+    void closeInput() {
+        try {
+            tcpSocket.shutdownInput();
+        } catch (IOException _) {
+            // The socket is already closed.
+        }
+    }
+
+    /** Makes reads and writes fail, from any thread. */
+    void close() {
+        try {
+            tcpSocket.close();
+        } catch (IOException _) {
+            // The descriptor is released even if closing reports an error.
+        }
+    }
+}

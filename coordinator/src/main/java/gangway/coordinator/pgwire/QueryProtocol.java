@@ -1,0 +1,119 @@
+package gangway.coordinator.pgwire;
+
+import gangway.columnar.SqlError;
+import gangway.columnar.SqlState;
+import gangway.coordinator.query.RowStream;
+import gangway.coordinator.query.StatementResult;
+import gangway.coordinator.session.Session;
+import gangway.coordinator.session.ValueFormats;
+import java.util.Iterator;
+import java.util.function.Supplier;
+
+/**
+ * Dispatches the messages of an authenticated connection.
+ *
+ * <p>A request is one Query message, or the extended-query messages up to a Sync. It ends with ReadyForQuery, and
+ * outside a transaction block it is one transaction. After an error in an extended query, every message up to the next
+ * Sync is discarded.
+ */
+final class QueryProtocol {
+    private final MessageReader reader;
+    private final MessageWriter writer;
+    private final Session session;
+    private final ResultSender resultSender;
+    private final ExtendedQueryHandler extendedQueries;
+    private boolean isSkippingToSync;
+
+    QueryProtocol(MessageReader reader, MessageWriter writer, Session session) {
+        this.reader = reader;
+        this.writer = writer;
+        this.session = session;
+        resultSender = new ResultSender(reader, writer, session);
+        extendedQueries = new ExtendedQueryHandler(writer, session, resultSender);
+    }
+
+    /** Returns when the client sends Terminate. */
+    void serveRequests() {
+        sendReadyForQuery();
+        while (true) {
+            ClientMessage message = reader.readMessage(MessageReader.MAX_MESSAGE_BYTES);
+            if (message.getType() == 'X') {
+                return;
+            }
+            if (!isSkippingToSync || message.getType() == 'S') {
+                handleMessage(message);
+            }
+        }
+    }
+
+    private void handleMessage(ClientMessage message) {
+        try {
+            dispatchMessage(message);
+        } catch (FatalException | ClientDisconnectedException exception) {
+            throw exception;
+        } catch (RuntimeException | StackOverflowError | AssertionError failure) {
+            SqlError error = session.failRequest(failure);
+            if (session.isTerminated()) {
+                throw new FatalException(error.state(), error.message());
+            }
+            writer.writeError(error);
+            isSkippingToSync = true;
+        }
+        if (message.getType() == 'Q' || message.getType() == 'S') {
+            isSkippingToSync = false;
+            sendReadyForQuery();
+        } else if (isSkippingToSync) {
+            // The client may be waiting after a Flush, which is now discarded.
+            writer.flush();
+        }
+    }
+
+    private void dispatchMessage(ClientMessage message) {
+        switch (message.getType()) {
+            case 'Q' -> handleQuery(message);
+            case 'P' -> extendedQueries.handleParse(message);
+            case 'B' -> extendedQueries.handleBind(message);
+            case 'D' -> extendedQueries.handleDescribe(message);
+            case 'E' -> extendedQueries.handleExecute(message);
+            case 'C' -> extendedQueries.handleClose(message);
+            case 'H' -> writer.flush();
+            case 'S' -> session.finishRequest();
+            case 'd', 'c', 'f' -> {
+                // The rest of a COPY that has already failed.
+            }
+            case 'F' ->
+                throw new FatalException(SqlState.FEATURE_NOT_SUPPORTED, "the FunctionCall message is not supported");
+            default ->
+                throw new FatalException(
+                        SqlState.PROTOCOL_VIOLATION, "invalid frontend message type " + (int) message.getType());
+        }
+    }
+
+    private void handleQuery(ClientMessage message) {
+        String sql = message.readString();
+        message.requireEnd();
+        Iterator<Supplier<StatementResult>> statements =
+                session.parseScript(sql).iterator();
+        while (statements.hasNext()) {
+            String tag;
+            try (StatementResult result = statements.next().get()) {
+                if (result instanceof StatementResult.Rows rows) {
+                    writer.writeRowDescription(rows.columns(), ValueFormats.TEXT);
+                }
+                tag = resultSender.transferData(result, ValueFormats.TEXT, RowStream.ALL_ROWS);
+            }
+            if (!statements.hasNext()) {
+                // The last tag confirms the commit, so it must follow it.
+                session.finishRequest();
+            }
+            resultSender.writeCompletion(tag);
+        }
+    }
+
+    private void sendReadyForQuery() {
+        session.reportChangedSettings(writer::writeParameterStatus);
+        writer.writeReadyForQuery(session.getTransactionStatus());
+        writer.flush();
+        reader.shrinkBuffer();
+    }
+}

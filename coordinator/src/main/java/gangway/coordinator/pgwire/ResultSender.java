@@ -1,0 +1,96 @@
+package gangway.coordinator.pgwire;
+
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.coordinator.query.RowStream;
+import gangway.coordinator.query.StatementResult;
+import gangway.coordinator.session.Session;
+import gangway.coordinator.session.ValueFormats;
+import gangway.expression.text.OutputBuffer;
+import gangway.formats.CopyWriter;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Completes a statement on the wire: its rows, its {@code COPY} data in either direction, and its command tag. */
+final class ResultSender {
+    private final MessageReader reader;
+    private final MessageWriter writer;
+    private final Session session;
+
+    ResultSender(MessageReader reader, MessageWriter writer, Session session) {
+        this.reader = reader;
+        this.writer = writer;
+        this.session = session;
+    }
+
+    /** Transfers the data of {@code result}. Returns its command tag, or null if it stopped at {@code maxRowCount}. */
+    @Nullable
+    String transferData(StatementResult result, ValueFormats formats, long maxRowCount) {
+        return switch (result) {
+            case StatementResult.Command(String tag) -> tag;
+            case StatementResult.Rows rows -> {
+                long rowCount = rows.stream()
+                        .readRows(maxRowCount, new RowEncoder(writer, rows.columns(), formats, session.getValues()));
+                yield rowCount == maxRowCount ? null : rows.formatTag(rowCount);
+            }
+            case StatementResult.CopyIn copy -> "COPY " + receiveCopyData(copy);
+            case StatementResult.CopyOut copy -> "COPY " + sendCopyData(copy);
+        };
+    }
+
+    /** Writes the message that ends an execution, given the value that {@link #transferData} returned. */
+    void writeCompletion(@Nullable String tag) {
+        if (tag == null) {
+            writer.writeSignal(MessageWriter.Signal.PORTAL_SUSPENDED);
+        } else if (tag.isEmpty()) {
+            writer.writeSignal(MessageWriter.Signal.EMPTY_QUERY);
+        } else {
+            writer.writeCommandComplete(tag);
+        }
+    }
+
+    private long receiveCopyData(StatementResult.CopyIn copy) {
+        writer.writeCopyInResponse(copy.columnCount(), copy.isBinary());
+        writer.flush();
+        while (true) {
+            ClientMessage message = reader.readMessage(MessageReader.MAX_MESSAGE_BYTES);
+            switch (message.getType()) {
+                case 'd' -> message.transferRemainingBytes(copy.target());
+                case 'c' -> {
+                    return copy.target().finishInput();
+                }
+                case 'f' ->
+                    throw new SqlException(SqlState.QUERY_CANCELED, "COPY from stdin failed: " + message.readString());
+                case 'H', 'S' -> {
+                    // A client may send Flush and Sync before it learns that the statement is a COPY.
+                }
+                default ->
+                    throw new FatalException(
+                            SqlState.PROTOCOL_VIOLATION,
+                            "unexpected message type 0x%02X during COPY from stdin".formatted((int) message.getType()));
+            }
+        }
+    }
+
+    private long sendCopyData(StatementResult.CopyOut copy) {
+        CopyWriter formatter = copy.formatter();
+        writer.writeCopyOutResponse(copy.columnCount(), copy.isBinary());
+        sendUnlessEmpty(formatter::writeHeader);
+        long rowCount = copy.stream().readRows(RowStream.ALL_ROWS, (batch, rowIndex) -> {
+            formatter.writeRow(batch, rowIndex, writer.beginMessage('d'));
+            writer.endMessage();
+        });
+        sendUnlessEmpty(formatter::writeTrailer);
+        writer.writeSignal(MessageWriter.Signal.COPY_DONE);
+        return rowCount;
+    }
+
+    private void sendUnlessEmpty(Consumer<OutputBuffer> producer) {
+        OutputBuffer data = new OutputBuffer();
+        producer.accept(data);
+        if (data.getLength() > 0) {
+            writer.beginMessage('d').writeBytes(data.getBytes(), 0, data.getLength());
+            writer.endMessage();
+        }
+    }
+}

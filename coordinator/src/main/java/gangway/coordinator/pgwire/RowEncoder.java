@@ -1,0 +1,57 @@
+package gangway.coordinator.pgwire;
+
+import gangway.columnar.Batch;
+import gangway.columnar.DataType;
+import gangway.columnar.Vector;
+import gangway.coordinator.query.ResultColumn;
+import gangway.coordinator.query.RowStream;
+import gangway.coordinator.session.ValueFormats;
+import gangway.expression.SessionValues;
+import gangway.expression.text.OutputBuffer;
+import gangway.expression.text.TextCodec;
+import gangway.formats.BinaryCodec;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Writes rows as DataRow messages, straight from their vectors into the connection's buffer. */
+final class RowEncoder implements RowStream.RowConsumer {
+    private static final int NULL_LENGTH = -1;
+
+    private final MessageWriter writer;
+    private final DataType[] types;
+    /** Null for a column in binary format. */
+    private final @Nullable TextCodec[] textCodecs;
+
+    RowEncoder(MessageWriter writer, List<ResultColumn> columns, ValueFormats formats, SessionValues session) {
+        this.writer = writer;
+        types = new DataType[columns.size()];
+        textCodecs = new TextCodec[columns.size()];
+        for (int columnIndex = 0; columnIndex < types.length; columnIndex++) {
+            types[columnIndex] = columns.get(columnIndex).type();
+            textCodecs[columnIndex] =
+                    formats.isBinary(columnIndex) ? null : TextCodec.forType(types[columnIndex], session);
+        }
+    }
+
+    @Override
+    public void acceptRow(Batch batch, int rowIndex) {
+        OutputBuffer output = writer.beginMessage('D');
+        output.writeShort(types.length);
+        for (int columnIndex = 0; columnIndex < types.length; columnIndex++) {
+            Vector vector = batch.getColumn(columnIndex);
+            output.writeInt(NULL_LENGTH);
+            if (vector.isNull(rowIndex)) {
+                continue;
+            }
+            int valueOffset = output.getLength();
+            TextCodec textCodec = textCodecs[columnIndex];
+            if (textCodec != null) {
+                textCodec.formatRow(vector, rowIndex, output);
+            } else {
+                BinaryCodec.encodeRow(types[columnIndex], vector, rowIndex, output);
+            }
+            output.setInt(valueOffset - Integer.BYTES, output.getLength() - valueOffset);
+        }
+        writer.endMessage();
+    }
+}

@@ -1,0 +1,41 @@
+package gangway.coordinator.query;
+
+import gangway.control.catalog.Privilege;
+import gangway.coordinator.state.CatalogView;
+import gangway.planner.PreparedQuery;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A query, {@code INSERT}, {@code UPDATE} or {@code DELETE} whose names were resolved with {@code searchPath}. */
+public record AnalyzedQuery(String sql, PreparedQuery prepared, List<String> searchPath) {
+    /** Returns null for a write. */
+    public @Nullable List<ResultColumn> findColumns() {
+        return prepared.findWriteTarget() == null ? getColumns() : null;
+    }
+
+    List<ResultColumn> getColumns() {
+        return prepared.getColumns().stream()
+                .map(column -> ResultColumn.fromOutput(column, prepared.getReadRelations()))
+                .toList();
+    }
+
+    boolean isCurrent(CatalogView view) {
+        return searchPath.equals(view.getSearchPath()) && prepared.isCurrent(view);
+    }
+
+    /** Checks the privileges in a view in which this analysis is current. */
+    void checkPrivileges(CatalogView view) {
+        prepared.getReadRelations().forEach(view.getAccess()::requireReadable);
+        PreparedQuery.WriteTarget target = prepared.findWriteTarget();
+        if (target != null) {
+            view.getAccess()
+                    .requirePrivilege(
+                            target.table(),
+                            switch (target.operation()) {
+                                case INSERT -> Privilege.INSERT;
+                                case UPDATE -> Privilege.UPDATE;
+                                case DELETE -> Privilege.DELETE;
+                            });
+        }
+    }
+}

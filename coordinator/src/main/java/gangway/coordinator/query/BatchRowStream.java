@@ -1,0 +1,71 @@
+package gangway.coordinator.query;
+
+import gangway.columnar.Batch;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.engine.context.BatchReader;
+
+/** A row stream over a sequence of batches. */
+final class BatchRowStream implements RowStream {
+    private static final Batch NO_ROWS = new Batch(0);
+
+    private final BatchReader reader;
+    private final Runnable onClose;
+    private Batch batch;
+    private int nextRowIndex;
+    private boolean isComplete;
+    private boolean isClosed;
+
+    BatchRowStream(Batch rows) {
+        this(() -> null, () -> {});
+        batch = rows;
+    }
+
+    BatchRowStream(BatchReader reader, Runnable onClose) {
+        this.reader = reader;
+        this.onClose = onClose;
+        batch = NO_ROWS;
+    }
+
+    @Override
+    @SuppressWarnings(
+            "ThreadPriorityCheck") // Virtual threads are not preempted, and other connections need the carrier.
+    public long readRows(long maxRowCount, RowConsumer consumer) {
+        if (isClosed && !isComplete) {
+            throw new SqlException(SqlState.INVALID_CURSOR_NAME, "the cursor was closed before its last row was read");
+        }
+        long rowCount = 0;
+        while (rowCount < maxRowCount && !isComplete) {
+            if (nextRowIndex == batch.rowCount()) {
+                if (rowCount >= Batch.MAX_ROW_COUNT) {
+                    Thread.yield();
+                }
+                advanceBatch();
+            } else {
+                consumer.acceptRow(batch, nextRowIndex++);
+                rowCount++;
+            }
+        }
+        return rowCount;
+    }
+
+    private void advanceBatch() {
+        Batch nextBatch = reader.readBatch();
+        nextRowIndex = 0;
+        if (nextBatch == null) {
+            isComplete = true;
+            close();
+        } else {
+            batch = nextBatch;
+        }
+    }
+
+    @Override
+    public void close() {
+        if (!isClosed) {
+            isClosed = true;
+            batch = NO_ROWS;
+            onClose.run();
+        }
+    }
+}

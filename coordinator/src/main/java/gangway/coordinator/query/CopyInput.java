@@ -1,0 +1,85 @@
+package gangway.coordinator.query;
+
+import gangway.columnar.Batch;
+import gangway.columnar.Vector;
+import gangway.expression.EvaluationContext;
+import gangway.expression.Expression;
+import gangway.expression.evaluation.Evaluator;
+import gangway.formats.CopyColumn;
+import gangway.formats.CopyOptions;
+import gangway.formats.CopyReader;
+import gangway.plan.catalog.ColumnDefinition;
+import gangway.plan.catalog.TableDefinition;
+import gangway.planner.analysis.Analyzer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Parses {@code COPY} data, and completes each row with the defaults of the columns that the statement omits. */
+final class CopyInput implements CopyTarget {
+    private final TableDefinition table;
+    private final EvaluationContext context;
+    private final TableLoader loader;
+    private final Consumer<String> noticeSender;
+    private final CopyReader reader;
+    /** One for each column of the table, over a batch of the input columns. */
+    private final List<Evaluator> columnEvaluators = new ArrayList<>();
+
+    CopyInput(
+            TableDefinition table,
+            List<ColumnDefinition> inputColumns,
+            CopyOptions options,
+            EvaluationContext context,
+            TableLoader loader,
+            Consumer<String> noticeSender) {
+        this.noticeSender = noticeSender;
+        this.table = table;
+        this.context = context;
+        this.loader = loader;
+        for (ColumnDefinition column : table.columns()) {
+            int inputIndex = inputColumns.indexOf(column);
+            Expression value = inputIndex >= 0
+                    ? new Expression.ColumnReference(inputIndex, column.type())
+                    : Analyzer.analyzeDefault(column);
+            columnEvaluators.add(Evaluator.compile(value, context));
+        }
+        List<CopyColumn> copyColumns = inputColumns.stream()
+                .map(column -> new CopyColumn(column.name(), column.type(), column.isNullable()))
+                .toList();
+        reader = new CopyReader(table.name().name(), copyColumns, options, context.getSession(), this::loadBatch);
+    }
+
+    @Override
+    public void writeChunk(byte[] bytes, int offset, int length) {
+        context.checkpoint();
+        reader.readChunk(bytes, offset, length);
+    }
+
+    @SuppressWarnings(
+            "ThreadPriorityCheck") // Virtual threads are not preempted, and other connections need the carrier.
+    private void loadBatch(Batch input) {
+        Batch rows = new Batch(
+                input.rowCount(),
+                columnEvaluators.stream()
+                        .map(evaluator -> evaluator.evaluate(input))
+                        .toArray(Vector[]::new));
+        InsertBuffer.checkNotNull(table, rows);
+        loader.appendBatch(rows);
+        Thread.yield();
+    }
+
+    @Override
+    public long finishInput() {
+        reader.finish();
+        if (reader.getSkippedRowCount() > 0) {
+            noticeSender.accept(
+                    "%s rows were skipped due to data type incompatibility".formatted(reader.getSkippedRowCount()));
+        }
+        return loader.finishLoad();
+    }
+
+    @Override
+    public void close() {
+        loader.close();
+    }
+}

@@ -1,0 +1,84 @@
+package gangway.coordinator.query;
+
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.control.catalog.Privilege;
+import gangway.coordinator.state.CatalogView;
+import gangway.coordinator.state.SessionState;
+import gangway.formats.CopyColumn;
+import gangway.formats.CopyOptions;
+import gangway.formats.CopyWriter;
+import gangway.plan.catalog.ColumnDefinition;
+import gangway.plan.catalog.TableDefinition;
+import gangway.planner.syntax.DataStatement;
+import gangway.planner.syntax.Option;
+import gangway.planner.syntax.SqlText;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** {@code COPY FROM STDIN} and {@code COPY TO STDOUT}. */
+public final class CopyStatements {
+    private final SessionState session;
+    private final QueryRunner queries;
+
+    public CopyStatements(SessionState session, QueryRunner queries) {
+        this.session = session;
+        this.queries = queries;
+    }
+
+    public StatementResult startCopyFrom(String sql, DataStatement.CopyFrom statement) {
+        session.getTransaction().requireWritable("COPY FROM");
+        session.synchronizeCatalog();
+        CatalogView view = session.getCatalogView();
+        TableDefinition table = view.requireTable(statement.table());
+        view.getAccess().requirePrivilege(table, Privilege.INSERT);
+        CopyOptions options = CopyOptions.parse(indexOptions(statement.options()), true);
+        List<ColumnDefinition> columns = selectColumns(table, statement.columnNames());
+        TableLoader loader = new TableLoader(sql, table, queries.getTickets(), session);
+        return new StatementResult.CopyIn(
+                columns.size(),
+                options.isBinary(),
+                new CopyInput(table, columns, options, queries.createContext(view), loader, session::sendNotice));
+    }
+
+    public StatementResult startCopyTo(
+            AnalyzedQuery query, List<@Nullable Object> parameters, List<Option> optionList) {
+        CopyOptions options = CopyOptions.parse(indexOptions(optionList), false);
+        StatementResult.Rows rows = queries.runQuery(query, parameters);
+        try {
+            List<CopyColumn> columns = rows.columns().stream()
+                    .map(column -> new CopyColumn(column.name(), column.type(), true))
+                    .toList();
+            CopyWriter formatter = new CopyWriter(columns, options, session.getValues(List.of()));
+            return new StatementResult.CopyOut(columns.size(), options.isBinary(), formatter, rows.stream());
+        } catch (RuntimeException exception) {
+            rows.close();
+            throw exception;
+        }
+    }
+
+    private static Map<String, List<String>> indexOptions(List<Option> options) {
+        Map<String, List<String>> valuesByName = new LinkedHashMap<>();
+        for (Option option : options) {
+            if (valuesByName.put(option.name(), option.values()) != null) {
+                throw SqlText.createError(SqlState.SYNTAX_ERROR, "conflicting or redundant options", option.position());
+            }
+        }
+        return valuesByName;
+    }
+
+    private static List<ColumnDefinition> selectColumns(TableDefinition table, List<String> columnNames) {
+        Set<ColumnDefinition> columns = new LinkedHashSet<>();
+        for (String name : columnNames) {
+            if (!columns.add(table.columns().get(CatalogView.requireColumnIndex(table, name)))) {
+                throw new SqlException(
+                        SqlState.DUPLICATE_COLUMN, "column \"%s\" specified more than once".formatted(name));
+            }
+        }
+        return columnNames.isEmpty() ? table.columns() : List.copyOf(columns);
+    }
+}

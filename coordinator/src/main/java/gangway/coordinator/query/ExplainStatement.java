@@ -1,0 +1,135 @@
+package gangway.coordinator.query;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableList;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.control.catalog.Catalog;
+import gangway.coordinator.execution.Blocking;
+import gangway.coordinator.execution.QueryHandle;
+import gangway.coordinator.execution.QueryStatistics;
+import gangway.coordinator.security.AccessControl;
+import gangway.coordinator.state.SessionState;
+import gangway.plan.ExecutablePlan;
+import gangway.plan.LocalPlan;
+import gangway.planner.ExecutionTarget;
+import gangway.planner.PreparedQuery;
+import gangway.planner.syntax.Option;
+import gangway.planner.syntax.SqlText;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** {@code EXPLAIN} and {@code EXPLAIN ANALYZE}. */
+public final class ExplainStatement {
+    public static final ImmutableList<ResultColumn> COLUMNS = ImmutableList.of(ResultColumn.ofText("QUERY PLAN"));
+
+    private final SessionState session;
+    private final QueryRunner queries;
+
+    public ExplainStatement(SessionState session, QueryRunner queries) {
+        this.session = session;
+        this.queries = queries;
+    }
+
+    public StatementResult explainQuery(AnalyzedQuery query, List<@Nullable Object> parameters, List<Option> options) {
+        boolean isAnalyze = parseOptions(options);
+        long startNanos = System.nanoTime();
+        QueryInvocation invocation = queries.bindQuery(query, parameters);
+        List<String> lines = new ArrayList<>();
+        if (isAnalyze) {
+            long boundNanos = System.nanoTime();
+            lines.addAll(runAndDescribe(invocation));
+            lines.add(formatDuration("Planning Time", boundNanos - startNanos));
+            lines.add(formatDuration("Execution Time", System.nanoTime() - boundNanos));
+        } else {
+            lines.addAll(describePlan(invocation));
+        }
+        return StatementResult.Rows.fromText(
+                "EXPLAIN", COLUMNS, lines.stream().map(List::of).toList());
+    }
+
+    /** Returns whether the statement is to be run. */
+    private static boolean parseOptions(List<Option> options) {
+        boolean isAnalyze = false;
+        for (Option option : options) {
+            switch (option.name()) {
+                case "analyze" -> isAnalyze = option.requireBoolean();
+                // The output has one level of detail.
+                case "verbose", "costs", "buffers", "timing", "summary" -> option.requireBoolean();
+                case "format" -> {
+                    if (!Ascii.equalsIgnoreCase(option.requireValue(), "text")) {
+                        throw SqlText.createUnsupported("EXPLAIN format " + option.requireValue(), option.position());
+                    }
+                }
+                default ->
+                    throw SqlText.createError(
+                            SqlState.SYNTAX_ERROR,
+                            "unrecognized EXPLAIN option \"%s\"".formatted(option.name()),
+                            option.position());
+            }
+        }
+        return isAnalyze;
+    }
+
+    private List<String> describePlan(QueryInvocation invocation) {
+        Catalog catalog = invocation.view().getCatalog();
+        ExecutablePlan plan = invocation.bound().findLocalPlan();
+        if (plan == null) {
+            AccessControl access = invocation.view().getAccess();
+            access.requireTeamExists(access.identity().team());
+            int teamLimit = requireNonNull(catalog.teams().get(access.identity().team()))
+                    .settings()
+                    .threadLimit();
+            plan = invocation
+                    .bound()
+                    .planDistributed(new ExecutionTarget(
+                            catalog, Math.min(teamLimit, session.getSettings().getMaxThreadsPerWorker())));
+        }
+        return invocation.bound().explainPlan(plan, catalog, _ -> List.of());
+    }
+
+    private List<String> runAndDescribe(QueryInvocation invocation) {
+        PreparedQuery.WriteTarget target = invocation.query().prepared().findWriteTarget();
+        LocalPlan localPlan = invocation.bound().findLocalPlan();
+        if (localPlan != null) {
+            long rowCount = target == null
+                    ? invocation.runLocalPlan(localPlan).rowCount()
+                    : queries.runWrite(invocation.query(), invocation.parameters());
+            queries.flushInserts();
+            return ImmutableList.<String>builder()
+                    .addAll(describePlan(invocation))
+                    .add("Rows: " + rowCount)
+                    .build();
+        }
+        if (session.hasRequestId()) {
+            throw SqlException.createUnsupported("EXPLAIN ANALYZE with gangway.request_id");
+        }
+        if (target != null) {
+            session.getTransaction().requireWritable(target.operation().name());
+        }
+        TicketClient tickets = queries.getTickets();
+        try (QueryHandle handle = tickets.submitQuery(invocation)) {
+            long rowCount = target == null
+                    ? tickets.awaitRows(handle).readRows(RowStream.ALL_ROWS, (_, _) -> {})
+                    : tickets.awaitWrite(handle);
+            QueryStatistics statistics = requireNonNull(handle.getStatistics());
+            return ImmutableList.<String>builder()
+                    .addAll(invocation
+                            .bound()
+                            .explainPlan(statistics.plan(), statistics.catalog(), statistics::describeStage))
+                    .add(
+                            statistics.describeThreads(),
+                            "Ticket: " + Blocking.awaitFuture(handle.getTicketId()),
+                            "Rows: " + rowCount)
+                    .build();
+        }
+    }
+
+    private static String formatDuration(String label, long durationNanos) {
+        return String.format(Locale.ROOT, "%s: %.3f ms", label, durationNanos / 1e6);
+    }
+}

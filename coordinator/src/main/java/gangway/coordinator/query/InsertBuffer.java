@@ -1,0 +1,76 @@
+package gangway.coordinator.query;
+
+import gangway.columnar.Batch;
+import gangway.columnar.BatchBuilder;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.columnar.Vector;
+import gangway.plan.catalog.ColumnDefinition;
+import gangway.plan.catalog.TableDefinition;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * The rows of a transaction's consecutive {@code INSERT ... VALUES} statements. Drivers send a batch as one statement
+ * per row; buffering them makes the batch one ticket and one file per shard.
+ */
+final class InsertBuffer {
+    private static final long MAX_BUFFERED_BYTES = 64L << 20;
+
+    private record TableRows(String sql, TableDefinition table, BatchBuilder rows) {}
+
+    private final TicketClient tickets;
+    private final Map<Long, TableRows> rowsByTableId = new LinkedHashMap<>();
+    private long bufferedBytes;
+
+    InsertBuffer(TicketClient tickets) {
+        this.tickets = tickets;
+    }
+
+    /** Copies complete rows of {@code table}. Constraints are checked now, so that the offending statement fails. */
+    void appendRows(String sql, TableDefinition table, Batch batch) {
+        checkNotNull(table, batch);
+        TableRows bufferedRows = rowsByTableId.get(table.id());
+        if (bufferedRows != null && bufferedRows.table().schemaVersion() != table.schemaVersion()) {
+            flushRows();
+        }
+        BatchBuilder rows = rowsByTableId
+                .computeIfAbsent(table.id(), _ -> new TableRows(sql, table, new BatchBuilder(table.getColumnTypes())))
+                .rows();
+        bufferedBytes -= rows.getRetainedBytes();
+        rows.appendBatch(batch);
+        bufferedBytes += rows.getRetainedBytes();
+        if (bufferedBytes > MAX_BUFFERED_BYTES) {
+            flushRows();
+        }
+    }
+
+    void flushRows() {
+        for (TableRows tableRows : rowsByTableId.values()) {
+            tickets.insertRows(
+                    tableRows.sql(), tableRows.table(), tableRows.rows().build());
+        }
+        discardRows();
+    }
+
+    void discardRows() {
+        rowsByTableId.clear();
+        bufferedBytes = 0;
+    }
+
+    static void checkNotNull(TableDefinition table, Batch batch) {
+        for (int columnIndex = 0; columnIndex < table.columns().size(); columnIndex++) {
+            ColumnDefinition column = table.columns().get(columnIndex);
+            Vector vector = batch.getColumn(columnIndex);
+            if (!column.isNullable()
+                    && vector.nulls() != null
+                    && IntStream.range(0, batch.rowCount()).anyMatch(vector::isNull)) {
+                throw new SqlException(
+                        SqlState.NOT_NULL_VIOLATION,
+                        "null value in column \"%s\" of relation \"%s\" violates not-null constraint"
+                                .formatted(column.name(), table.name().name()));
+            }
+        }
+    }
+}

@@ -1,0 +1,41 @@
+package gangway.coordinator.query;
+
+import gangway.columnar.Batch;
+import gangway.coordinator.execution.QuerySpecification;
+import gangway.coordinator.local.LocalExecution;
+import gangway.coordinator.state.CatalogView;
+import gangway.coordinator.state.Settings;
+import gangway.expression.EvaluationContext;
+import gangway.plan.LocalPlan;
+import gangway.planner.BoundQuery;
+import gangway.planner.PreparedQuery;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One execution of a query: authorized in {@code view}, and bound to its parameter values. */
+public record QueryInvocation(
+        AnalyzedQuery query,
+        List<@Nullable Object> parameters,
+        CatalogView view,
+        EvaluationContext context,
+        BoundQuery bound) {
+    /** Returns the work of a statement without a connection, which has a ticket even if its plan is local. */
+    public QuerySpecification.Work createDetachedWork(Settings settings) {
+        LocalPlan localPlan = bound.findLocalPlan();
+        if (localPlan == null) {
+            return createDistributedWork(settings);
+        }
+        PreparedQuery.WriteTarget target = query.prepared().findWriteTarget();
+        return target == null
+                ? new QuerySpecification.LocalWork(() -> List.of(runLocalPlan(localPlan)))
+                : TicketClient.createInsertWork(target.table(), runLocalPlan(localPlan), settings);
+    }
+
+    QuerySpecification.Work createDistributedWork(Settings settings) {
+        return new QuerySpecification.DistributedWork(bound::planDistributed, settings.getMaxThreadsPerWorker(), null);
+    }
+
+    Batch runLocalPlan(LocalPlan plan) {
+        return LocalExecution.runPlan(plan, view.createScanRequest(), context);
+    }
+}

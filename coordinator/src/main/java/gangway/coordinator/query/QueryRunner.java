@@ -1,0 +1,207 @@
+package gangway.coordinator.query;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import gangway.columnar.Batch;
+import gangway.columnar.BatchBuilder;
+import gangway.columnar.DataType;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.coordinator.activity.SessionDirectory;
+import gangway.coordinator.execution.QueryHandle;
+import gangway.coordinator.pgcatalog.PostgresCatalog;
+import gangway.coordinator.state.CatalogView;
+import gangway.coordinator.state.SessionState;
+import gangway.expression.EvaluationContext;
+import gangway.plan.LocalPlan;
+import gangway.plan.catalog.Relation;
+import gangway.plan.node.PlanNode;
+import gangway.planner.BoundQuery;
+import gangway.planner.PreparedQuery;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Analyzes and runs a session's queries and writes.
+ *
+ * <p>Analysis uses the catalog replica without asking the managers, although the replica may lag. Two checks make that
+ * safe. An error is reported only after the replica has been synchronized. And a grant brings the replica up to date,
+ * so the analysis and the privileges are checked again before the client sees a row.
+ */
+public final class QueryRunner {
+    private static final int MAX_ANALYSIS_COUNT = 3;
+
+    private final SessionState session;
+    private final SessionDirectory directory;
+    private final TicketClient tickets;
+    private final InsertBuffer insertBuffer;
+
+    public QueryRunner(SessionState session, SessionDirectory directory) {
+        this.session = session;
+        this.directory = directory;
+        tickets = new TicketClient(session);
+        insertBuffer = new InsertBuffer(tickets);
+    }
+
+    TicketClient getTickets() {
+        return tickets;
+    }
+
+    public EvaluationContext createContext(CatalogView view) {
+        return new StatementContext(session, directory, view);
+    }
+
+    public AnalyzedQuery analyzeQuery(String sql, List<DataType> parameterTypes) {
+        return retryWithFreshCatalog(view -> analyzeQuery(sql, parameterTypes, view));
+    }
+
+    private AnalyzedQuery analyzeQuery(String sql, List<DataType> parameterTypes, CatalogView view) {
+        List<String> searchPath = view.getSearchPath();
+        return new AnalyzedQuery(
+                sql, session.getServices().planner().prepareQuery(sql, parameterTypes, view, searchPath), searchPath);
+    }
+
+    /** Authorizes and binds {@code query}, after analyzing it again if the catalog has changed under it. */
+    public QueryInvocation bindQuery(AnalyzedQuery query, List<@Nullable Object> parameters) {
+        List<Relation> readRelations = query.prepared().getReadRelations();
+        if (!readRelations.isEmpty()) {
+            insertBuffer.flushRows();
+        }
+        if (readRelations.stream().anyMatch(PostgresCatalog::describesCatalog)) {
+            session.synchronizeCatalog();
+        }
+        return retryWithFreshCatalog(view -> {
+            AnalyzedQuery currentQuery = query.isCurrent(view)
+                    ? query
+                    : analyzeQuery(query.sql(), query.prepared().getParameterTypes(), view);
+            currentQuery.checkPrivileges(view);
+            EvaluationContext context = createContext(view);
+            BoundQuery bound = currentQuery
+                    .prepared()
+                    .bindParameters(
+                            parameters,
+                            context,
+                            view.getCatalog(),
+                            table -> session.getServices().virtualTables().readRows(table, view.createScanRequest()));
+            return new QueryInvocation(currentQuery, parameters, view, context, bound);
+        });
+    }
+
+    /** Runs {@code action} once more, with a synchronized catalog, if it fails on a name, a type or a privilege. */
+    private <T> T retryWithFreshCatalog(Function<CatalogView, T> action) {
+        try {
+            return action.apply(session.getCatalogView());
+        } catch (SqlException exception) {
+            SqlState state = exception.getState();
+            if (state == SqlState.SYNTAX_ERROR
+                    || !(state.getCode().startsWith("42") || state == SqlState.INVALID_SCHEMA_NAME)) {
+                throw exception;
+            }
+            session.synchronizeCatalog();
+            return action.apply(session.getCatalogView());
+        }
+    }
+
+    public StatementResult runStatement(AnalyzedQuery query, List<@Nullable Object> parameters) {
+        PreparedQuery.WriteTarget target = query.prepared().findWriteTarget();
+        if (target == null) {
+            return runQuery(query, parameters);
+        }
+        // The 0 is the object identifier that PostgreSQL once reported.
+        String command = target.operation() == PlanNode.TableWrite.Operation.INSERT
+                ? "INSERT 0"
+                : target.operation().name();
+        return new StatementResult.Command(command + " " + runWrite(query, parameters));
+    }
+
+    /** Starts a query, and returns when its first rows can be read. */
+    public StatementResult.Rows runQuery(AnalyzedQuery query, List<@Nullable Object> parameters) {
+        for (int analysisCount = 1; ; analysisCount++) {
+            QueryInvocation invocation = bindQuery(query, parameters);
+            try {
+                return new StatementResult.Rows("SELECT", invocation.query().getColumns(), openRows(invocation));
+            } catch (SqlException exception) {
+                if (exception.getState() != SqlState.SERIALIZATION_FAILURE
+                        || analysisCount == MAX_ANALYSIS_COUNT
+                        || invocation.query().isCurrent(session.getCatalogView())) {
+                    throw exception;
+                }
+            }
+        }
+    }
+
+    /** Runs a query that another statement needs, and returns its boxed rows. */
+    public List<List<@Nullable Object>> queryRows(String sql) {
+        try (StatementResult.Rows result = runQuery(analyzeQuery(sql, List.of()), List.of())) {
+            List<DataType> types = Lists.transform(result.columns(), ResultColumn::type);
+            BatchBuilder rows = new BatchBuilder(types);
+            result.stream().readRows(RowStream.ALL_ROWS, (batch, rowIndex) -> rows.appendRange(batch, rowIndex, 1));
+            return rows.build().toRows(types);
+        }
+    }
+
+    private RowStream openRows(QueryInvocation invocation) {
+        LocalPlan localPlan = invocation.bound().findLocalPlan();
+        if (localPlan != null) {
+            return new BatchRowStream(invocation.runLocalPlan(localPlan));
+        }
+        RowStream rows = tickets.awaitRows(tickets.submitQuery(invocation));
+        try {
+            revalidateInvocation(invocation);
+            return rows;
+        } catch (RuntimeException exception) {
+            rows.close();
+            throw exception;
+        }
+    }
+
+    /** Runs a write as part of the transaction, and returns the number of affected rows. */
+    public long runWrite(AnalyzedQuery query, List<@Nullable Object> parameters) {
+        QueryInvocation invocation = bindQuery(query, parameters);
+        PreparedQuery.WriteTarget target =
+                requireNonNull(invocation.query().prepared().findWriteTarget());
+        session.getTransaction().requireWritable(target.operation().name());
+        LocalPlan localPlan = invocation.bound().findLocalPlan();
+        if (localPlan == null) {
+            insertBuffer.flushRows();
+            try (QueryHandle handle = tickets.submitQuery(invocation)) {
+                long rowCount = tickets.awaitWrite(handle);
+                revalidateInvocation(invocation);
+                return rowCount;
+            }
+        }
+        Batch rows = invocation.runLocalPlan(localPlan);
+        if (session.hasRequestId()) {
+            return tickets.insertRows(query.sql(), target.table(), rows);
+        }
+        if (rows.rowCount() > 0) {
+            insertBuffer.appendRows(query.sql(), target.table(), rows);
+        }
+        return rows.rowCount();
+    }
+
+    private void revalidateInvocation(QueryInvocation invocation) {
+        if (session.getTransaction().getChanges().isEmpty()
+                && session.getTransaction().getCatalog().version()
+                        == invocation.view().getCatalog().version()) {
+            return;
+        }
+        CatalogView view = session.getCatalogView();
+        if (!invocation.query().isCurrent(view)) {
+            throw new SqlException(
+                    SqlState.SERIALIZATION_FAILURE, "a table or view of the statement was changed concurrently");
+        }
+        invocation.query().checkPrivileges(view);
+    }
+
+    /** Stores the buffered rows of {@code INSERT} statements. Required before a commit, a savepoint or a utility statement. */
+    public void flushInserts() {
+        insertBuffer.flushRows();
+    }
+
+    public void discardInserts() {
+        insertBuffer.discardRows();
+    }
+}

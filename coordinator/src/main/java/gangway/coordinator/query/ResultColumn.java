@@ -1,0 +1,27 @@
+package gangway.coordinator.query;
+
+import com.google.common.collect.Iterables;
+import gangway.columnar.DataType;
+import gangway.coordinator.pgcatalog.Oids;
+import gangway.plan.catalog.Relation;
+import gangway.plan.catalog.TableDefinition;
+import gangway.planner.OutputColumn;
+import java.util.List;
+
+/** A column of a result. {@code tableOid} and {@code columnNumber} are 0 unless it is a plain column of a table. */
+public record ResultColumn(String name, DataType type, int tableOid, int columnNumber) {
+    public static ResultColumn ofText(String name) {
+        return new ResultColumn(name, DataType.TEXT, 0, 0);
+    }
+
+    static ResultColumn fromOutput(OutputColumn column, List<Relation> readRelations) {
+        for (Relation relation : readRelations) {
+            if (relation instanceof TableDefinition table && table.id() == column.tableId()) {
+                int columnIndex =
+                        Iterables.indexOf(table.columns(), definition -> definition.id() == column.columnId());
+                return new ResultColumn(column.name(), column.type(), Oids.getRelationOid(table.id()), columnIndex + 1);
+            }
+        }
+        return new ResultColumn(column.name(), column.type(), 0, 0);
+    }
+}

@@ -1,0 +1,39 @@
+package gangway.coordinator.query;
+
+import gangway.columnar.Batch;
+
+/** The unread rows of a result. An open stream holds no worker threads beyond the query's own run time. */
+public interface RowStream extends AutoCloseable {
+    long ALL_ROWS = Long.MAX_VALUE;
+
+    /** Receives rows of borrowed batches. */
+    @FunctionalInterface
+    interface RowConsumer {
+        void acceptRow(Batch batch, int rowIndex);
+    }
+
+    /** Passes on the next rows and returns their number, which is below {@code maxRowCount} only at the end. Blocks. */
+    long readRows(long maxRowCount, RowConsumer consumer);
+
+    /** Cancels the query if it is still running, and frees the rows. */
+    @Override
+    void close();
+
+    /** Returns a view of the next {@code rowCount} rows. Closing it leaves this stream open. */
+    default RowStream limitRows(long rowCount) {
+        RowStream source = this;
+        return new RowStream() {
+            private long remainingRowCount = rowCount;
+
+            @Override
+            public long readRows(long maxRowCount, RowConsumer consumer) {
+                long readCount = source.readRows(Math.min(maxRowCount, remainingRowCount), consumer);
+                remainingRowCount -= readCount;
+                return readCount;
+            }
+
+            @Override
+            public void close() {}
+        };
+    }
+}

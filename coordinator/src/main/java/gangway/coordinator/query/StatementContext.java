@@ -1,0 +1,79 @@
+package gangway.coordinator.query;
+
+import gangway.coordinator.activity.SessionDirectory;
+import gangway.coordinator.activity.SessionRequest;
+import gangway.coordinator.pgcatalog.CatalogFunctions;
+import gangway.coordinator.pgcatalog.FunctionArguments;
+import gangway.coordinator.state.CatalogView;
+import gangway.coordinator.state.SessionState;
+import gangway.expression.EvaluationContext;
+import gangway.expression.SessionValues;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** What the expressions of one statement can reach while the coordinator evaluates them. */
+final class StatementContext implements EvaluationContext {
+    private final SessionState session;
+    private final SessionDirectory directory;
+    private final CatalogView view;
+    private final SessionValues values;
+    private @Nullable CatalogFunctions catalogFunctions;
+
+    StatementContext(SessionState session, SessionDirectory directory, CatalogView view) {
+        this.session = session;
+        this.directory = directory;
+        this.view = view;
+        values = session.getValues(view.getExplicitSearchPath());
+    }
+
+    @Override
+    public SessionValues getSession() {
+        return values;
+    }
+
+    @Override
+    public void checkpoint() {
+        session.getCancellation().throwIfCanceled();
+    }
+
+    @Override
+    public void sleep(long durationNanos) {
+        CompletableFuture<Boolean> timer =
+                new CompletableFuture<Boolean>().completeOnTimeout(true, durationNanos, TimeUnit.NANOSECONDS);
+        try {
+            session.getCancellation().awaitFuture(timer);
+        } finally {
+            timer.cancel(false);
+        }
+    }
+
+    @Override
+    public @Nullable Object callServerFunction(String name, List<@Nullable Object> argumentValues) {
+        FunctionArguments arguments = new FunctionArguments(argumentValues);
+        return switch (name) {
+            case "current_setting" ->
+                arguments.getCount() > 1 && arguments.getBoolean(1)
+                        ? session.findSetting(arguments.getString(0))
+                        : session.requireSetting(arguments.getString(0));
+            case "set_config" -> {
+                session.changeSetting(arguments.getString(0), arguments.getString(1), arguments.getBoolean(2));
+                yield session.requireSetting(arguments.getString(0));
+            }
+            case "pg_cancel_backend" -> signalSession(arguments.getInt(0), false);
+            case "pg_terminate_backend" -> signalSession(arguments.getInt(0), true);
+            default -> {
+                if (catalogFunctions == null) {
+                    catalogFunctions = new CatalogFunctions(view);
+                }
+                yield catalogFunctions.callFunction(name, arguments);
+            }
+        };
+    }
+
+    private boolean signalSession(int processId, boolean isTermination) {
+        return directory.signalSession(
+                new SessionRequest.Signal(processId, view.getAccess().identity(), isTermination));
+    }
+}

@@ -1,0 +1,52 @@
+package gangway.coordinator.query;
+
+import com.google.common.collect.Lists;
+import gangway.columnar.Batch;
+import gangway.formats.CopyWriter;
+import java.util.List;
+
+/** What a started statement has left for its client to do. The caller closes it. */
+public sealed interface StatementResult extends AutoCloseable {
+
+    @Override
+    default void close() {}
+
+    /** The statement is complete. {@code tag} is PostgreSQL's command tag, or empty for the empty statement. */
+    record Command(String tag) implements StatementResult {}
+
+    /** Rows to read. {@code command} is the first word of the command tag. */
+    record Rows(String command, List<ResultColumn> columns, RowStream stream) implements StatementResult {
+        public static Rows fromText(String command, List<ResultColumn> columns, List<List<String>> rows) {
+            return new Rows(
+                    command,
+                    columns,
+                    new BatchRowStream(Batch.fromRows(Lists.transform(columns, ResultColumn::type), rows)));
+        }
+
+        public String formatTag(long rowCount) {
+            return command.equals("SELECT") || command.equals("FETCH") ? command + " " + rowCount : command;
+        }
+
+        @Override
+        public void close() {
+            stream.close();
+        }
+    }
+
+    /** The statement awaits the client's data. */
+    record CopyIn(int columnCount, boolean isBinary, CopyTarget target) implements StatementResult {
+        @Override
+        public void close() {
+            target.close();
+        }
+    }
+
+    /** Rows to send in a {@code COPY} format. */
+    record CopyOut(int columnCount, boolean isBinary, CopyWriter formatter, RowStream stream)
+            implements StatementResult {
+        @Override
+        public void close() {
+            stream.close();
+        }
+    }
+}

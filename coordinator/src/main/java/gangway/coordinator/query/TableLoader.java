@@ -1,0 +1,72 @@
+package gangway.coordinator.query;
+
+import gangway.columnar.Batch;
+import gangway.columnar.BatchBuilder;
+import gangway.coordinator.execution.InputBuffer;
+import gangway.coordinator.execution.QueryHandle;
+import gangway.coordinator.execution.QuerySpecification;
+import gangway.coordinator.state.SessionState;
+import gangway.plan.catalog.TableDefinition;
+import gangway.planner.Planner;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes a stream of rows under one ticket. The ticket is requested only when the stream ends or proves to be large, so
+ * a small load reserves threads only on the workers of its shards, and none while its client is still sending.
+ */
+final class TableLoader implements AutoCloseable {
+    private static final long STREAMING_THRESHOLD_BYTES = 4L << 20;
+
+    private record StreamingWrite(InputBuffer input, QueryHandle handle) {}
+
+    private final String sql;
+    private final TableDefinition table;
+    private final TicketClient tickets;
+    private final SessionState session;
+    private final BatchBuilder firstRows;
+    private @Nullable StreamingWrite write;
+
+    TableLoader(String sql, TableDefinition table, TicketClient tickets, SessionState session) {
+        this.sql = sql;
+        this.table = table;
+        this.tickets = tickets;
+        this.session = session;
+        firstRows = new BatchBuilder(table.getColumnTypes());
+    }
+
+    void appendBatch(Batch batch) {
+        if (write != null) {
+            write.input().appendBatch(batch);
+            return;
+        }
+        firstRows.appendBatch(batch);
+        if (firstRows.getRetainedBytes() > STREAMING_THRESHOLD_BYTES) {
+            InputBuffer input = new InputBuffer(table.getColumnTypes());
+            write = new StreamingWrite(
+                    input,
+                    tickets.submitInput(
+                            sql,
+                            new QuerySpecification.DistributedWork(
+                                    target -> Planner.planCopy(table, target),
+                                    session.getSettings().getMaxThreadsPerWorker(),
+                                    input)));
+            input.appendBatch(firstRows.build());
+        }
+    }
+
+    /** Adds the write to the transaction, and returns its row count. */
+    long finishLoad() {
+        if (write == null) {
+            return firstRows.getRowCount() == 0 ? 0 : tickets.insertRows(sql, table, firstRows.build());
+        }
+        write.input().finishInput();
+        return tickets.awaitWrite(write.handle());
+    }
+
+    @Override
+    public void close() {
+        if (write != null) {
+            write.handle().close();
+        }
+    }
+}

@@ -1,0 +1,146 @@
+package gangway.coordinator.query;
+
+import com.google.common.base.Ascii;
+import gangway.columnar.Batch;
+import gangway.columnar.DataType;
+import gangway.control.ticket.QueryRequest;
+import gangway.control.ticket.QueueStatus;
+import gangway.coordinator.execution.Blocking;
+import gangway.coordinator.execution.InputBuffer;
+import gangway.coordinator.execution.QueryHandle;
+import gangway.coordinator.execution.QuerySpecification;
+import gangway.coordinator.execution.WriteResult;
+import gangway.coordinator.security.Identity;
+import gangway.coordinator.state.Cancellation;
+import gangway.coordinator.state.CatalogView;
+import gangway.coordinator.state.SessionState;
+import gangway.coordinator.state.Setting;
+import gangway.coordinator.state.Settings;
+import gangway.expression.SessionValues;
+import gangway.plan.catalog.TableDefinition;
+import gangway.planner.OutputColumn;
+import gangway.planner.Planner;
+import gangway.planner.PreparedQuery;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Submits a session's work under tickets, and waits for it in a way that the client can observe and cancel. */
+final class TicketClient {
+    /** A connection's ticket is never planned by another coordinator, so its text is only for display. */
+    private static final int MAX_SQL_LENGTH = 8192;
+
+    private final SessionState session;
+
+    TicketClient(SessionState session) {
+        this.session = session;
+    }
+
+    static QuerySpecification.Work createInsertWork(TableDefinition table, Batch rows, Settings settings) {
+        return new QuerySpecification.DistributedWork(
+                target -> Planner.planInsert(table, List.of(rows), target),
+                settings.getMaxThreadsPerWorker(),
+                InputBuffer.fromBatches(table.getColumnTypes(), List.of(rows)));
+    }
+
+    QueryHandle submitQuery(QueryInvocation invocation) {
+        PreparedQuery prepared = invocation.query().prepared();
+        QueryRequest request = createRequest(
+                invocation.view(),
+                invocation.query().sql(),
+                prepared.getParameterTypes(),
+                invocation.parameters(),
+                prepared.findWriteTarget() != null);
+        return submitWork(
+                request,
+                invocation.context().getSession(),
+                prepared.getColumns(),
+                invocation.createDistributedWork(session.getSettings()));
+    }
+
+    /** Submits a write of rows that come from the coordinator. */
+    QueryHandle submitInput(String sql, QuerySpecification.Work work) {
+        CatalogView view = session.getCatalogView();
+        return submitWork(
+                createRequest(view, sql, List.of(), List.of(), true),
+                session.getValues(view.getExplicitSearchPath()),
+                List.of(),
+                work);
+    }
+
+    /** Stores {@code rows} under one ticket and adds them to the transaction. */
+    long insertRows(String sql, TableDefinition table, Batch rows) {
+        try (QueryHandle handle = submitInput(sql, createInsertWork(table, rows, session.getSettings()))) {
+            return awaitWrite(handle);
+        }
+    }
+
+    /** Waits until the write is stored, adds it to the transaction and returns its row count. */
+    long awaitWrite(QueryHandle handle) {
+        WriteResult result = handle.awaitWrite(this::sendQueueNotice);
+        session.getTransaction().addWrite(Blocking.awaitFuture(handle.getTicketId()), result);
+        return result.rowCount();
+    }
+
+    /** Waits until the first rows can be read. The stream owns {@code handle}, which is closed on failure. */
+    RowStream awaitRows(QueryHandle handle) {
+        try {
+            handle.awaitResult(this::sendQueueNotice);
+        } catch (RuntimeException exception) {
+            handle.close();
+            throw exception;
+        }
+        Cancellation cancellation = session.getCancellation();
+        return new BatchRowStream(
+                () -> {
+                    // A cursor is read by later requests than the one that submitted its query.
+                    cancellation.setTarget(handle::cancel);
+                    cancellation.throwIfCanceled();
+                    return handle.readBatch();
+                },
+                handle::close);
+    }
+
+    private QueryRequest createRequest(
+            CatalogView view, String sql, List<DataType> types, List<@Nullable Object> values, boolean isWrite) {
+        Identity identity = view.getAccess().identity();
+        String requestId = session.consumeRequestId();
+        // The whole statement tells a retry from another statement that reuses the request id.
+        boolean isComplete = requestId != null;
+        return new QueryRequest(
+                identity.team(),
+                identity.userName(),
+                session.getSettings().getValue(Setting.APPLICATION_NAME),
+                session.getProcessId(),
+                requestId,
+                isComplete ? sql : Ascii.truncate(sql, MAX_SQL_LENGTH, "..."),
+                isComplete ? types : List.of(),
+                isComplete ? values : List.of(),
+                Map.of(),
+                isWrite,
+                false);
+    }
+
+    private QueryHandle submitWork(
+            QueryRequest request, SessionValues values, List<OutputColumn> columns, QuerySpecification.Work work) {
+        session.getCancellation().throwIfCanceled();
+        QueryHandle handle = session.getServices()
+                .queries()
+                .submitQuery(new QuerySpecification(
+                        request,
+                        values,
+                        columns,
+                        session.getTransaction().getChanges(),
+                        session.getSettings().getStatementTimeoutMillis(),
+                        work));
+        session.getCancellation().setTarget(handle::cancel);
+        return handle;
+    }
+
+    private void sendQueueNotice(QueryHandle.QueueNotice notice) {
+        QueueStatus status = notice.status();
+        session.sendNotice("ticket " + notice.ticketId() + " is queued at position " + status.position() + ": "
+                + status.blockedReason()
+                + (status.blockedByTicketId() == 0 ? "" : " (blocked by ticket " + status.blockedByTicketId() + ")"));
+    }
+}

@@ -1,0 +1,143 @@
+package gangway.coordinator.security;
+
+import static java.util.Objects.requireNonNull;
+
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.control.catalog.Catalog;
+import gangway.control.catalog.ObjectAttributes;
+import gangway.control.catalog.Privilege;
+import gangway.plan.catalog.Relation;
+import gangway.plan.catalog.ViewDefinition;
+import gangway.plan.catalog.VirtualTableDefinition;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * What one identity may do in one version of the catalog. Teams own objects and receive privileges.
+ *
+ * @param isLocalCluster whether every team may read and create tables in schema {@code public}
+ */
+public record AccessControl(Identity identity, Catalog catalog, boolean isLocalCluster) {
+    private static final String PUBLIC_SCHEMA = "public";
+
+    public boolean hasPrivilege(Relation relation, Privilege privilege) {
+        if (relation instanceof VirtualTableDefinition) {
+            return privilege == Privilege.SELECT;
+        }
+        String schema = relation.name().schema();
+        return hasSchemaPrivilege(schema, Privilege.USAGE)
+                && (isGranted(getAttributes(relation), privilege)
+                        || (privilege == Privilege.SELECT && isOpenSchema(schema)));
+    }
+
+    public boolean hasSchemaPrivilege(String schema, Privilege privilege) {
+        ObjectAttributes attributes = catalog.schemas().get(schema);
+        if (attributes == null) {
+            // The schemas of virtual tables are not stored.
+            return privilege == Privilege.USAGE;
+        }
+        return isOpenSchema(schema) || isGranted(attributes, privilege);
+    }
+
+    public void requirePrivilege(Relation relation, Privilege privilege) {
+        if (!hasPrivilege(relation, privilege)) {
+            requireSchemaPrivilege(relation.name().schema(), Privilege.USAGE);
+            throw createError("permission denied for " + describeRelation(relation));
+        }
+    }
+
+    public void requireSchemaPrivilege(String schema, Privilege privilege) {
+        if (!hasSchemaPrivilege(schema, privilege)) {
+            throw createError("permission denied for schema " + schema);
+        }
+    }
+
+    public void requireOwner(Relation relation) {
+        if (relation instanceof VirtualTableDefinition
+                || !identity.canActFor(getAttributes(relation).owner())) {
+            throw createError("must be owner of " + describeRelation(relation));
+        }
+    }
+
+    public boolean isSchemaOwner(String schema) {
+        ObjectAttributes attributes = catalog.schemas().get(schema);
+        return attributes != null && identity.canActFor(attributes.owner());
+    }
+
+    public void requireSchemaOwner(String schema) {
+        if (!isSchemaOwner(schema)) {
+            throw createError("must be owner of schema " + schema);
+        }
+    }
+
+    /** Checks that {@code team} exists and that this identity may give it an object. */
+    public void requireMembership(String team) {
+        requireTeamExists(team);
+        if (!identity.canActFor(team)) {
+            throw createError("must act for team \"%s\"".formatted(team));
+        }
+    }
+
+    public void requireTeamExists(String team) {
+        if (!catalog.teams().containsKey(team)) {
+            throw new SqlException(
+                    SqlState.UNDEFINED_OBJECT,
+                    "team \"%s\" does not exist".formatted(team),
+                    "Objects and privileges belong to teams, not to users.");
+        }
+    }
+
+    public void requireAdministrator(String action) {
+        if (!identity.isAdministrator()) {
+            throw createError("must be an administrator to " + action);
+        }
+    }
+
+    /** Checks {@code SELECT} on {@code relation} and, for a view, that its owner may still read what it reads. */
+    public void requireReadable(Relation relation) {
+        requirePrivilege(relation, Privilege.SELECT);
+        if (relation instanceof ViewDefinition view) {
+            requireOwnerCanRead(view, new HashSet<>());
+        }
+    }
+
+    private void requireOwnerCanRead(ViewDefinition view, Set<Long> checkedViewIds) {
+        String owner = getAttributes(view).owner();
+        if (!checkedViewIds.add(view.id()) || owner.equals(Authenticator.ADMINISTRATOR_NAME)) {
+            return;
+        }
+        AccessControl ownerAccess = new AccessControl(new Identity(owner, owner, false), catalog, isLocalCluster);
+        for (var name : view.dependencies()) {
+            Relation dependency = catalog.findRelation(name);
+            if (dependency != null) {
+                ownerAccess.requirePrivilege(dependency, Privilege.SELECT);
+            }
+            if (dependency instanceof ViewDefinition innerView) {
+                requireOwnerCanRead(innerView, checkedViewIds);
+            }
+        }
+    }
+
+    private boolean isOpenSchema(String schema) {
+        return isLocalCluster && schema.equals(PUBLIC_SCHEMA);
+    }
+
+    private boolean isGranted(ObjectAttributes attributes, Privilege privilege) {
+        return identity.isAdministrator() || attributes.hasPrivilege(identity.team(), privilege);
+    }
+
+    private ObjectAttributes getAttributes(Relation relation) {
+        return catalog.getRelationAttributes(
+                requireNonNull(catalog.relationIds().get(relation.name())));
+    }
+
+    private static String describeRelation(Relation relation) {
+        return (relation instanceof ViewDefinition ? "view " : "table ")
+                + relation.name().name();
+    }
+
+    private static SqlException createError(String message) {
+        return new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, message);
+    }
+}

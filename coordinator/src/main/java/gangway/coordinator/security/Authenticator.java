@@ -1,0 +1,148 @@
+package gangway.coordinator.security;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.ongres.scram.common.ScramFunctions;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.control.catalog.Catalog;
+import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.ObjectAttributes;
+import gangway.control.catalog.TeamOptions;
+import gangway.control.catalog.User;
+import gangway.coordinator.execution.ControlPlane;
+import gangway.rpc.node.Credentials;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks passwords and maps users to teams. Thread-safe.
+ *
+ * <p>A node without credentials listens only on loopback and trusts the user name. There, a name that was never
+ * created with {@code CREATE USER} belongs to the team of the same name.
+ */
+public final class Authenticator {
+    public static final String ADMINISTRATOR_NAME = "admin";
+
+    private static final Duration MANAGER_TIMEOUT = Duration.ofSeconds(30);
+    private static final int MAX_NAME_BYTES = 63;
+    private static final int SECRET_BYTES = 32;
+
+    private final ControlPlane controlPlane;
+    private final @Nullable String initialAdministratorVerifier;
+    private final byte[] secret = ScramFunctions.salt(SECRET_BYTES, ScramVerifier.RANDOM);
+
+    public Authenticator(ControlPlane controlPlane, @Nullable Credentials credentials) {
+        this.controlPlane = controlPlane;
+        initialAdministratorVerifier = credentials == null
+                ? null
+                : ScramVerifier.fromPassword(credentials.readInitialAdminPassword())
+                        .formatText();
+    }
+
+    public boolean isPasswordRequired() {
+        return initialAdministratorVerifier != null;
+    }
+
+    /** Authenticates a client that sent its password, as HTTP clients do. Blocks, and throws 28P01 on a mismatch. */
+    public Identity authenticate(String userName, String password) {
+        if (isPasswordRequired() && !fetchVerifier(userName).matchesPassword(password)) {
+            throw createPasswordError(userName);
+        }
+        return resolveIdentity(userName);
+    }
+
+    public ScramExchange startExchange(String userName) {
+        return new ScramExchange(userName, fetchVerifier(userName));
+    }
+
+    /** Returns the default identity of an authenticated user, and creates the user's team on its first use. */
+    public Identity resolveIdentity(String userName) {
+        if (userName.isEmpty()
+                || userName.getBytes(UTF_8).length > MAX_NAME_BYTES
+                || userName.equals(ObjectAttributes.PUBLIC)) {
+            throw new SqlException(
+                    SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
+                    "user name must have 1 to %s bytes, and must not be \"public\"".formatted(MAX_NAME_BYTES));
+        }
+        awaitManagers(controlPlane.getRegistration());
+        Catalog catalog = controlPlane.getCatalog();
+        if (!catalog.users().containsKey(userName) && !catalog.teams().containsKey(userName)) {
+            catalog = awaitManagers(controlPlane.synchronizeCatalog());
+        }
+        Identity identity = getIdentity(catalog, userName, null);
+        if (!catalog.teams().containsKey(identity.team())) {
+            CatalogChange creation = new CatalogChange.CreateTeam(identity.team(), TeamOptions.NONE, true);
+            awaitManagers(controlPlane.commitTransaction(List.of(creation), List.of()));
+        }
+        return identity;
+    }
+
+    /**
+     * Returns what a user is in {@code catalog}. Sessions call it for every statement, so a revocation affects them.
+     *
+     * @param role the team of {@code SET ROLE}, or null for the user's default team
+     */
+    public Identity getIdentity(Catalog catalog, String userName, @Nullable String role) {
+        User user = findUser(catalog, userName);
+        if (user == null) {
+            throw new SqlException(
+                    SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "user \"%s\" does not exist".formatted(userName));
+        }
+        if (role == null || role.equals(userName)) {
+            return new Identity(userName, user.teams().getFirst(), user.isAdministrator());
+        }
+        if (!catalog.teams().containsKey(role)) {
+            throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "team \"%s\" does not exist".formatted(role));
+        }
+        if (!user.isAdministrator() && !user.teams().contains(role)) {
+            throw new SqlException(
+                    SqlState.INSUFFICIENT_PRIVILEGE, "permission denied to set role \"%s\"".formatted(role));
+        }
+        return new Identity(userName, role, false);
+    }
+
+    /** Returns a user of the catalog, or one that exists without {@code CREATE USER}, or null. */
+    public @Nullable User findUser(Catalog catalog, String userName) {
+        User user = catalog.users().get(userName);
+        if (user != null) {
+            return user;
+        }
+        if (userName.equals(ADMINISTRATOR_NAME)) {
+            return new User(userName, initialAdministratorVerifier, List.of(userName), true);
+        }
+        return isPasswordRequired() ? null : new User(userName, null, List.of(userName), false);
+    }
+
+    private ScramVerifier fetchVerifier(String userName) {
+        awaitManagers(controlPlane.getRegistration());
+        User user = findUser(awaitManagers(controlPlane.synchronizeCatalog()), userName);
+        return user == null || user.passwordVerifier() == null
+                ? ScramVerifier.createUnmatchable(userName, secret)
+                : ScramVerifier.parse(user.passwordVerifier());
+    }
+
+    private static <T> T awaitManagers(CompletableFuture<T> future) {
+        try {
+            return future.copy()
+                    .orTimeout(MANAGER_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+                    .join();
+        } catch (CompletionException exception) {
+            throw exception.getCause() instanceof SqlException cause
+                    ? cause
+                    : new SqlException(
+                            SqlState.CANNOT_CONNECT_NOW,
+                            "no majority of the managers answered within %s s".formatted(MANAGER_TIMEOUT.toSeconds()),
+                            exception);
+        }
+    }
+
+    static SqlException createPasswordError(String userName) {
+        return new SqlException(
+                SqlState.INVALID_PASSWORD, "password authentication failed for user \"%s\"".formatted(userName));
+    }
+}

@@ -1,0 +1,65 @@
+package gangway.coordinator.session;
+
+import com.google.common.collect.ImmutableSet;
+import gangway.columnar.SqlError;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.planner.syntax.AdministrationStatement;
+import gangway.planner.syntax.SqlParser;
+import gangway.planner.syntax.SqlText;
+import gangway.planner.syntax.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One statement of a script, before any name is resolved.
+ *
+ * @param sql the text, or a description if the text may contain a password
+ * @param offset the number of code points before the statement in its script
+ * @param syntax null for a query or write, which only the planner parses
+ */
+record ParsedStatement(String sql, int offset, @Nullable Statement syntax) {
+    private static final ImmutableSet<String> PLANNED_KEYWORDS =
+            ImmutableSet.of("select", "with", "values", "table", "insert", "update", "delete");
+
+    static List<ParsedStatement> parseScript(String script) {
+        List<ParsedStatement> statements = new ArrayList<>(1);
+        for (SqlText.StatementText text : SqlText.splitStatements(script)) {
+            Statement syntax = PLANNED_KEYWORDS.contains(text.firstKeyword())
+                    ? null
+                    : shiftErrorPosition(text.offset(), () -> SqlParser.parseStatement(text.text()));
+            String sql = switch (syntax) {
+                case AdministrationStatement.CreateUser create ->
+                    "CREATE USER " + SqlText.quoteIdentifier(create.name()) + " ...";
+                case AdministrationStatement.AlterUser alter ->
+                    "ALTER USER " + SqlText.quoteIdentifier(alter.name()) + " ...";
+                case null, default -> text.text();
+            };
+            statements.add(new ParsedStatement(sql, text.offset(), syntax));
+        }
+        return statements;
+    }
+
+    /** Returns the only statement of {@code script}, or null if it has none. */
+    static @Nullable ParsedStatement parseSingleStatement(String script) {
+        List<ParsedStatement> statements = parseScript(script);
+        if (statements.size() > 1) {
+            throw new SqlException(SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
+        }
+        return statements.isEmpty() ? null : statements.getFirst();
+    }
+
+    /** Runs {@code action} on text that starts at {@code offset} in a longer text, to which its error then refers. */
+    static <T> T shiftErrorPosition(int offset, Supplier<T> action) {
+        try {
+            return action.get();
+        } catch (SqlException exception) {
+            SqlError error = exception.getError();
+            throw error.position() == 0
+                    ? exception
+                    : new SqlException(error.withPosition(error.position() + offset), exception);
+        }
+    }
+}

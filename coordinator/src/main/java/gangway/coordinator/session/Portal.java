@@ -1,0 +1,75 @@
+package gangway.coordinator.session;
+
+import com.google.common.collect.Lists;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.coordinator.query.ResultColumn;
+import gangway.coordinator.query.StatementResult;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A statement with its parameter values and, once it has started, its unread rows. A cursor is a named portal. */
+public final class Portal {
+    private final PreparedStatement statement;
+    private final List<@Nullable Object> parameters;
+    private final @Nullable List<ResultColumn> columns;
+    private final ValueFormats formats;
+    private @Nullable StatementResult result;
+
+    Portal(
+            PreparedStatement statement,
+            List<@Nullable Object> parameters,
+            @Nullable List<ResultColumn> columns,
+            ValueFormats formats) {
+        this.statement = statement;
+        this.parameters = parameters;
+        this.columns = columns;
+        this.formats = formats;
+        if (columns != null) {
+            formats.requireValueCount(columns.size());
+        }
+    }
+
+    /** Creates a cursor over the rows of a query that has started. */
+    Portal(PreparedStatement statement, StatementResult.Rows rows) {
+        this(statement, List.of(), rows.columns(), ValueFormats.TEXT);
+        result = rows;
+    }
+
+    PreparedStatement getStatement() {
+        return statement;
+    }
+
+    /** Returns null if the statement returns no rows. */
+    public @Nullable List<ResultColumn> getColumns() {
+        return columns;
+    }
+
+    public ValueFormats getFormats() {
+        return formats;
+    }
+
+    /** Starts the statement on the first call. Later calls continue with the rows that remain. */
+    StatementResult resumeExecution(StatementDispatcher dispatcher) {
+        if (result == null) {
+            result = dispatcher.executeStatement(statement, parameters);
+        } else if (!(result instanceof StatementResult.Rows)) {
+            throw new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "portal cannot be run again");
+        }
+        if (result instanceof StatementResult.Rows rows
+                && (columns == null || !getTypeOids(columns).equals(getTypeOids(rows.columns())))) {
+            throw new SqlException(PreparedStatement.RESULT_TYPE_CHANGED);
+        }
+        return result;
+    }
+
+    void close() {
+        if (result != null) {
+            result.close();
+        }
+    }
+
+    private static List<Integer> getTypeOids(List<ResultColumn> resultColumns) {
+        return Lists.transform(resultColumns, column -> column.type().getOid());
+    }
+}

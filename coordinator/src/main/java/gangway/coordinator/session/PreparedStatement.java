@@ -1,0 +1,36 @@
+package gangway.coordinator.session;
+
+import static java.util.Objects.requireNonNull;
+
+import gangway.columnar.DataType;
+import gangway.columnar.SqlError;
+import gangway.columnar.SqlState;
+import gangway.coordinator.query.AnalyzedQuery;
+import gangway.coordinator.query.ResultColumn;
+import gangway.planner.syntax.Statement;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A statement that can be executed any number of times. The empty statement has neither syntax nor query.
+ *
+ * @param syntax null for a query or write, which only the planner parses, and only when its cache misses
+ * @param query the analysis of that query or write, or of the one nested in {@code syntax}
+ * @param columns null if the statement returns no rows
+ */
+public record PreparedStatement(
+        String sql,
+        @Nullable Statement syntax,
+        @Nullable AnalyzedQuery query,
+        List<DataType> parameterTypes,
+        @Nullable List<ResultColumn> columns) {
+    /** The error of a statement whose result columns differ from those that its client was given. */
+    public static final SqlError RESULT_TYPE_CHANGED =
+            new SqlError(SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
+
+    static final PreparedStatement EMPTY = new PreparedStatement("", null, null, List.of(), null);
+
+    AnalyzedQuery requireQuery() {
+        return requireNonNull(query, "query");
+    }
+}

@@ -1,0 +1,185 @@
+package gangway.coordinator.session;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.Lists;
+import gangway.columnar.DataType;
+import gangway.columnar.SqlError;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.coordinator.activity.SessionDirectory;
+import gangway.coordinator.query.QueryRunner;
+import gangway.coordinator.query.StatementResult;
+import gangway.coordinator.state.SessionState;
+import gangway.coordinator.state.Setting;
+import gangway.coordinator.state.Settings;
+import gangway.coordinator.state.TransactionStatus;
+import gangway.expression.SessionValues;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One client's session. A request is any number of calls that prepare, bind and execute statements, followed by
+ * {@link #finishRequest} or, after any exception, {@link #failRequest}.
+ *
+ * <p>Confined to one thread, except for the methods that say otherwise.
+ */
+public final class Session implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Session.class);
+
+    private final SessionState state;
+    private final int secretKey;
+    private final Runnable onClose;
+    private final PreparedStatements preparedStatements = new PreparedStatements();
+    private final Portals portals = new Portals();
+    private final TransactionControl transactionControl;
+    private final StatementDispatcher dispatcher;
+    private @Nullable Settings reportedSettings;
+
+    Session(SessionDirectory.Registration registration, SessionDirectory directory, Runnable onClose) {
+        this.onClose = onClose;
+        state = registration.session();
+        secretKey = registration.secretKey();
+        QueryRunner queries = new QueryRunner(state, directory);
+        transactionControl = new TransactionControl(state, queries, portals);
+        dispatcher = new StatementDispatcher(
+                state, queries, new SessionStatements(state, queries, transactionControl, preparedStatements, portals));
+    }
+
+    public int getProcessId() {
+        return state.getProcessId();
+    }
+
+    public int getSecretKey() {
+        return secretKey;
+    }
+
+    public TransactionStatus getTransactionStatus() {
+        return state.getTransaction().getStatus();
+    }
+
+    /** Returns what the text form of a value depends on. */
+    public SessionValues getValues() {
+        return state.getValues(List.of());
+    }
+
+    public PreparedStatements getPreparedStatements() {
+        return preparedStatements;
+    }
+
+    public Portals getPortals() {
+        return portals;
+    }
+
+    /** Returns at least one action. Each executes the next statement of {@code script}; the caller closes its result. */
+    public List<Supplier<StatementResult>> parseScript(String script) {
+        List<ParsedStatement> statements = ParsedStatement.parseScript(script);
+        if (statements.isEmpty()) {
+            return List.of(() -> new StatementResult.Command(""));
+        }
+        return Lists.transform(statements, statement -> () -> {
+            state.startStatement(statement.sql());
+            PreparedStatement prepared = dispatcher.prepareStatement(statement, List.of());
+            if (!prepared.parameterTypes().isEmpty()) {
+                throw new SqlException(
+                        SqlState.UNDEFINED_PARAMETER,
+                        "there is no parameter $" + prepared.parameterTypes().size());
+            }
+            return dispatcher.executeStatement(prepared, List.of());
+        });
+    }
+
+    /** Prepares one statement. A parameter whose type is missing or {@code UNKNOWN} gets an inferred type. */
+    public void prepareStatement(String name, String sql, List<DataType> parameterTypes) {
+        if (name.isEmpty()) {
+            preparedStatements.removeStatement(name);
+        }
+        ParsedStatement statement = ParsedStatement.parseSingleStatement(sql);
+        state.startStatement(statement == null ? "" : statement.sql());
+        preparedStatements.addStatement(
+                name,
+                statement == null ? PreparedStatement.EMPTY : dispatcher.prepareStatement(statement, parameterTypes));
+    }
+
+    /** Starts the clock of {@code statement} before its parameters are parsed, since {@code 'now'} is a valid timestamp. */
+    public void startBinding(PreparedStatement statement) {
+        state.startStatement(statement.sql());
+    }
+
+    public void bindPortal(
+            String name, PreparedStatement statement, List<@Nullable Object> parameters, ValueFormats resultFormats) {
+        dispatcher.checkTransactionStatus(statement);
+        portals.addPortal(
+                name, new Portal(statement, parameters, dispatcher.describeExecution(statement), resultFormats), false);
+    }
+
+    /** Starts or continues a portal, which owns the result. */
+    public StatementResult executePortal(Portal portal) {
+        state.startStatement(portal.getStatement().sql());
+        dispatcher.checkTransactionStatus(portal.getStatement());
+        return portal.resumeExecution(dispatcher);
+    }
+
+    /** Commits the request's work, unless a transaction block is open. */
+    public void finishRequest() {
+        if (getTransactionStatus() == TransactionStatus.IDLE) {
+            transactionControl.commit();
+        }
+        state.endRequest();
+    }
+
+    /** Rolls back the request's work or fails the transaction block, and returns the error for the client. */
+    public SqlError failRequest(Throwable failure) {
+        SqlError error = failure instanceof StackOverflowError
+                ? new SqlError(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded")
+                : SqlError.fromThrowable(failure);
+        if (error.state() == SqlState.INTERNAL_ERROR) {
+            LOG.error("Statement failed: backend_pid={}", getProcessId(), failure);
+        }
+        transactionControl.fail(error);
+        state.endRequest();
+        return requireNonNullElse(state.getCancellation().findTerminationError(), error);
+    }
+
+    /** Passes on the name and value of each reported setting that has changed since the last call. */
+    @SuppressWarnings("ReferenceEquality") // Settings are immutable, so the same object means no change.
+    public void reportChangedSettings(BiConsumer<String, String> consumer) {
+        Settings settings = state.getSettings();
+        if (settings == reportedSettings) {
+            return;
+        }
+        for (Setting setting : Setting.REPORTED) {
+            if (reportedSettings == null || !reportedSettings.getValue(setting).equals(settings.getValue(setting))) {
+                consumer.accept(setting.getSqlName(), settings.getValue(setting));
+            }
+        }
+        reportedSettings = settings;
+    }
+
+    /** Returns whether the current request started at or before {@code timeNanos}. Thread-safe. */
+    public boolean isActiveSince(long timeNanos) {
+        return state.getCancellation().isActiveSince(timeNanos);
+    }
+
+    /** Cancels the current statement and ends the connection. Thread-safe. */
+    public void terminate(SqlError cause) {
+        state.terminate(cause);
+    }
+
+    public boolean isTerminated() {
+        return state.getCancellation().isTerminated();
+    }
+
+    /** Cancels the session's queries, rolls back its transaction and drops its temporary tables. */
+    @Override
+    public void close() {
+        portals.closeAll();
+        transactionControl.rollback();
+        state.endRequest();
+        onClose.run();
+    }
+}

@@ -1,0 +1,133 @@
+package gangway.coordinator.session;
+
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.control.ticket.QueryRequest;
+import gangway.coordinator.activity.SessionDirectory;
+import gangway.coordinator.ddl.RelationCreator;
+import gangway.coordinator.ddl.TemporarySchemas;
+import gangway.coordinator.execution.QuerySpecification;
+import gangway.coordinator.query.AnalyzedQuery;
+import gangway.coordinator.query.QueryInvocation;
+import gangway.coordinator.query.QueryRunner;
+import gangway.coordinator.security.Identity;
+import gangway.coordinator.state.CoordinatorServices;
+import gangway.coordinator.state.SessionClient;
+import gangway.coordinator.state.SessionState;
+import gangway.coordinator.state.Setting;
+import gangway.coordinator.state.Settings;
+import gangway.planner.PreparedQuery;
+import gangway.planner.syntax.SchemaStatement;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Opens the sessions of a coordinator. Thread-safe. */
+public final class SessionManager {
+    private final CoordinatorServices services;
+    private final SessionDirectory directory;
+    private final TemporarySchemas temporarySchemas;
+
+    public SessionManager(CoordinatorServices services, SessionDirectory directory) {
+        this.services = services;
+        this.directory = directory;
+        temporarySchemas = new TemporarySchemas(services.getControlPlane());
+        Thread.ofVirtual().name("temporary-schema-cleanup").start(temporarySchemas::dropSchemasOfEndedBoots);
+    }
+
+    /** Opens a session with the connection's {@code database}, {@code options} and settings as {@code parameters}. */
+    public Session openSession(Identity identity, Map<String, String> parameters, SessionClient client) {
+        Settings settings = StartupParameters.createSettings(identity, parameters);
+        String temporarySchema = temporarySchemas.allocateName();
+        SessionDirectory.Registration registration = directory.registerSession(
+                processId -> new SessionState(services, client, identity, settings, processId, temporarySchema));
+        return new Session(registration, directory, () -> {
+            directory.removeSession(registration.session().getProcessId());
+            temporarySchemas.dropSchema(temporarySchema);
+        });
+    }
+
+    /** Cancels the statement of a session on any coordinator, if {@code secretKey} is that session's. */
+    public void cancelWithKey(int processId, int secretKey) {
+        directory.cancelWithKey(processId, secretKey);
+    }
+
+    /**
+     * Analyzes and authorizes a statement that has no connection: a query, a write or {@code CREATE TABLE AS}. Any
+     * other statement is refused before it has a ticket, so a password never reaches one.
+     */
+    public QuerySpecification analyzeDetached(QueryRequest request) {
+        ParsedStatement statement = ParsedStatement.parseSingleStatement(request.sql());
+        if (statement == null) {
+            throw new SqlException(SqlState.SYNTAX_ERROR, "the SQL text contains no statement");
+        }
+        SessionState session = openDetachedState(request);
+        try {
+            session.startStatement(statement.sql());
+            // Nothing checks the analysis again after the grant, as a connection does.
+            session.synchronizeCatalog();
+            QueryRunner queries = new QueryRunner(session, directory);
+            String sql = switch (statement.syntax()) {
+                case null -> statement.sql();
+                case SchemaStatement.CreateTableAs create
+                when create.withData() && !create.ifNotExists() && !create.isTemporary() ->
+                    new RelationCreator(session, queries).createTableForQuery(create, request.parameterTypes());
+                default ->
+                    throw new SqlException(
+                            SqlState.FEATURE_NOT_SUPPORTED,
+                            "only a query, INSERT, UPDATE, DELETE or plain CREATE TABLE AS can run without a connection",
+                            "Send other statements over the PostgreSQL protocol.");
+            };
+            AnalyzedQuery query = queries.analyzeQuery(sql, request.parameterTypes());
+            if (query.prepared().getParameterTypes().size()
+                    > request.parameterValues().size()) {
+                throw new SqlException(
+                        SqlState.UNDEFINED_PARAMETER,
+                        "there is no parameter $"
+                                + query.prepared().getParameterTypes().size());
+            }
+            return createSpecification(request, session, queries.bindQuery(query, request.parameterValues()));
+        } finally {
+            session.endRequest();
+        }
+    }
+
+    private SessionState openDetachedState(QueryRequest request) {
+        Identity identity = services.authenticator().resolveIdentity(request.userName());
+        Map<String, String> settings = new HashMap<>(request.settings());
+        if (!request.team().equals(identity.team())) {
+            settings.put(Setting.ROLE.getSqlName(), request.team());
+        }
+        return new SessionState(
+                services,
+                SessionClient.DETACHED,
+                identity,
+                Settings.create(identity, settings),
+                0,
+                temporarySchemas.allocateName());
+    }
+
+    private static QuerySpecification createSpecification(
+            QueryRequest request, SessionState session, QueryInvocation invocation) {
+        PreparedQuery prepared = invocation.query().prepared();
+        QueryRequest analyzedRequest = new QueryRequest(
+                request.team(),
+                request.userName(),
+                request.applicationName(),
+                request.backendPid(),
+                request.requestId(),
+                request.sql(),
+                request.parameterTypes(),
+                request.parameterValues(),
+                request.settings(),
+                prepared.findWriteTarget() != null,
+                request.isDetached());
+        Settings settings = session.getSettings();
+        return new QuerySpecification(
+                analyzedRequest,
+                invocation.context().getSession(),
+                prepared.getColumns(),
+                session.getTransaction().getChanges(),
+                settings.getStatementTimeoutMillis(),
+                invocation.createDetachedWork(settings));
+    }
+}

@@ -1,0 +1,132 @@
+package gangway.coordinator.session;
+
+import gangway.columnar.DataType;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.coordinator.administration.AdministrationStatements;
+import gangway.coordinator.ddl.SchemaStatements;
+import gangway.coordinator.query.AnalyzedQuery;
+import gangway.coordinator.query.CopyStatements;
+import gangway.coordinator.query.ExplainStatement;
+import gangway.coordinator.query.QueryRunner;
+import gangway.coordinator.query.ResultColumn;
+import gangway.coordinator.query.StatementResult;
+import gangway.coordinator.state.SessionState;
+import gangway.coordinator.state.TransactionStatus;
+import gangway.planner.syntax.AdministrationStatement;
+import gangway.planner.syntax.DataStatement;
+import gangway.planner.syntax.NestedStatement;
+import gangway.planner.syntax.Query;
+import gangway.planner.syntax.SchemaStatement;
+import gangway.planner.syntax.SessionStatement;
+import gangway.planner.syntax.Statement;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Prepares a statement of any kind, and passes each execution to the class that runs that kind. */
+final class StatementDispatcher {
+    private final SessionState session;
+    private final QueryRunner queries;
+    private final SessionStatements sessionStatements;
+
+    StatementDispatcher(SessionState session, QueryRunner queries, SessionStatements sessionStatements) {
+        this.session = session;
+        this.queries = queries;
+        this.sessionStatements = sessionStatements;
+    }
+
+    PreparedStatement prepareStatement(ParsedStatement statement, List<DataType> parameterTypes) {
+        Statement syntax = statement.syntax();
+        checkTransactionStatus(syntax);
+        if (syntax == null) {
+            AnalyzedQuery query = analyzeQuery(statement.sql(), statement.offset(), parameterTypes);
+            return new PreparedStatement(
+                    statement.sql(), null, query, query.prepared().getParameterTypes(), query.findColumns());
+        }
+        NestedStatement nested = switch (syntax) {
+            case DataStatement.Explain explain -> explain.target();
+            case DataStatement.CopyTo copy -> copy.query();
+            case SchemaStatement.CreateTableAs create -> create.query();
+            case SessionStatement.DeclareCursor declare -> declare.query();
+            default -> null;
+        };
+        AnalyzedQuery query = nested == null
+                ? null
+                : analyzeQuery(nested.text(), statement.offset() + nested.offset(), parameterTypes);
+        return new PreparedStatement(
+                statement.sql(),
+                syntax,
+                query,
+                query == null ? parameterTypes : query.prepared().getParameterTypes(),
+                describeResult(syntax));
+    }
+
+    private AnalyzedQuery analyzeQuery(String sql, int offset, List<DataType> parameterTypes) {
+        return ParsedStatement.shiftErrorPosition(offset, () -> queries.analyzeQuery(sql, parameterTypes));
+    }
+
+    /** Returns the columns of the next execution. Those of a {@code FETCH} depend on the cursor that has the name now. */
+    @Nullable
+    List<ResultColumn> describeExecution(PreparedStatement statement) {
+        return statement.syntax() == null ? statement.columns() : describeResult(statement.syntax());
+    }
+
+    private @Nullable List<ResultColumn> describeResult(Statement syntax) {
+        return switch (syntax) {
+            case DataStatement.Explain _ -> ExplainStatement.COLUMNS;
+            case SessionStatement statement -> sessionStatements.describeResult(statement);
+            default -> null;
+        };
+    }
+
+    StatementResult executeStatement(PreparedStatement prepared, List<@Nullable Object> parameters) {
+        Statement syntax = prepared.syntax();
+        if (syntax == null) {
+            return prepared.query() == null
+                    ? new StatementResult.Command("")
+                    : queries.runStatement(prepared.query(), parameters);
+        }
+        if (!endsTransaction(syntax)) {
+            queries.flushInserts();
+        }
+        return switch (syntax) {
+            case SessionStatement statement ->
+                sessionStatements.executeStatement(statement, prepared, parameters, this);
+            case SchemaStatement statement ->
+                new StatementResult.Command(new SchemaStatements(session, queries)
+                        .executeStatement(statement, prepared.parameterTypes(), parameters));
+            case AdministrationStatement statement ->
+                new StatementResult.Command(new AdministrationStatements(session, queries).executeStatement(statement));
+            case DataStatement.CopyFrom copy ->
+                new CopyStatements(session, queries).startCopyFrom(prepared.sql(), copy);
+            case DataStatement.CopyTo copy ->
+                new CopyStatements(session, queries).startCopyTo(prepared.requireQuery(), parameters, copy.options());
+            case DataStatement.Explain explain ->
+                new ExplainStatement(session, queries)
+                        .explainQuery(prepared.requireQuery(), parameters, explain.options());
+            case Query _, DataStatement.Insert _, DataStatement.Update _, DataStatement.Delete _ ->
+                throw new IllegalArgumentException("a query or write was parsed outside the planner");
+        };
+    }
+
+    /** Throws 25P02 if the transaction block has failed and {@code statement} does not end it. */
+    void checkTransactionStatus(PreparedStatement statement) {
+        if (!statement.sql().isEmpty()) {
+            checkTransactionStatus(statement.syntax());
+        }
+    }
+
+    private void checkTransactionStatus(@Nullable Statement syntax) {
+        if (session.getTransaction().getStatus() == TransactionStatus.FAILED && !endsTransaction(syntax)) {
+            throw new SqlException(
+                    SqlState.IN_FAILED_SQL_TRANSACTION,
+                    "current transaction is aborted, commands ignored until end of transaction block");
+        }
+    }
+
+    private static boolean endsTransaction(@Nullable Statement syntax) {
+        return syntax instanceof SessionStatement.Commit
+                || syntax instanceof SessionStatement.Rollback
+                || syntax instanceof SessionStatement.RollbackToSavepoint;
+    }
+}

@@ -1,0 +1,88 @@
+package gangway.coordinator.session;
+
+import gangway.columnar.SqlError;
+import gangway.columnar.SqlState;
+import gangway.coordinator.query.QueryRunner;
+import gangway.coordinator.state.SessionState;
+import gangway.coordinator.state.Setting;
+import gangway.coordinator.state.Transaction;
+import gangway.coordinator.state.TransactionStatus;
+import gangway.planner.syntax.SessionStatement;
+
+/** Starts and ends a session's transactions, together with the buffered rows and portals that belong to them. */
+final class TransactionControl {
+    private final SessionState session;
+    private final Transaction transaction;
+    private final QueryRunner queries;
+    private final Portals portals;
+
+    TransactionControl(SessionState session, QueryRunner queries, Portals portals) {
+        this.session = session;
+        this.queries = queries;
+        this.portals = portals;
+        transaction = session.getTransaction();
+    }
+
+    void beginBlock(SessionStatement.TransactionModes modes) {
+        if (transaction.getStatus() != TransactionStatus.IDLE) {
+            session.sendWarning(SqlState.ACTIVE_SQL_TRANSACTION, "there is already a transaction in progress");
+        }
+        applyModes(modes, false);
+        transaction.beginBlock();
+    }
+
+    void applyModes(SessionStatement.TransactionModes modes, boolean isSessionDefault) {
+        String prefix = isSessionDefault ? "default_" : "";
+        if (modes.isolationLevel() != null) {
+            session.changeSetting(
+                    prefix + Setting.TRANSACTION_ISOLATION.getSqlName(), modes.isolationLevel(), !isSessionDefault);
+        }
+        if (modes.isReadOnly() != null) {
+            session.changeSetting(
+                    prefix + Setting.TRANSACTION_READ_ONLY.getSqlName(),
+                    modes.isReadOnly().toString(),
+                    !isSessionDefault);
+        }
+    }
+
+    /** Runs {@code COMMIT} or {@code ROLLBACK} and returns the command tag. A failed block is always rolled back. */
+    String endBlock(boolean isCommit) {
+        if (transaction.getStatus() == TransactionStatus.IDLE) {
+            session.sendWarning(SqlState.NO_ACTIVE_SQL_TRANSACTION, "there is no transaction in progress");
+        }
+        if (isCommit && transaction.getStatus() != TransactionStatus.FAILED) {
+            commit();
+            return "COMMIT";
+        }
+        rollback();
+        return "ROLLBACK";
+    }
+
+    void commit() {
+        transaction.endBlock();
+        portals.closeBeforeCommit();
+        queries.flushInserts();
+        transaction.commit();
+        portals.holdAfterCommit();
+    }
+
+    void rollback() {
+        queries.discardInserts();
+        portals.closeAfterRollback();
+        transaction.rollback();
+    }
+
+    void rollbackToSavepoint(String name) {
+        transaction.requireBlock("ROLLBACK TO SAVEPOINT");
+        queries.discardInserts();
+        transaction.rollbackToSavepoint(name);
+    }
+
+    void fail(SqlError cause) {
+        queries.discardInserts();
+        if (!transaction.hasSavepoint()) {
+            portals.closeAfterRollback();
+        }
+        transaction.fail(cause);
+    }
+}

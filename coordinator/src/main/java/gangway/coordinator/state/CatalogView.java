@@ -1,0 +1,169 @@
+package gangway.coordinator.state;
+
+import static java.util.Objects.requireNonNull;
+
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.control.catalog.Catalog;
+import gangway.control.catalog.Privilege;
+import gangway.coordinator.local.ScanRequest;
+import gangway.coordinator.local.VirtualTables;
+import gangway.coordinator.security.AccessControl;
+import gangway.plan.catalog.QualifiedName;
+import gangway.plan.catalog.Relation;
+import gangway.plan.catalog.RelationResolver;
+import gangway.plan.catalog.TableDefinition;
+import gangway.planner.syntax.SqlText;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One version of the catalog as a session sees it: with virtual tables, its temporary tables and its search path. Immutable. */
+public final class CatalogView implements RelationResolver {
+    public static final String DATABASE_NAME = "gangway";
+    public static final String SYSTEM_SCHEMA = "pg_catalog";
+    /** The alias of the session's own temporary schema, and the prefix of the name of every temporary schema. */
+    public static final String TEMPORARY_SCHEMA = "pg_temp";
+
+    private final Catalog catalog;
+    private final AccessControl access;
+    private final VirtualTables virtualTables;
+    private final String temporarySchema;
+    private final Settings settings;
+    private final List<String> explicitSearchPath = new ArrayList<>(2);
+    private final List<String> searchPath = new ArrayList<>(3);
+
+    CatalogView(AccessControl access, VirtualTables virtualTables, String temporarySchema, Settings settings) {
+        this.settings = settings;
+        this.access = access;
+        this.virtualTables = virtualTables;
+        this.temporarySchema = temporarySchema;
+        catalog = access.catalog();
+        for (String element : settings.getSearchPath()) {
+            String schema = element.equals("$user") ? access.identity().team() : resolveAlias(element);
+            if (hasSchema(schema)
+                    && access.hasSchemaPrivilege(schema, Privilege.USAGE)
+                    && !explicitSearchPath.contains(schema)) {
+                explicitSearchPath.add(schema);
+            }
+        }
+        for (String implicitSchema : List.of(temporarySchema, SYSTEM_SCHEMA)) {
+            if (hasSchema(implicitSchema) && !explicitSearchPath.contains(implicitSchema)) {
+                searchPath.add(implicitSchema);
+            }
+        }
+        searchPath.addAll(explicitSearchPath);
+    }
+
+    public static boolean isTemporarySchema(String schema) {
+        return schema.startsWith(TEMPORARY_SCHEMA);
+    }
+
+    public Catalog getCatalog() {
+        return catalog;
+    }
+
+    public AccessControl getAccess() {
+        return access;
+    }
+
+    /** Returns the name of the session's temporary schema, which may not exist yet. */
+    public String getTemporarySchema() {
+        return temporarySchema;
+    }
+
+    /** Returns the usable schemas that {@code search_path} names. */
+    public List<String> getExplicitSearchPath() {
+        return explicitSearchPath;
+    }
+
+    /** Returns the schemas in which an unqualified name is looked up. */
+    public List<String> getSearchPath() {
+        return searchPath;
+    }
+
+    public ScanRequest createScanRequest() {
+        return new ScanRequest(access, virtualTables, settings::findValue, Map.of());
+    }
+
+    @Override
+    public boolean hasSchema(String schema) {
+        return virtualTables.getSchemaNames().contains(schema) || catalog.hasSchema(resolveAlias(schema));
+    }
+
+    public void requireSchema(String schema) {
+        if (!hasSchema(schema)) {
+            throw new SqlException(SqlState.INVALID_SCHEMA_NAME, "schema \"%s\" does not exist".formatted(schema));
+        }
+    }
+
+    @Override
+    public @Nullable Relation findRelation(QualifiedName name) {
+        if (isTemporarySchema(name.schema())) {
+            return resolveAlias(name.schema()).equals(temporarySchema)
+                    ? catalog.findRelation(new QualifiedName(temporarySchema, name.name()))
+                    : null;
+        }
+        return virtualTables.getSchemaNames().contains(name.schema())
+                ? virtualTables.findDefinition(name)
+                : catalog.findRelation(name);
+    }
+
+    /** Looks up a name as it was written in a statement. */
+    public @Nullable Relation searchRelation(gangway.planner.syntax.QualifiedName name) {
+        String qualifier = getSchemaQualifier(name);
+        for (String schema : qualifier == null ? searchPath : List.of(qualifier)) {
+            Relation relation = findRelation(new QualifiedName(schema, name.getName()));
+            if (relation != null) {
+                return relation;
+            }
+        }
+        return null;
+    }
+
+    public Relation requireRelation(gangway.planner.syntax.QualifiedName name) {
+        Relation relation = searchRelation(name);
+        if (relation == null) {
+            throw SqlText.createError(
+                    SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist".formatted(name), name.position());
+        }
+        return relation;
+    }
+
+    public TableDefinition requireTable(gangway.planner.syntax.QualifiedName name) {
+        if (requireRelation(name) instanceof TableDefinition table) {
+            return table;
+        }
+        throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"%s\" is not a table".formatted(name));
+    }
+
+    /** Returns the id of a table or view of this version. */
+    public long getRelationId(Relation relation) {
+        return requireNonNull(catalog.relationIds().get(relation.name()));
+    }
+
+    public static int requireColumnIndex(Relation relation, String columnName) {
+        int columnIndex = relation.findColumnIndex(columnName);
+        if (columnIndex < 0) {
+            throw new SqlException(
+                    SqlState.UNDEFINED_COLUMN,
+                    "column \"%s\" of relation \"%s\" does not exist"
+                            .formatted(columnName, relation.name().name()));
+        }
+        return columnIndex;
+    }
+
+    /** Returns the schema that {@code name} states, if any, after checking the database that it states. */
+    public static @Nullable String getSchemaQualifier(gangway.planner.syntax.QualifiedName name) {
+        List<String> parts = name.parts();
+        if (parts.size() > 3 || (parts.size() == 3 && !parts.getFirst().equals(DATABASE_NAME))) {
+            throw SqlText.createUnsupported("the cross-database reference \"%s\"".formatted(name), name.position());
+        }
+        return name.getQualifier();
+    }
+
+    private String resolveAlias(String schema) {
+        return schema.equals(TEMPORARY_SCHEMA) ? temporarySchema : schema;
+    }
+}

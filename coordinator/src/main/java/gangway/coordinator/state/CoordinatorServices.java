@@ -1,0 +1,15 @@
+package gangway.coordinator.state;
+
+import gangway.coordinator.execution.ControlPlane;
+import gangway.coordinator.execution.QueryService;
+import gangway.coordinator.local.VirtualTables;
+import gangway.coordinator.security.Authenticator;
+import gangway.planner.Planner;
+
+/** The thread-safe services that all sessions of a coordinator share. */
+public record CoordinatorServices(
+        QueryService queries, Planner planner, VirtualTables virtualTables, Authenticator authenticator) {
+    public ControlPlane getControlPlane() {
+        return queries.getControlPlane();
+    }
+}

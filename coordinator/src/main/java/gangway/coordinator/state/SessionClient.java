@@ -1,0 +1,21 @@
+package gangway.coordinator.state;
+
+import gangway.columnar.SqlError;
+
+/** The connection that a session serves. */
+public interface SessionClient {
+    /** The client of a statement that has no connection. */
+    SessionClient DETACHED = new SessionClient() {
+        @Override
+        public void sendNotice(SqlError notice) {}
+
+        @Override
+        public void disconnect(SqlError error) {}
+    };
+
+    /** Sends a notice, or a warning if its SQLSTATE is not 00000, at once. Called on the session's thread. */
+    void sendNotice(SqlError notice);
+
+    /** Ends the connection with {@code error}. Called on any thread; does not block. */
+    void disconnect(SqlError error);
+}

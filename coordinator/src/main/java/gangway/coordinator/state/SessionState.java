@@ -1,0 +1,233 @@
+package gangway.coordinator.state;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.base.Ascii;
+import gangway.columnar.SqlError;
+import gangway.columnar.SqlState;
+import gangway.control.catalog.Catalog;
+import gangway.coordinator.security.AccessControl;
+import gangway.coordinator.security.Authenticator;
+import gangway.coordinator.security.Identity;
+import gangway.expression.SessionValues;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** A session's user, settings, transaction and current statement. */
+public final class SessionState {
+    private static final SqlError STATEMENT_TIMEOUT =
+            new SqlError(SqlState.QUERY_CANCELED, "canceling statement due to statement timeout");
+    private static final SqlError IDLE_TIMEOUT = new SqlError(
+            SqlState.IDLE_IN_TRANSACTION_SESSION_TIMEOUT, "terminating connection due to idle-in-transaction timeout");
+    private static final int MAX_DISPLAYED_SQL_LENGTH = 1024;
+
+    /** The current or latest statement, as other sessions may see it. */
+    public record StatementStart(String sql, long timeMicros, long transactionTimeMicros) {}
+
+    private final CoordinatorServices services;
+    private final SessionClient client;
+    private final String userName;
+    private final int processId;
+    private final String temporarySchema;
+    private final Cancellation cancellation = new Cancellation();
+    private final Transaction transaction;
+    private volatile Identity latestIdentity;
+    private volatile StatementStart statement = new StatementStart("", readClockMicros(), 0);
+    /** Not a part of the transaction, because a rollback must not give a used id to the next query. */
+    private String requestId;
+
+    private @Nullable Future<?> timer;
+
+    public SessionState(
+            CoordinatorServices services,
+            SessionClient client,
+            Identity identity,
+            Settings settings,
+            int processId,
+            String temporarySchema) {
+        this.services = services;
+        this.client = client;
+        this.processId = processId;
+        this.temporarySchema = temporarySchema;
+        userName = identity.userName();
+        latestIdentity = identity;
+        transaction = new Transaction(services.getControlPlane(), cancellation, settings);
+        requestId = settings.getValue(Setting.REQUEST_ID);
+        checkRole(settings);
+    }
+
+    public CoordinatorServices getServices() {
+        return services;
+    }
+
+    public int getProcessId() {
+        return processId;
+    }
+
+    public String getTemporarySchema() {
+        return temporarySchema;
+    }
+
+    public Cancellation getCancellation() {
+        return cancellation;
+    }
+
+    public Transaction getTransaction() {
+        return transaction;
+    }
+
+    /** Thread-safe. */
+    public Settings getSettings() {
+        return transaction.getSettings();
+    }
+
+    /** Returns the identity under which the latest statement ran. Thread-safe. */
+    public Identity getLatestIdentity() {
+        return latestIdentity;
+    }
+
+    /** Thread-safe. */
+    public StatementStart getLatestStatement() {
+        return statement;
+    }
+
+    /** Returns the session's view of the catalog replica, which may lack recent commits of other coordinators. */
+    public CatalogView getCatalogView() {
+        Catalog catalog = transaction.getCatalog();
+        Authenticator authenticator = services.authenticator();
+        Identity identity =
+                authenticator.getIdentity(catalog, userName, getSettings().findRole());
+        latestIdentity = identity;
+        return new CatalogView(
+                new AccessControl(identity, catalog, !authenticator.isPasswordRequired()),
+                services.virtualTables(),
+                temporarySchema,
+                getSettings());
+    }
+
+    /** Waits until the catalog replica includes every commit that preceded this call. */
+    public void synchronizeCatalog() {
+        cancellation.awaitFuture(services.getControlPlane().synchronizeCatalog());
+    }
+
+    public SessionValues getValues(List<String> explicitSearchPath) {
+        Settings settings = getSettings();
+        StatementStart start = statement;
+        return new SessionValues(
+                settings.getValue(Setting.TIME_ZONE),
+                start.transactionTimeMicros(),
+                start.timeMicros(),
+                userName,
+                requireNonNullElse(settings.findRole(), userName),
+                explicitSearchPath,
+                processId);
+    }
+
+    /** Starts the statement's clock and timeout. {@code displayedSql} must contain no password. */
+    public void startStatement(String displayedSql) {
+        long nowMicros = readClockMicros();
+        transaction.recordStatementStart(nowMicros);
+        statement = new StatementStart(
+                Ascii.truncate(displayedSql, MAX_DISPLAYED_SQL_LENGTH, "..."),
+                nowMicros,
+                transaction.getStartTimeMicros());
+        cancellation.startRequest();
+        restartTimer(getSettings().getStatementTimeoutMillis(), () -> cancellation.cancelRequest(STATEMENT_TIMEOUT));
+        cancellation.throwIfCanceled();
+    }
+
+    /** Marks the session as idle. */
+    public void endRequest() {
+        boolean isInBlock = transaction.getStatus() != TransactionStatus.IDLE;
+        restartTimer(isInBlock ? getSettings().getIdleInTransactionTimeoutMillis() : 0, () -> terminate(IDLE_TIMEOUT));
+        cancellation.endRequest();
+    }
+
+    /** Cancels the current statement and ends the connection. Thread-safe; does not block. */
+    public void terminate(SqlError cause) {
+        cancellation.terminate(cause);
+        client.disconnect(cause);
+    }
+
+    private void restartTimer(long delayMillis, Runnable action) {
+        if (timer != null) {
+            timer.cancel(false);
+        }
+        timer = delayMillis == 0
+                ? null
+                : ForkJoinPool.commonPool().schedule(action, delayMillis, TimeUnit.MILLISECONDS);
+    }
+
+    public @Nullable String findSetting(String name) {
+        return Setting.findSetting(name) == Setting.REQUEST_ID
+                ? requestId
+                : getSettings().findValue(name);
+    }
+
+    public String requireSetting(String name) {
+        String value = findSetting(name);
+        if (value == null) {
+            throw Settings.createUnknownNameError(name);
+        }
+        return value;
+    }
+
+    /** Sets a value or, if {@code value} is null, resets it. A local value lasts until the transaction ends. */
+    public void changeSetting(String name, @Nullable String value, boolean isLocal) {
+        Setting setting = Setting.findSetting(name);
+        if (setting == Setting.REQUEST_ID) {
+            requestId = value == null ? "" : Settings.normalizeValue(name, value);
+            return;
+        }
+        Settings newSettings = getSettings().withValue(name, value, isLocal);
+        if (setting == Setting.ROLE) {
+            checkRole(newSettings);
+        }
+        transaction.setSettings(newSettings);
+    }
+
+    public void resetSettings() {
+        requestId = "";
+        transaction.setSettings(getSettings().withStartupValues());
+    }
+
+    private void checkRole(Settings settings) {
+        if (settings.findRole() != null) {
+            synchronizeCatalog();
+        }
+        latestIdentity = services.authenticator().getIdentity(transaction.getCatalog(), userName, settings.findRole());
+    }
+
+    public boolean hasRequestId() {
+        return !requestId.isEmpty();
+    }
+
+    /** Returns {@code gangway.request_id}, or null if it is empty, and clears it: it applies to one ticket. */
+    public @Nullable String consumeRequestId() {
+        String consumedId = requestId;
+        requestId = "";
+        return consumedId.isEmpty() ? null : consumedId;
+    }
+
+    public void sendNotice(String message) {
+        if (!Set.of("warning", "error").contains(getSettings().getValue(Setting.CLIENT_MIN_MESSAGES))) {
+            client.sendNotice(new SqlError(SqlState.SUCCESSFUL_COMPLETION, message));
+        }
+    }
+
+    public void sendWarning(SqlState state, String message) {
+        if (!getSettings().getValue(Setting.CLIENT_MIN_MESSAGES).equals("error")) {
+            client.sendNotice(new SqlError(state, message));
+        }
+    }
+
+    private static long readClockMicros() {
+        return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+    }
+}

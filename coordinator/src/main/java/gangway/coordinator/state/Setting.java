@@ -1,0 +1,137 @@
+package gangway.coordinator.state;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.expression.value.TimeZones;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The built-in run-time parameters. */
+public enum Setting {
+    APPLICATION_NAME("application_name", ""),
+    BYTEA_OUTPUT("bytea_output", "hex"),
+    CLIENT_ENCODING("client_encoding", "UTF8"),
+    CLIENT_MIN_MESSAGES("client_min_messages", "notice"),
+    DATE_STYLE("DateStyle", "ISO, MDY"),
+    DEFAULT_TABLE_ACCESS_METHOD("default_table_access_method", "heap"),
+    DEFAULT_TRANSACTION_ISOLATION("default_transaction_isolation", "read committed"),
+    DEFAULT_TRANSACTION_READ_ONLY("default_transaction_read_only", "off"),
+    EXTRA_FLOAT_DIGITS("extra_float_digits", "1"),
+    MAX_THREADS_PER_WORKER("gangway.max_threads_per_worker", "0"),
+    REQUEST_ID("gangway.request_id", ""),
+    IDLE_IN_TRANSACTION_SESSION_TIMEOUT("idle_in_transaction_session_timeout", "0"),
+    IN_HOT_STANDBY("in_hot_standby", "off"),
+    INTEGER_DATETIMES("integer_datetimes", "on"),
+    INTERVAL_STYLE("IntervalStyle", "postgres"),
+    IS_SUPERUSER("is_superuser", "off"),
+    LC_COLLATE("lc_collate", "C"),
+    /** No statement waits for a lock, so it never expires. */
+    LOCK_TIMEOUT("lock_timeout", "0"),
+    MAX_IDENTIFIER_LENGTH("max_identifier_length", "63"),
+    MAX_INDEX_KEYS("max_index_keys", "32"),
+    ROLE("role", "none"),
+    SEARCH_PATH("search_path", "\"$user\", public"),
+    SERVER_ENCODING("server_encoding", "UTF8"),
+    SERVER_VERSION("server_version", "18.0"),
+    SERVER_VERSION_NUM("server_version_num", "180000"),
+    SESSION_AUTHORIZATION("session_authorization", ""),
+    STANDARD_CONFORMING_STRINGS("standard_conforming_strings", "on"),
+    STATEMENT_TIMEOUT("statement_timeout", "0"),
+    TIME_ZONE("TimeZone", "UTC"),
+    TRANSACTION_ISOLATION("transaction_isolation", "read committed"),
+    TRANSACTION_READ_ONLY("transaction_read_only", "off");
+
+    /** The settings whose values the protocol sends to the client at the start and after each change. */
+    public static final ImmutableSet<Setting> REPORTED = Sets.immutableEnumSet(
+            APPLICATION_NAME,
+            CLIENT_ENCODING,
+            DATE_STYLE,
+            DEFAULT_TRANSACTION_READ_ONLY,
+            IN_HOT_STANDBY,
+            INTEGER_DATETIMES,
+            INTERVAL_STYLE,
+            IS_SUPERUSER,
+            SERVER_ENCODING,
+            SERVER_VERSION,
+            SESSION_AUTHORIZATION,
+            STANDARD_CONFORMING_STRINGS,
+            TIME_ZONE);
+
+    private static final int MAX_APPLICATION_NAME_LENGTH = 63;
+    private static final ImmutableMap<String, Setting> BY_LOWER_CASE_NAME =
+            Maps.uniqueIndex(List.of(values()), setting -> Ascii.toLowerCase(setting.sqlName));
+
+    private final String sqlName;
+    private final String defaultValue;
+
+    Setting(String sqlName, String defaultValue) {
+        this.sqlName = sqlName;
+        this.defaultValue = defaultValue;
+    }
+
+    public static @Nullable Setting findSetting(String name) {
+        return BY_LOWER_CASE_NAME.get(Ascii.toLowerCase(name));
+    }
+
+    public String getSqlName() {
+        return sqlName;
+    }
+
+    public String getDefaultValue() {
+        return defaultValue;
+    }
+
+    /** Returns the canonical form of {@code value}. A value that would have no effect here is refused. */
+    String normalizeValue(String value) {
+        SettingValue input = new SettingValue(sqlName, value);
+        return switch (this) {
+            case APPLICATION_NAME -> Ascii.truncate(value, MAX_APPLICATION_NAME_LENGTH, "");
+            case REQUEST_ID, ROLE -> value;
+            case SEARCH_PATH -> {
+                input.parseIdentifiers();
+                yield value;
+            }
+            case TIME_ZONE -> {
+                String zoneId = TimeZones.parseSetting(value).getId();
+                yield Ascii.equalsIgnoreCase(zoneId, value) ? zoneId : value;
+            }
+            // SQL_ASCII requests no conversion.
+            case CLIENT_ENCODING ->
+                Ascii.equalsIgnoreCase(value, "SQL_ASCII")
+                        ? "SQL_ASCII"
+                        : input.requireSupported("'?(utf[-_]?8|unicode)'?", defaultValue);
+            case DATE_STYLE -> input.requireSupported("(iso|mdy|us)( *, *(iso|mdy|us))?", defaultValue);
+            case BYTEA_OUTPUT, DEFAULT_TABLE_ACCESS_METHOD, INTERVAL_STYLE ->
+                input.requireSupported(defaultValue, defaultValue);
+            case STANDARD_CONFORMING_STRINGS -> input.requireSupported("on|true|yes|1", defaultValue);
+            case DEFAULT_TRANSACTION_ISOLATION, TRANSACTION_ISOLATION ->
+                input.requireSupported("read (un)?committed", defaultValue);
+            case CLIENT_MIN_MESSAGES ->
+                input.parseChoice(
+                        "debug5", "debug4", "debug3", "debug2", "debug1", "debug", "log", "notice", "warning", "error");
+            case DEFAULT_TRANSACTION_READ_ONLY, TRANSACTION_READ_ONLY -> input.parseBoolean() ? "on" : "off";
+            // Every positive value selects the shortest exact form, which is the only form here.
+            case EXTRA_FLOAT_DIGITS -> Integer.toString(input.parseInteger(1, 3));
+            case MAX_THREADS_PER_WORKER -> Integer.toString(input.parseInteger(0, Integer.MAX_VALUE));
+            case IDLE_IN_TRANSACTION_SESSION_TIMEOUT, LOCK_TIMEOUT, STATEMENT_TIMEOUT ->
+                SettingValue.formatMillis(input.parseMillis());
+            case IN_HOT_STANDBY,
+                    INTEGER_DATETIMES,
+                    IS_SUPERUSER,
+                    LC_COLLATE,
+                    MAX_IDENTIFIER_LENGTH,
+                    MAX_INDEX_KEYS,
+                    SERVER_ENCODING,
+                    SERVER_VERSION,
+                    SERVER_VERSION_NUM,
+                    SESSION_AUTHORIZATION ->
+                throw new SqlException(
+                        SqlState.CANT_CHANGE_RUNTIME_PARAM, "parameter \"%s\" cannot be changed".formatted(sqlName));
+        };
+    }
+}

@@ -1,0 +1,159 @@
+package gangway.coordinator.state;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.coordinator.security.Identity;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The values of a session's settings. Immutable, so a rollback restores them by keeping a reference.
+ *
+ * <p>A value comes from the first of these that has one: {@code SET LOCAL}, {@code SET}, the connection's start-up
+ * parameters, the default. A name with a dot, other than {@code gangway.*}, is a custom setting with any value.
+ */
+public final class Settings {
+    private static final int MAX_VALUE_LENGTH = 4096;
+    private static final int MAX_SETTING_COUNT = 256;
+
+    private final Map<String, String> startupValues;
+    private final Map<String, String> sessionValues;
+    private final Map<String, String> currentValues;
+    private final List<String> searchPath;
+    private final long statementTimeoutMillis;
+
+    private Settings(
+            Map<String, String> startupValues, Map<String, String> sessionValues, Map<String, String> currentValues) {
+        this.startupValues = startupValues;
+        this.sessionValues = sessionValues;
+        this.currentValues = currentValues;
+        searchPath = getParser(Setting.SEARCH_PATH).parseIdentifiers();
+        statementTimeoutMillis = getParser(Setting.STATEMENT_TIMEOUT).parseMillis();
+    }
+
+    /** Validates the start-up parameters of a connection. */
+    public static Settings create(Identity identity, Map<String, String> parameters) {
+        Map<String, String> values = new HashMap<>();
+        parameters.forEach((name, value) -> values.put(resolveName(name), normalizeValue(name, value)));
+        values.put(Setting.SESSION_AUTHORIZATION.getSqlName(), identity.userName());
+        values.put(Setting.IS_SUPERUSER.getSqlName(), identity.isAdministrator() ? "on" : "off");
+        Map<String, String> startupValues = Map.copyOf(values);
+        return new Settings(startupValues, startupValues, startupValues);
+    }
+
+    /** Returns the canonical spelling of {@code name}, or throws 42704 if no setting can have it. */
+    public static String resolveName(String name) {
+        Setting setting = Setting.findSetting(name);
+        if (setting != null) {
+            return setting.getSqlName();
+        }
+        String customName = Ascii.toLowerCase(name);
+        if (!customName.contains(".") || customName.startsWith("gangway.") || name.length() > MAX_VALUE_LENGTH) {
+            throw createUnknownNameError(name);
+        }
+        return customName;
+    }
+
+    static SqlException createUnknownNameError(String name) {
+        return new SqlException(
+                SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"%s\"".formatted(name));
+    }
+
+    static String normalizeValue(String name, String value) {
+        if (value.length() > MAX_VALUE_LENGTH) {
+            throw new SqlException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "value of parameter \"%s\" exceeds %s characters".formatted(name, MAX_VALUE_LENGTH));
+        }
+        Setting setting = Setting.findSetting(name);
+        return setting == null ? value : setting.normalizeValue(value);
+    }
+
+    /** Sets a value or, if {@code value} is null, resets it. A local value lasts until the transaction ends. */
+    Settings withValue(String name, @Nullable String value, boolean isLocal) {
+        String key = resolveName(name);
+        String newValue = value == null ? startupValues.get(key) : normalizeValue(name, value);
+        boolean endsWithTransaction = isLocal || key.equals(Setting.TRANSACTION_READ_ONLY.getSqlName());
+        return new Settings(
+                startupValues,
+                endsWithTransaction ? sessionValues : replaceValue(sessionValues, key, newValue),
+                replaceValue(currentValues, key, newValue));
+    }
+
+    Settings withoutLocalValues() {
+        return currentValues.equals(sessionValues) ? this : new Settings(startupValues, sessionValues, sessionValues);
+    }
+
+    /** Applies {@code RESET ALL}, which keeps the role and the mode of the transaction. */
+    Settings withStartupValues() {
+        Set<String> keptNames = Set.of(Setting.ROLE.getSqlName(), Setting.TRANSACTION_READ_ONLY.getSqlName());
+        UnaryOperator<Map<String, String>> reset = values -> ImmutableMap.<String, String>builder()
+                .putAll(startupValues)
+                .putAll(Maps.filterKeys(values, keptNames::contains))
+                .buildKeepingLast();
+        return new Settings(startupValues, reset.apply(sessionValues), reset.apply(currentValues));
+    }
+
+    private static Map<String, String> replaceValue(Map<String, String> values, String key, @Nullable String value) {
+        Map<String, String> newValues = new HashMap<>(values);
+        newValues.compute(key, (_, _) -> value);
+        if (newValues.size() > MAX_SETTING_COUNT) {
+            throw new SqlException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "a session can have at most %s settings".formatted(MAX_SETTING_COUNT));
+        }
+        return Map.copyOf(newValues);
+    }
+
+    public String getValue(Setting setting) {
+        String value = currentValues.get(setting.getSqlName());
+        if (value != null) {
+            return value;
+        }
+        return setting == Setting.TRANSACTION_READ_ONLY
+                ? getValue(Setting.DEFAULT_TRANSACTION_READ_ONLY)
+                : setting.getDefaultValue();
+    }
+
+    @Nullable
+    String findValue(String name) {
+        Setting setting = Setting.findSetting(name);
+        return setting != null ? getValue(setting) : currentValues.get(Ascii.toLowerCase(name));
+    }
+
+    List<String> getSearchPath() {
+        return searchPath;
+    }
+
+    /** Returns the team of {@code SET ROLE}, or null if there is none. */
+    @Nullable
+    String findRole() {
+        String role = getValue(Setting.ROLE);
+        return role.equals(Setting.ROLE.getDefaultValue()) ? null : role;
+    }
+
+    public long getStatementTimeoutMillis() {
+        return statementTimeoutMillis;
+    }
+
+    long getIdleInTransactionTimeoutMillis() {
+        return getParser(Setting.IDLE_IN_TRANSACTION_SESSION_TIMEOUT).parseMillis();
+    }
+
+    /** Returns {@code Integer.MAX_VALUE} if only the team's limit applies. */
+    public int getMaxThreadsPerWorker() {
+        int threadCount = Integer.parseInt(getValue(Setting.MAX_THREADS_PER_WORKER));
+        return threadCount == 0 ? Integer.MAX_VALUE : threadCount;
+    }
+
+    private SettingValue getParser(Setting setting) {
+        return new SettingValue(setting.getSqlName(), getValue(setting));
+    }
+}
