@@ -18,6 +18,7 @@ import gangway.planner.algebra.OrderKey;
 import gangway.planner.algebra.QueryNodes;
 import gangway.planner.syntax.SqlExpression;
 import gangway.planner.syntax.SqlExpression.FunctionCall;
+import gangway.planner.syntax.SqlExpression.Literal;
 import gangway.planner.syntax.SqlExpression.NamedArgument;
 import gangway.planner.syntax.SqlExpression.Star;
 import java.util.ArrayList;
@@ -91,7 +92,7 @@ final class CallAnalyzer {
     private Expression analyzeFunction(String name, FunctionCall call) {
         List<Expression> arguments = name.equals("make_interval")
                 ? analyzeIntervalFields(call.arguments())
-                : expressions.analyzeExpressions(call.arguments());
+                : analyzeScalarArguments(name, call.arguments());
         return switch (name) {
             case "coalesce" -> {
                 checkArgumentCount(name, !arguments.isEmpty());
@@ -116,6 +117,23 @@ final class CallAnalyzer {
             }
             default -> FunctionRegistry.resolveFunction(name, arguments);
         };
+    }
+
+    /** A literal that fixes the scale of a numeric result stays a constant, so that the result is computed on longs. */
+    private List<Expression> analyzeScalarArguments(String name, List<SqlExpression> arguments) {
+        int scaleIndex = switch (name) {
+            case "extract" -> 0;
+            case "round", "trunc" -> 1;
+            default -> -1;
+        };
+        List<Expression> results = new ArrayList<>();
+        for (SqlExpression argument : arguments) {
+            results.add(
+                    results.size() == scaleIndex && argument instanceof Literal literal
+                            ? Literals.convertLiteral(literal)
+                            : expressions.analyzeExpression(argument));
+        }
+        return results;
     }
 
     private static void checkArgumentCount(String name, boolean isValid) {

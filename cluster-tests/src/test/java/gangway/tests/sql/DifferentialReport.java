@@ -1,0 +1,63 @@
+package gangway.tests.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Multiset;
+import com.google.common.collect.TreeMultiset;
+import java.sql.Connection;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/** Runs queries on PostgreSQL and Gangway, and collects the differences. Thread-safe. */
+final class DifferentialReport {
+    private static final int MAX_REPORTED_DIFFERENCE_COUNT = 20;
+
+    private final List<String> differences = new ArrayList<>();
+    private final Multiset<String> oracleErrors = TreeMultiset.create();
+    private int comparedCount;
+    private int nonEmptyCount;
+
+    /** Returns whether the query was compared, which it is unless PostgreSQL rejects it. */
+    boolean compareQuery(Connection oracle, Connection gangway, String origin, String sql, boolean isOrdered) {
+        QueryOutcome expected = QueryOutcome.executeSql(oracle, sql);
+        Optional<String> difference = expected.isSuccess()
+                ? QueryOutcome.executeSql(gangway, sql).findDifference(expected, isOrdered)
+                : Optional.empty();
+        synchronized (this) {
+            difference.ifPresent(description -> differences.add("%s: %s%n%s".formatted(origin, description, sql)));
+            if (expected.isSuccess()) {
+                comparedCount++;
+                nonEmptyCount += expected.rows().isEmpty() ? 0 : 1;
+            } else {
+                oracleErrors.add(expected.sqlState());
+            }
+        }
+        return expected.isSuccess();
+    }
+
+    synchronized int getComparedCount() {
+        return comparedCount;
+    }
+
+    /** Returns the differences, shortest first. */
+    synchronized List<String> getDifferences() {
+        return differences.stream()
+                .sorted(Comparator.comparingInt(String::length))
+                .toList();
+    }
+
+    void assertNoDifferences() {
+        System.out.println(this);
+        assertThat(getDifferences().stream().limit(MAX_REPORTED_DIFFERENCE_COUNT))
+                .as("%s", this)
+                .isEmpty();
+    }
+
+    @Override
+    public synchronized String toString() {
+        return "%s queries compared (%s with rows), %s differences; rejected by PostgreSQL: %s"
+                .formatted(comparedCount, nonEmptyCount, differences.size(), oracleErrors);
+    }
+}
