@@ -1,0 +1,172 @@
+package gangway.coordinator.http;
+
+import static java.net.HttpURLConnection.HTTP_BAD_METHOD;
+import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
+import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
+import static java.net.HttpURLConnection.HTTP_INTERNAL_ERROR;
+import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
+import static java.net.HttpURLConnection.HTTP_OK;
+import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
+import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
+import gangway.columnar.SqlError;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.coordinator.execution.ControlPlane;
+import gangway.coordinator.execution.QueryService;
+import gangway.coordinator.security.Identity;
+import gangway.coordinator.system.ClusterReader;
+import gangway.rpc.node.Credentials;
+import gangway.rpc.node.NodeConfig;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A coordinator's HTTP port, on the JDK's server. Each request runs on its own virtual thread. */
+public final class HttpApiServer implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(HttpApiServer.class);
+    private static final Pattern TICKET_PATH = Pattern.compile("/v1/queries/(?<ticketId>[0-9]{1,18})(?<result>/result)?");
+    private static final Duration HEALTH_TIMEOUT = Duration.ofSeconds(3);
+    private static final int ACCEPT_BACKLOG = 4096;
+    private static final int HTTP_TOO_MANY_REQUESTS = 429;
+
+    static {
+        // The JDK's server has no other way to be configured. Its defaults delay each reply by Nagle's algorithm, keep
+        // only 200 idle connections, and wait for ever for the rest of a request.
+        System.setProperty("sun.net.httpserver.nodelay", "true");
+        System.setProperty("sun.net.httpserver.maxIdleConnections", "10000");
+        System.setProperty("sun.net.httpserver.maxReqTime", "60");
+    }
+
+    private final HttpServer server;
+    private final ControlPlane controlPlane;
+    private final RequestGuard guard;
+    private final TicketResource tickets;
+
+    private HttpApiServer(HttpServer server, QueryService queries, RequestGuard guard) {
+        this.server = server;
+        this.guard = guard;
+        controlPlane = queries.getControlPlane();
+        tickets = new TicketResource(queries);
+    }
+
+    /**
+     * Listens on {@code port}, with TLS if the node has credentials.
+     *
+     * @param authenticator maps a user name and a password to an identity, or throws {@link SqlException}
+     */
+    public static HttpApiServer start(NodeConfig config, int port, QueryService queries, BiFunction<String, String, Identity> authenticator) throws IOException {
+        Credentials credentials = config.credentials();
+        HttpServer server = credentials == null ? HttpServer.create() : createTlsServer(credentials);
+        server.bind(new InetSocketAddress(config.listenAddress(), port), ACCEPT_BACKLOG);
+        HttpApiServer api = new HttpApiServer(server, queries, new RequestGuard(credentials != null, authenticator));
+        server.createContext("/", api::handleExchange);
+        server.setExecutor(Thread::startVirtualThread);
+        server.start();
+        return api;
+    }
+
+    public int getPort() {
+        return server.getAddress().getPort();
+    }
+
+    @Override
+    public void close() {
+        server.stop(0);
+    }
+
+    private static HttpServer createTlsServer(Credentials credentials) throws IOException {
+        HttpsServer server = HttpsServer.create();
+        server.setHttpsConfigurator(new HttpsConfigurator(credentials.sslContext()));
+        return server;
+    }
+
+    private void handleExchange(HttpExchange exchange) throws IOException {
+        exchange.getResponseHeaders().set("Cache-Control", "no-store");
+        exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
+        try {
+            guard.checkHostAndOrigin(exchange.getRequestHeaders());
+            routeRequest(exchange);
+        } catch (RuntimeException exception) {
+            if (exchange.getResponseCode() >= 0) {
+                // The server then closes the connection without the last chunk.
+                throw new IOException("the response failed after its headers were sent", exception);
+            }
+            sendFailure(exchange, exception);
+        }
+        exchange.close();
+    }
+
+    private void routeRequest(HttpExchange exchange) throws IOException {
+        String path = exchange.getRequestURI().getPath();
+        Matcher ticketPath = TICKET_PATH.matcher(path);
+        if (path.equals("/health")) {
+            checkMethod(exchange, "GET", "HEAD");
+            sendHealth(exchange);
+        } else if (path.equals("/v1/queries")) {
+            checkMethod(exchange, "POST");
+            tickets.submitQuery(exchange, guard.authenticateUser(exchange.getRequestHeaders()));
+        } else if (ticketPath.matches()) {
+            Identity identity = guard.authenticateUser(exchange.getRequestHeaders());
+            long ticketId = Long.parseLong(ticketPath.group("ticketId"));
+            if (ticketPath.group("result") != null) {
+                checkMethod(exchange, "GET");
+                tickets.sendResult(exchange, identity, ticketId);
+            } else if (exchange.getRequestMethod().equals("DELETE")) {
+                tickets.cancelTicket(exchange, identity, ticketId);
+            } else {
+                checkMethod(exchange, "GET", "DELETE");
+                tickets.sendTicket(exchange, identity, ticketId);
+            }
+        } else {
+            throw new HttpException(HTTP_NOT_FOUND, SqlState.UNDEFINED_OBJECT, "path \"%s\" does not exist".formatted(path));
+        }
+    }
+
+    /** The coordinator is ready if it can commit a command and the cluster has a worker. */
+    private void sendHealth(HttpExchange exchange) throws IOException {
+        if (ClusterReader.awaitReply(controlPlane.synchronizeCatalog(), HEALTH_TIMEOUT).getLiveWorkers().length == 0) {
+            throw new SqlException(SqlState.CANNOT_CONNECT_NOW, "the cluster has no live worker");
+        }
+        JsonResponses.sendObject(exchange, HTTP_OK, JsonResponses.MAPPER.createObjectNode().put("status", "ready"));
+    }
+
+    private static void checkMethod(HttpExchange exchange, String... allowedMethods) {
+        if (!List.of(allowedMethods).contains(exchange.getRequestMethod())) {
+            exchange.getResponseHeaders().set("Allow", String.join(", ", allowedMethods));
+            throw new HttpException(HTTP_BAD_METHOD, SqlState.PROTOCOL_VIOLATION, "method %s is not allowed for this path".formatted(exchange.getRequestMethod()));
+        }
+    }
+
+    private static void sendFailure(HttpExchange exchange, RuntimeException exception) throws IOException {
+        if (exception instanceof HttpException failure) {
+            JsonResponses.sendError(exchange, failure.getStatus(), failure.getError());
+            return;
+        }
+        SqlError error = SqlError.fromThrowable(exception);
+        int status = switch (error.state()) {
+            case INVALID_AUTHORIZATION_SPECIFICATION, INVALID_PASSWORD -> HTTP_UNAUTHORIZED;
+            case INSUFFICIENT_PRIVILEGE -> HTTP_FORBIDDEN;
+            case INSUFFICIENT_RESOURCES -> HTTP_TOO_MANY_REQUESTS;
+            case CANNOT_CONNECT_NOW, SERIALIZATION_FAILURE, IO_ERROR -> HTTP_UNAVAILABLE;
+            case INTERNAL_ERROR -> HTTP_INTERNAL_ERROR;
+            default -> HTTP_BAD_REQUEST;
+        };
+        if (status == HTTP_UNAUTHORIZED) {
+            exchange.getResponseHeaders().set("WWW-Authenticate", "Basic realm=\"gangway\", charset=\"UTF-8\"");
+        } else if (status == HTTP_INTERNAL_ERROR) {
+            LOG.error( "HTTP request failed", exception);
+        }
+        JsonResponses.sendError(exchange, status, error);
+    }
+}

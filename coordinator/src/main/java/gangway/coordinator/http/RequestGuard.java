@@ -1,0 +1,74 @@
+package gangway.coordinator.http;
+
+import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.net.HostAndPort;
+import com.google.common.net.InetAddresses;
+import com.sun.net.httpserver.Headers;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.coordinator.security.Identity;
+import java.util.Base64;
+import java.util.Objects;
+import java.util.function.BiFunction;
+
+/** Checks where a request comes from and who sends it. */
+final class RequestGuard {
+    private static final String BASIC_PREFIX = "Basic ";
+
+    private final boolean usesTls;
+    private final BiFunction<String, String, Identity> authenticator;
+
+    RequestGuard(boolean usesTls, BiFunction<String, String, Identity> authenticator) {
+        this.usesTls = usesTls;
+        this.authenticator = authenticator;
+    }
+
+    /**
+     * Refuses requests that a web page of another site makes. Without TLS the server is on loopback and asks for no
+     * password, so any other {@code Host} is DNS rebinding. With TLS, the client has verified the name.
+     */
+    void checkHostAndOrigin(Headers headers) {
+        String host = Objects.requireNonNullElse(headers.getFirst("Host"), "");
+        if (!usesTls && !isLoopback(host)) {
+            throw new HttpException(HTTP_FORBIDDEN, SqlState.INSUFFICIENT_PRIVILEGE, "Host \"%s\" is not localhost or a loopback address".formatted(host));
+        }
+        String origin = headers.getFirst("Origin");
+        String expectedOrigin = (usesTls ? "https://" : "http://") + host;
+        if (origin != null && !origin.equalsIgnoreCase(expectedOrigin)) {
+            throw new HttpException(HTTP_FORBIDDEN, SqlState.INSUFFICIENT_PRIVILEGE, "Origin \"%s\" differs from \"%s\"".formatted(origin, expectedOrigin));
+        }
+    }
+
+    Identity authenticateUser(Headers headers) {
+        String credentials = decodeCredentials(Objects.requireNonNullElse(headers.getFirst("Authorization"), ""));
+        int separatorIndex = credentials.indexOf(':');
+        if (separatorIndex <= 0) {
+            throw new SqlException(SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "the request needs a Basic Authorization header with a user name");
+        }
+        return authenticator.apply(credentials.substring(0, separatorIndex), credentials.substring(separatorIndex + 1));
+    }
+
+    /** Returns {@code user:password}, or the empty string if the header is malformed. */
+    private static String decodeCredentials(String authorization) {
+        if (!authorization.regionMatches(true, 0, BASIC_PREFIX, 0, BASIC_PREFIX.length())) {
+            return "";
+        }
+        try {
+            String credentials = new String(Base64.getDecoder().decode(authorization.substring(BASIC_PREFIX.length()).strip()), UTF_8);
+            return credentials.indexOf('\0') < 0 ? credentials : "";
+        } catch (IllegalArgumentException _) {
+            return "";
+        }
+    }
+
+    private static boolean isLoopback(String hostHeader) {
+        try {
+            String host = HostAndPort.fromString(hostHeader).getHost();
+            return host.equalsIgnoreCase("localhost") || InetAddresses.forString(host).isLoopbackAddress();
+        } catch (IllegalArgumentException _) {
+            return false;
+        }
+    }
+}

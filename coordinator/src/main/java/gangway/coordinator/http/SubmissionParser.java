@@ -1,0 +1,65 @@
+package gangway.coordinator.http;
+
+import static java.net.HttpURLConnection.HTTP_ENTITY_TOO_LARGE;
+import static java.util.Objects.requireNonNull;
+
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.control.ticket.QueryRequest;
+import gangway.coordinator.security.Identity;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+
+/** Parses the body of {@code POST /v1/queries}. */
+final class SubmissionParser {
+    static final int MAX_BODY_BYTES = 1 << 20;
+    private static final int MAX_REQUEST_ID_LENGTH = 256;
+    private static final Set<String> FIELD_NAMES = Set.of("sql", "request_id");
+
+    private SubmissionParser() {}
+
+    static QueryRequest parseSubmission(InputStream body, Identity identity) throws IOException {
+        byte[] bytes = body.readNBytes(MAX_BODY_BYTES + 1);
+        if (bytes.length > MAX_BODY_BYTES) {
+            throw new HttpException(HTTP_ENTITY_TOO_LARGE, SqlState.PROGRAM_LIMIT_EXCEEDED, "the request body exceeds " + MAX_BODY_BYTES + " bytes");
+        }
+        JsonNode fields;
+        try {
+            fields = JsonResponses.MAPPER.readTree(bytes);
+        } catch (JacksonException exception) {
+            throw new SqlException(SqlState.INVALID_TEXT_REPRESENTATION, "the request body is not valid JSON: " + exception.getOriginalMessage(), exception);
+        }
+        // A misspelled request_id would otherwise make a retry run twice.
+        for (String name : fields.propertyNames()) {
+            checkField(FIELD_NAMES.contains(name), name, "is unknown; the fields are \"sql\" and \"request_id\"");
+        }
+        String sql = readText(fields, "sql");
+        checkField(sql != null, "sql", "is required");
+        String requestId = readText(fields, "request_id");
+        checkField(requestId == null || requestId.length() <= MAX_REQUEST_ID_LENGTH, "request_id", "exceeds " + MAX_REQUEST_ID_LENGTH + " characters");
+        return new QueryRequest(identity.team(), identity.userName(), "http", 0, requestId, requireNonNull(sql), List.of(), Collections.emptyList(), Map.of(), /* isWrite= */ false, /* isDetached= */ true);
+    }
+
+    private static @Nullable String readText(JsonNode fields, String name) {
+        if (!fields.hasNonNull(name)) {
+            return null;
+        }
+        JsonNode value = fields.get(name);
+        checkField(value.isString() && !value.stringValue().isBlank(), name, "must be a non-empty string");
+        checkField(value.stringValue().indexOf('\0') < 0, name, "contains the character U+0000");
+        return value.stringValue();
+    }
+
+    private static void checkField(boolean isValid, String name, String problem) {
+        if (!isValid) {
+            throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "field \"%s\" %s".formatted(name, problem));
+        }
+    }
+}

@@ -1,0 +1,101 @@
+package gangway.coordinator.http;
+
+import static java.net.HttpURLConnection.HTTP_ACCEPTED;
+import static java.net.HttpURLConnection.HTTP_CONFLICT;
+import static java.net.HttpURLConnection.HTTP_GONE;
+import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
+import static java.net.HttpURLConnection.HTTP_OK;
+
+import com.sun.net.httpserver.HttpExchange;
+import gangway.columnar.DataType;
+import gangway.columnar.SqlError;
+import gangway.columnar.SqlState;
+import gangway.control.ticket.QueryRequest;
+import gangway.control.ticket.Ticket;
+import gangway.control.ticket.TicketState;
+import gangway.coordinator.execution.QueryService;
+import gangway.coordinator.execution.TicketResult;
+import gangway.coordinator.local.VirtualTable;
+import gangway.coordinator.security.Identity;
+import gangway.coordinator.system.ClusterReader;
+import gangway.coordinator.system.TicketsTable;
+import java.io.IOException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Objects;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The operations under {@code /v1/queries}. */
+final class TicketResource {
+    private static final SqlError CANCELLED = new SqlError(SqlState.QUERY_CANCELED, "canceling statement due to user request");
+
+    private final QueryService queries;
+    private final ClusterReader reader;
+    private final List<VirtualTable.Column<Ticket>> ticketFields;
+
+    TicketResource(QueryService queries) {
+        this.queries = queries;
+        reader = new ClusterReader(queries.getControlPlane());
+        ticketFields = TicketsTable.createTable(reader).getColumns();
+    }
+
+    void submitQuery(HttpExchange exchange, Identity identity) throws IOException {
+        QueryRequest request = SubmissionParser.parseSubmission(exchange.getRequestBody(), identity);
+        long ticketId = ClusterReader.awaitReply(queries.submitDetached(request));
+        exchange.getResponseHeaders().set("Location", "/v1/queries/" + ticketId);
+        JsonResponses.sendObject(exchange, HTTP_ACCEPTED, formatTicket(requireTicket(ticketId, identity)));
+    }
+
+    void sendTicket(HttpExchange exchange, Identity identity, long ticketId) throws IOException {
+        JsonResponses.sendObject(exchange, HTTP_OK, formatTicket(requireTicket(ticketId, identity)));
+    }
+
+    /** Replies with the ticket, whose state shows whether it had already finished. */
+    void cancelTicket(HttpExchange exchange, Identity identity, long ticketId) throws IOException {
+        requireTicket(ticketId, identity);
+        ClusterReader.awaitReply(queries.getControlPlane().cancelTicket(ticketId, CANCELLED));
+        sendTicket(exchange, identity, ticketId);
+    }
+
+    void sendResult(HttpExchange exchange, Identity identity, long ticketId) throws IOException {
+        Ticket ticket = requireTicket(ticketId, identity);
+        if (ticket.state() != TicketState.SUCCEEDED) {
+            JsonResponses.sendObject(exchange, HTTP_CONFLICT, formatTicket(ticket));
+            return;
+        }
+        TicketResult result = queries.openResult(ticket);
+        if (result == null) {
+            throw new HttpException(HTTP_GONE, SqlState.UNDEFINED_OBJECT, "the result of ticket %s has expired, or was lost with coordinator \"%s\"".formatted(ticketId, ticket.coordinator()));
+        }
+        boolean isCsv = Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst("Accept"), "").contains("text/csv");
+        exchange.getResponseHeaders().set("Content-Type", isCsv ? "text/csv; charset=utf-8" : JsonResponses.CONTENT_TYPE);
+        exchange.sendResponseHeaders(HTTP_OK, 0);
+        if (isCsv) {
+            ResultWriter.writeCsv(result, exchange.getResponseBody());
+        } else {
+            ResultWriter.writeJson(result, exchange.getResponseBody());
+        }
+    }
+
+    private Ticket requireTicket(long ticketId, Identity identity) {
+        Ticket ticket = reader.findTicket(ticketId, identity);
+        if (ticket == null) {
+            throw new HttpException(HTTP_NOT_FOUND, SqlState.UNDEFINED_OBJECT, "ticket %s does not exist in team \"%s\"".formatted(ticketId, identity.team()));
+        }
+        return ticket;
+    }
+
+    private ObjectNode formatTicket(Ticket ticket) {
+        ObjectNode fields = JsonResponses.MAPPER.createObjectNode();
+        for (VirtualTable.Column<Ticket> field : ticketFields) {
+            switch (field.extractor().apply(ticket)) {
+                case null -> fields.putNull(field.name());
+                case Long micros when field.type().equals(DataType.TIMESTAMPTZ) -> fields.put(field.name(), Instant.EPOCH.plus(micros, ChronoUnit.MICROS).toString());
+                case Number number -> fields.put(field.name(), number.longValue());
+                case Object text -> fields.put(field.name(), text.toString());
+            }
+        }
+        return ticket.error() == null ? fields.putNull("error") : fields.set("error", JsonResponses.formatError(ticket.error()));
+    }
+}

@@ -1,0 +1,80 @@
+package gangway.coordinator.system;
+
+import com.google.common.collect.Iterables;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.control.catalog.Catalog;
+import gangway.control.protocol.ReadRequest;
+import gangway.control.protocol.ReadResult;
+import gangway.control.ticket.Ticket;
+import gangway.coordinator.execution.Blocking;
+import gangway.coordinator.execution.ControlPlane;
+import gangway.coordinator.security.Identity;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Blocking, linearizable reads of the managers' state. They fail with SQLSTATE 57P03 if there is no leader. */
+public final class ClusterReader {
+    /** Long enough for several elections. */
+    private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(20);
+
+    private final ControlPlane controlPlane;
+
+    public ClusterReader(ControlPlane controlPlane) {
+        this.controlPlane = controlPlane;
+    }
+
+    /** Waits for a reply of the managers. A request that times out may still take effect. */
+    public static <T> T awaitReply(CompletableFuture<T> reply) {
+        return awaitReply(reply, LEADER_TIMEOUT);
+    }
+
+    public static <T> T awaitReply(CompletableFuture<T> reply, Duration timeout) {
+        return Blocking.awaitFuture(reply.thenApply(Optional::of).completeOnTimeout(Optional.empty(), timeout.toMillis(), TimeUnit.MILLISECONDS))
+                .orElseThrow(() -> new SqlException(SqlState.CANNOT_CONNECT_NOW, "the managers did not reply within " + timeout.toMillis() + " ms", "A majority of the managers must be running and reachable."));
+    }
+
+    /** Returns the ticket, or null if it does not exist or {@code identity} may not see it. */
+    public @Nullable Ticket findTicket(long ticketId, Identity identity) {
+        return Iterables.getFirst(filterVisible(readTickets(new ReadRequest.GetTicket(ticketId)), identity), null);
+    }
+
+    /** Returns the queued and running tickets, in ticket order. */
+    public List<Ticket> listUnfinishedTickets(Identity identity) {
+        return filterVisible(readTickets(new ReadRequest.ListUnfinishedTickets()), identity);
+    }
+
+    /** Returns the unfinished and the retained finished tickets as of one instant, in ticket order. */
+    List<Ticket> listTickets(Identity identity) {
+        ReadResult.Tickets page = readTickets(new ReadRequest.ListUnfinishedTickets());
+        List<Ticket> tickets = new ArrayList<>(filterVisible(page, identity));
+        while (page.nextCursor() != 0) {
+            page = readTickets(new ReadRequest.ListFinishedTickets(page.nextCursor()));
+            tickets.addAll(filterVisible(page, identity));
+        }
+        tickets.sort(Comparator.comparingLong(Ticket::ticketId));
+        return tickets;
+    }
+
+    <R extends ReadResult> R readState(ReadRequest request, Class<R> resultType) {
+        return awaitReply(controlPlane.readState(request, resultType));
+    }
+
+    Catalog readCatalog() {
+        return awaitReply(controlPlane.synchronizeCatalog());
+    }
+
+    private ReadResult.Tickets readTickets(ReadRequest request) {
+        return readState(request, ReadResult.Tickets.class);
+    }
+
+    private static List<Ticket> filterVisible(ReadResult.Tickets page, Identity identity) {
+        return page.tickets().stream().filter(ticket -> identity.canActFor(ticket.team())).toList();
+    }
+}
