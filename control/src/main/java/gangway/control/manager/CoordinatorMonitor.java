@@ -17,10 +17,16 @@ import java.util.Map;
 final class CoordinatorMonitor {
     private static final int MAX_EVENTS_PER_MESSAGE = 256;
 
+    /**
+     * How long a lease that is new to this manager lasts without a renewal. It is shorter than a lease, because this
+     * manager may have restarted long after the coordinator died.
+     */
+    private static final long FIRST_RENEWAL_TIMEOUT_MILLIS = 5 * Timeouts.RENEWAL_INTERVAL_MILLIS;
+
     /** One coordinator's progress. Times are on the {@link SilenceClock}. */
     private static final class Progress {
         long leaseIndex;
-        long heardAtMillis;
+        long heardAtMillis = -Timeouts.LEASE_DURATION_MILLIS;
         long sentEventNumber;
         /** The event that the coordinator has to acknowledge within a lease: the start deadline of grants. */
         long awaitedEventNumber;
@@ -121,19 +127,12 @@ final class CoordinatorMonitor {
     }
 
     private Progress getProgress(CoordinatorRecord coordinator, long timeMillis) {
-        Progress progress = progressById.get(coordinator.getCoordinatorId());
-        if (progress == null) {
-            progress = new Progress();
-            progress.heardAtMillis = timeMillis;
-            progressById.put(coordinator.getCoordinatorId(), progress);
-        }
+        Progress progress = progressById.computeIfAbsent(coordinator.getCoordinatorId(), _ -> new Progress());
         if (progress.leaseIndex != coordinator.getLeaseIndex()) {
             progress.leaseIndex = coordinator.getLeaseIndex();
             progress.awaitedSinceMillis = timeMillis;
-            // A resumed lease lasts until its first renewals are due. The coordinator may have died since it asked.
-            long graceMillis = 3 * Timeouts.RENEWAL_INTERVAL_MILLIS;
             progress.heardAtMillis =
-                    Math.max(progress.heardAtMillis, timeMillis - Timeouts.LEASE_DURATION_MILLIS + graceMillis);
+                    Math.max(progress.heardAtMillis, timeMillis - Timeouts.LEASE_DURATION_MILLIS + FIRST_RENEWAL_TIMEOUT_MILLIS);
         }
         return progress;
     }
