@@ -131,8 +131,8 @@ final class CoordinatorMonitor {
         if (progress.leaseIndex != coordinator.getLeaseIndex()) {
             progress.leaseIndex = coordinator.getLeaseIndex();
             progress.awaitedSinceMillis = timeMillis;
-            progress.heardAtMillis =
-                    Math.max(progress.heardAtMillis, timeMillis - Timeouts.LEASE_DURATION_MILLIS + FIRST_RENEWAL_TIMEOUT_MILLIS);
+            progress.heardAtMillis = Math.max(
+                    progress.heardAtMillis, timeMillis - Timeouts.LEASE_DURATION_MILLIS + FIRST_RENEWAL_TIMEOUT_MILLIS);
         }
         return progress;
     }

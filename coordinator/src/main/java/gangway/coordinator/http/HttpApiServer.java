@@ -35,7 +35,8 @@ import org.slf4j.LoggerFactory;
 /** A coordinator's HTTP port, on the JDK's server. Each request runs on its own virtual thread. */
 public final class HttpApiServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(HttpApiServer.class);
-    private static final Pattern TICKET_PATH = Pattern.compile("/v1/queries/(?<ticketId>[0-9]{1,18})(?<result>/result)?");
+    private static final Pattern TICKET_PATH =
+            Pattern.compile("/v1/queries/(?<ticketId>[0-9]{1,18})(?<result>/result)?");
     private static final Duration HEALTH_TIMEOUT = Duration.ofSeconds(3);
     private static final int ACCEPT_BACKLOG = 4096;
     private static final int HTTP_TOO_MANY_REQUESTS = 429;
@@ -65,7 +66,9 @@ public final class HttpApiServer implements AutoCloseable {
      *
      * @param authenticator maps a user name and a password to an identity, or throws {@link SqlException}
      */
-    public static HttpApiServer start(NodeConfig config, int port, QueryService queries, BiFunction<String, String, Identity> authenticator) throws IOException {
+    public static HttpApiServer start(
+            NodeConfig config, int port, QueryService queries, BiFunction<String, String, Identity> authenticator)
+            throws IOException {
         Credentials credentials = config.credentials();
         HttpServer server = credentials == null ? HttpServer.create() : createTlsServer(credentials);
         server.bind(new InetSocketAddress(config.listenAddress(), port), ACCEPT_BACKLOG);
@@ -129,22 +132,30 @@ public final class HttpApiServer implements AutoCloseable {
                 tickets.sendTicket(exchange, identity, ticketId);
             }
         } else {
-            throw new HttpException(HTTP_NOT_FOUND, SqlState.UNDEFINED_OBJECT, "path \"%s\" does not exist".formatted(path));
+            throw new HttpException(
+                    HTTP_NOT_FOUND, SqlState.UNDEFINED_OBJECT, "path \"%s\" does not exist".formatted(path));
         }
     }
 
     /** The coordinator is ready if it can commit a command and the cluster has a worker. */
     private void sendHealth(HttpExchange exchange) throws IOException {
-        if (ClusterReader.awaitReply(controlPlane.synchronizeCatalog(), HEALTH_TIMEOUT).getLiveWorkers().length == 0) {
+        if (ClusterReader.awaitReply(controlPlane.synchronizeCatalog(), HEALTH_TIMEOUT)
+                        .getLiveWorkers()
+                        .length
+                == 0) {
             throw new SqlException(SqlState.CANNOT_CONNECT_NOW, "the cluster has no live worker");
         }
-        JsonResponses.sendObject(exchange, HTTP_OK, JsonResponses.MAPPER.createObjectNode().put("status", "ready"));
+        JsonResponses.sendObject(
+                exchange, HTTP_OK, JsonResponses.MAPPER.createObjectNode().put("status", "ready"));
     }
 
     private static void checkMethod(HttpExchange exchange, String... allowedMethods) {
         if (!List.of(allowedMethods).contains(exchange.getRequestMethod())) {
             exchange.getResponseHeaders().set("Allow", String.join(", ", allowedMethods));
-            throw new HttpException(HTTP_BAD_METHOD, SqlState.PROTOCOL_VIOLATION, "method %s is not allowed for this path".formatted(exchange.getRequestMethod()));
+            throw new HttpException(
+                    HTTP_BAD_METHOD,
+                    SqlState.PROTOCOL_VIOLATION,
+                    "method %s is not allowed for this path".formatted(exchange.getRequestMethod()));
         }
     }
 
@@ -165,7 +176,7 @@ public final class HttpApiServer implements AutoCloseable {
         if (status == HTTP_UNAUTHORIZED) {
             exchange.getResponseHeaders().set("WWW-Authenticate", "Basic realm=\"gangway\", charset=\"UTF-8\"");
         } else if (status == HTTP_INTERNAL_ERROR) {
-            LOG.error( "HTTP request failed", exception);
+            LOG.error("HTTP request failed", exception);
         }
         JsonResponses.sendError(exchange, status, error);
     }

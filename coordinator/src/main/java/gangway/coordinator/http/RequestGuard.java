@@ -32,12 +32,18 @@ final class RequestGuard {
     void checkHostAndOrigin(Headers headers) {
         String host = Objects.requireNonNullElse(headers.getFirst("Host"), "");
         if (!usesTls && !isLoopback(host)) {
-            throw new HttpException(HTTP_FORBIDDEN, SqlState.INSUFFICIENT_PRIVILEGE, "Host \"%s\" is not localhost or a loopback address".formatted(host));
+            throw new HttpException(
+                    HTTP_FORBIDDEN,
+                    SqlState.INSUFFICIENT_PRIVILEGE,
+                    "Host \"%s\" is not localhost or a loopback address".formatted(host));
         }
         String origin = headers.getFirst("Origin");
         String expectedOrigin = (usesTls ? "https://" : "http://") + host;
         if (origin != null && !origin.equalsIgnoreCase(expectedOrigin)) {
-            throw new HttpException(HTTP_FORBIDDEN, SqlState.INSUFFICIENT_PRIVILEGE, "Origin \"%s\" differs from \"%s\"".formatted(origin, expectedOrigin));
+            throw new HttpException(
+                    HTTP_FORBIDDEN,
+                    SqlState.INSUFFICIENT_PRIVILEGE,
+                    "Origin \"%s\" differs from \"%s\"".formatted(origin, expectedOrigin));
         }
     }
 
@@ -45,7 +51,9 @@ final class RequestGuard {
         String credentials = decodeCredentials(Objects.requireNonNullElse(headers.getFirst("Authorization"), ""));
         int separatorIndex = credentials.indexOf(':');
         if (separatorIndex <= 0) {
-            throw new SqlException(SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "the request needs a Basic Authorization header with a user name");
+            throw new SqlException(
+                    SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
+                    "the request needs a Basic Authorization header with a user name");
         }
         return authenticator.apply(credentials.substring(0, separatorIndex), credentials.substring(separatorIndex + 1));
     }
@@ -56,7 +64,12 @@ final class RequestGuard {
             return "";
         }
         try {
-            String credentials = new String(Base64.getDecoder().decode(authorization.substring(BASIC_PREFIX.length()).strip()), UTF_8);
+            String credentials = new String(
+                    Base64.getDecoder()
+                            .decode(authorization
+                                    .substring(BASIC_PREFIX.length())
+                                    .strip()),
+                    UTF_8);
             return credentials.indexOf('\0') < 0 ? credentials : "";
         } catch (IllegalArgumentException _) {
             return "";
@@ -66,7 +79,8 @@ final class RequestGuard {
     private static boolean isLoopback(String hostHeader) {
         try {
             String host = HostAndPort.fromString(hostHeader).getHost();
-            return host.equalsIgnoreCase("localhost") || InetAddresses.forString(host).isLoopbackAddress();
+            return host.equalsIgnoreCase("localhost")
+                    || InetAddresses.forString(host).isLoopbackAddress();
         } catch (IllegalArgumentException _) {
             return false;
         }

@@ -9,12 +9,12 @@ import gangway.expression.text.TextCodec;
 import gangway.formats.CopyColumn;
 import gangway.formats.CopyOptions;
 import gangway.formats.CopyWriter;
+import gangway.planner.OutputColumn;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import gangway.planner.OutputColumn;
 import tools.jackson.core.JsonGenerator;
 
 /** Streams a retained result. Values have their PostgreSQL text form, in time zone UTC. */
@@ -23,29 +23,42 @@ final class ResultWriter {
 
     static void writeJson(TicketResult result, OutputStream body) {
         List<OutputColumn> columns = result.getColumns();
-        List<TextCodec> codecs = columns.stream().map(column -> TextCodec.forType(column.type(), SessionValues.DEFAULT)).toList();
+        List<TextCodec> codecs = columns.stream()
+                .map(column -> TextCodec.forType(column.type(), SessionValues.DEFAULT))
+                .toList();
         // The generator is closed only on success, because closing it completes the open arrays.
         JsonGenerator json = JsonResponses.MAPPER.createGenerator(body);
         json.writeStartObject().writeArrayPropertyStart("columns");
         for (OutputColumn column : columns) {
-            json.writeStartObject().writeStringProperty("name", column.name()).writeStringProperty("type", column.type().toString()).writeEndObject();
+            json.writeStartObject()
+                    .writeStringProperty("name", column.name())
+                    .writeStringProperty("type", column.type().toString())
+                    .writeEndObject();
         }
         json.writeEndArray().writeArrayPropertyStart("rows");
         for (Batch batch = result.readBatch(); batch != null; batch = result.readBatch()) {
             for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
                 json.writeStartArray();
                 for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
-                    writeValue(json, Values.getValue(columns.get(columnIndex).type(), batch.getColumn(columnIndex), rowIndex), codecs.get(columnIndex));
+                    writeValue(
+                            json,
+                            Values.getValue(columns.get(columnIndex).type(), batch.getColumn(columnIndex), rowIndex),
+                            codecs.get(columnIndex));
                 }
                 json.writeEndArray();
             }
         }
-        json.writeEndArray().writeNumberProperty("row_count", result.getRowCount()).writeEndObject().close();
+        json.writeEndArray()
+                .writeNumberProperty("row_count", result.getRowCount())
+                .writeEndObject()
+                .close();
     }
 
     static void writeCsv(TicketResult result, OutputStream body) throws IOException {
         CopyWriter writer = new CopyWriter(
-                result.getColumns().stream().map(column -> new CopyColumn(column.name(), column.type(), true)).toList(),
+                result.getColumns().stream()
+                        .map(column -> new CopyColumn(column.name(), column.type(), true))
+                        .toList(),
                 CopyOptions.parse(Map.of("format", List.of("csv"), "header", List.of("true")), /* isInput= */ false),
                 SessionValues.DEFAULT);
         OutputBuffer buffer = new OutputBuffer();

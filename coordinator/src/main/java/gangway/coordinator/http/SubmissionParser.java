@@ -28,13 +28,19 @@ final class SubmissionParser {
     static QueryRequest parseSubmission(InputStream body, Identity identity) throws IOException {
         byte[] bytes = body.readNBytes(MAX_BODY_BYTES + 1);
         if (bytes.length > MAX_BODY_BYTES) {
-            throw new HttpException(HTTP_ENTITY_TOO_LARGE, SqlState.PROGRAM_LIMIT_EXCEEDED, "the request body exceeds " + MAX_BODY_BYTES + " bytes");
+            throw new HttpException(
+                    HTTP_ENTITY_TOO_LARGE,
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "the request body exceeds " + MAX_BODY_BYTES + " bytes");
         }
         JsonNode fields;
         try {
             fields = JsonResponses.MAPPER.readTree(bytes);
         } catch (JacksonException exception) {
-            throw new SqlException(SqlState.INVALID_TEXT_REPRESENTATION, "the request body is not valid JSON: " + exception.getOriginalMessage(), exception);
+            throw new SqlException(
+                    SqlState.INVALID_TEXT_REPRESENTATION,
+                    "the request body is not valid JSON: " + exception.getOriginalMessage(),
+                    exception);
         }
         // A misspelled request_id would otherwise make a retry run twice.
         for (String name : fields.propertyNames()) {
@@ -43,8 +49,22 @@ final class SubmissionParser {
         String sql = readText(fields, "sql");
         checkField(sql != null, "sql", "is required");
         String requestId = readText(fields, "request_id");
-        checkField(requestId == null || requestId.length() <= MAX_REQUEST_ID_LENGTH, "request_id", "exceeds " + MAX_REQUEST_ID_LENGTH + " characters");
-        return new QueryRequest(identity.team(), identity.userName(), "http", 0, requestId, requireNonNull(sql), List.of(), Collections.emptyList(), Map.of(), /* isWrite= */ false, /* isDetached= */ true);
+        checkField(
+                requestId == null || requestId.length() <= MAX_REQUEST_ID_LENGTH,
+                "request_id",
+                "exceeds " + MAX_REQUEST_ID_LENGTH + " characters");
+        return new QueryRequest(
+                identity.team(),
+                identity.userName(),
+                "http",
+                0,
+                requestId,
+                requireNonNull(sql),
+                List.of(),
+                Collections.emptyList(),
+                Map.of(),
+                /* isWrite= */ false,
+                /* isDetached= */ true);
     }
 
     private static @Nullable String readText(JsonNode fields, String name) {

@@ -28,7 +28,8 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** The operations under {@code /v1/queries}. */
 final class TicketResource {
-    private static final SqlError CANCELLED = new SqlError(SqlState.QUERY_CANCELED, "canceling statement due to user request");
+    private static final SqlError CANCELLED =
+            new SqlError(SqlState.QUERY_CANCELED, "canceling statement due to user request");
 
     private final QueryService queries;
     private final ClusterReader reader;
@@ -66,10 +67,16 @@ final class TicketResource {
         }
         TicketResult result = queries.openResult(ticket);
         if (result == null) {
-            throw new HttpException(HTTP_GONE, SqlState.UNDEFINED_OBJECT, "the result of ticket %s has expired, or was lost with coordinator \"%s\"".formatted(ticketId, ticket.coordinator()));
+            throw new HttpException(
+                    HTTP_GONE,
+                    SqlState.UNDEFINED_OBJECT,
+                    "the result of ticket %s has expired, or was lost with coordinator \"%s\""
+                            .formatted(ticketId, ticket.coordinator()));
         }
-        boolean isCsv = Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst("Accept"), "").contains("text/csv");
-        exchange.getResponseHeaders().set("Content-Type", isCsv ? "text/csv; charset=utf-8" : JsonResponses.CONTENT_TYPE);
+        boolean isCsv = Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst("Accept"), "")
+                .contains("text/csv");
+        exchange.getResponseHeaders()
+                .set("Content-Type", isCsv ? "text/csv; charset=utf-8" : JsonResponses.CONTENT_TYPE);
         exchange.sendResponseHeaders(HTTP_OK, 0);
         if (isCsv) {
             ResultWriter.writeCsv(result, exchange.getResponseBody());
@@ -81,7 +88,10 @@ final class TicketResource {
     private Ticket requireTicket(long ticketId, Identity identity) {
         Ticket ticket = reader.findTicket(ticketId, identity);
         if (ticket == null) {
-            throw new HttpException(HTTP_NOT_FOUND, SqlState.UNDEFINED_OBJECT, "ticket %s does not exist in team \"%s\"".formatted(ticketId, identity.team()));
+            throw new HttpException(
+                    HTTP_NOT_FOUND,
+                    SqlState.UNDEFINED_OBJECT,
+                    "ticket %s does not exist in team \"%s\"".formatted(ticketId, identity.team()));
         }
         return ticket;
     }
@@ -91,11 +101,17 @@ final class TicketResource {
         for (VirtualTable.Column<Ticket> field : ticketFields) {
             switch (field.extractor().apply(ticket)) {
                 case null -> fields.putNull(field.name());
-                case Long micros when field.type().equals(DataType.TIMESTAMPTZ) -> fields.put(field.name(), Instant.EPOCH.plus(micros, ChronoUnit.MICROS).toString());
+                case Long micros
+                when field.type().equals(DataType.TIMESTAMPTZ) ->
+                    fields.put(
+                            field.name(),
+                            Instant.EPOCH.plus(micros, ChronoUnit.MICROS).toString());
                 case Number number -> fields.put(field.name(), number.longValue());
                 case Object text -> fields.put(field.name(), text.toString());
             }
         }
-        return ticket.error() == null ? fields.putNull("error") : fields.set("error", JsonResponses.formatError(ticket.error()));
+        return ticket.error() == null
+                ? fields.putNull("error")
+                : fields.set("error", JsonResponses.formatError(ticket.error()));
     }
 }

@@ -36,8 +36,12 @@ public final class ClusterReader {
     }
 
     public static <T> T awaitReply(CompletableFuture<T> reply, Duration timeout) {
-        return Blocking.awaitFuture(reply.thenApply(Optional::of).completeOnTimeout(Optional.empty(), timeout.toMillis(), TimeUnit.MILLISECONDS))
-                .orElseThrow(() -> new SqlException(SqlState.CANNOT_CONNECT_NOW, "the managers did not reply within " + timeout.toMillis() + " ms", "A majority of the managers must be running and reachable."));
+        return Blocking.awaitFuture(reply.thenApply(Optional::of)
+                        .completeOnTimeout(Optional.empty(), timeout.toMillis(), TimeUnit.MILLISECONDS))
+                .orElseThrow(() -> new SqlException(
+                        SqlState.CANNOT_CONNECT_NOW,
+                        "the managers did not reply within " + timeout.toMillis() + " ms",
+                        "A majority of the managers must be running and reachable."));
     }
 
     /** Returns the ticket, or null if it does not exist or {@code identity} may not see it. */
@@ -75,6 +79,8 @@ public final class ClusterReader {
     }
 
     private static List<Ticket> filterVisible(ReadResult.Tickets page, Identity identity) {
-        return page.tickets().stream().filter(ticket -> identity.canActFor(ticket.team())).toList();
+        return page.tickets().stream()
+                .filter(ticket -> identity.canActFor(ticket.team()))
+                .toList();
     }
 }

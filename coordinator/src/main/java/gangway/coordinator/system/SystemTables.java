@@ -54,12 +54,21 @@ public final class SystemTables {
 
     public static List<VirtualTable<?>> createTables(QueryService queries) {
         SystemTables tables = new SystemTables(queries);
-        return List.of(TicketsTable.createTable(tables.reader), tables.createReservations(), tables.createWorkerThreads(), tables.createWorkers(), tables.createTeams(), tables.createNodes(), tables.createShards());
+        return List.of(
+                TicketsTable.createTable(tables.reader),
+                tables.createReservations(),
+                tables.createWorkerThreads(),
+                tables.createWorkers(),
+                tables.createTeams(),
+                tables.createNodes(),
+                tables.createShards());
     }
 
     private VirtualTable<ReservationRow> createReservations() {
-        return new VirtualTable<ReservationRow>(SCHEMA_NAME, "reservations", request -> listReservations(request.identity()))
-                .withColumn("ticket_id", DataType.BIGINT, row -> row.reservation().ticketId())
+        return new VirtualTable<ReservationRow>(
+                        SCHEMA_NAME, "reservations", request -> listReservations(request.identity()))
+                .withColumn(
+                        "ticket_id", DataType.BIGINT, row -> row.reservation().ticketId())
                 .withColumn("team", DataType.TEXT, row -> row.reservation().team())
                 .withColumn("worker", DataType.TEXT, ReservationRow::worker)
                 .withColumn("threads", DataType.INTEGER, ReservationRow::threads);
@@ -69,36 +78,84 @@ public final class SystemTables {
         return new VirtualTable<WorkerThreadsRow>(SCHEMA_NAME, "worker_threads", _ -> listWorkerThreads())
                 .withColumn("worker", DataType.TEXT, WorkerThreadsRow::worker)
                 .withColumn("team", DataType.TEXT, row -> row.threads().team())
-                .withColumn("reserved_threads", DataType.INTEGER, row -> row.threads().reservedThreads())
-                .withColumn("running_threads", DataType.INTEGER, row -> row.threads().runningThreads())
-                .withColumn("peak_reserved_threads", DataType.INTEGER, row -> row.threads().peakReservedThreads())
-                .withColumn("peak_running_threads", DataType.INTEGER, row -> row.threads().peakRunningThreads())
-                .withColumn("cpu_ms", DataType.BIGINT, row -> TimeUnit.NANOSECONDS.toMillis(row.threads().cpuNanos()));
+                .withColumn(
+                        "reserved_threads",
+                        DataType.INTEGER,
+                        row -> row.threads().reservedThreads())
+                .withColumn(
+                        "running_threads",
+                        DataType.INTEGER,
+                        row -> row.threads().runningThreads())
+                .withColumn(
+                        "peak_reserved_threads",
+                        DataType.INTEGER,
+                        row -> row.threads().peakReservedThreads())
+                .withColumn(
+                        "peak_running_threads",
+                        DataType.INTEGER,
+                        row -> row.threads().peakRunningThreads())
+                .withColumn(
+                        "cpu_ms",
+                        DataType.BIGINT,
+                        row -> TimeUnit.NANOSECONDS.toMillis(row.threads().cpuNanos()));
     }
 
     private VirtualTable<WorkerRow> createWorkers() {
         return new VirtualTable<WorkerRow>(SCHEMA_NAME, "workers", _ -> listWorkers())
                 .withColumn("worker", DataType.TEXT, row -> row.worker().getName())
-                .withColumn("host", DataType.TEXT, row -> row.worker().identity().host())
-                .withColumn("thread_capacity", DataType.INTEGER, row -> row.worker().identity().threadCapacity())
-                .withColumn("core_count", DataType.INTEGER, row -> row.worker().identity().coreCount())
+                .withColumn(
+                        "host", DataType.TEXT, row -> row.worker().identity().host())
+                .withColumn(
+                        "thread_capacity",
+                        DataType.INTEGER,
+                        row -> row.worker().identity().threadCapacity())
+                .withColumn(
+                        "core_count",
+                        DataType.INTEGER,
+                        row -> row.worker().identity().coreCount())
                 .withColumn("query_count", DataType.INTEGER, row -> row.status().queryCount())
-                .withColumn("tombstone_count", DataType.INTEGER, row -> row.status().tombstoneCount())
-                .withColumn("violation_count", DataType.BIGINT, row -> row.status().violationCount())
-                .withColumn("reserved_memory_bytes", DataType.BIGINT, row -> row.status().reservedMemoryBytes())
-                .withColumn("temporary_file_bytes", DataType.BIGINT, row -> row.status().temporaryFileBytes());
+                .withColumn(
+                        "tombstone_count", DataType.INTEGER, row -> row.status().tombstoneCount())
+                .withColumn(
+                        "violation_count", DataType.BIGINT, row -> row.status().violationCount())
+                .withColumn(
+                        "reserved_memory_bytes",
+                        DataType.BIGINT,
+                        row -> row.status().reservedMemoryBytes())
+                .withColumn(
+                        "temporary_file_bytes",
+                        DataType.BIGINT,
+                        row -> row.status().temporaryFileBytes());
     }
 
     private VirtualTable<ReadResult.TeamStatus> createTeams() {
-        return new VirtualTable<ReadResult.TeamStatus>(SCHEMA_NAME, "teams", _ -> reader.readState(new ReadRequest.ListTeams(), ReadResult.Teams.class).teams())
+        return new VirtualTable<ReadResult.TeamStatus>(
+                        SCHEMA_NAME,
+                        "teams",
+                        _ -> reader.readState(new ReadRequest.ListTeams(), ReadResult.Teams.class)
+                                .teams())
                 .withColumn("team", DataType.TEXT, row -> row.team().name())
-                .withColumn("thread_limit", DataType.INTEGER, row -> row.team().settings().threadLimit())
-                .withColumn("weight", DataType.DOUBLE, row -> row.team().settings().weight())
+                .withColumn(
+                        "thread_limit",
+                        DataType.INTEGER,
+                        row -> row.team().settings().threadLimit())
+                .withColumn(
+                        "weight", DataType.DOUBLE, row -> row.team().settings().weight())
                 .withColumn("queued_count", DataType.INTEGER, ReadResult.TeamStatus::queuedCount)
                 .withColumn("running_count", DataType.INTEGER, ReadResult.TeamStatus::runningCount)
-                .withColumn("max_run_time_ms", DataType.BIGINT, row -> row.team().settings().maxRunTimeMillis())
-                .withColumn("max_queued_count", DataType.INTEGER, row -> row.team().settings().maxQueuedCount())
-                .withColumn("queue_order", DataType.TEXT, row -> Ascii.toLowerCase(row.team().settings().queueOrder().name()))
+                .withColumn(
+                        "max_run_time_ms",
+                        DataType.BIGINT,
+                        row -> row.team().settings().maxRunTimeMillis())
+                .withColumn(
+                        "max_queued_count",
+                        DataType.INTEGER,
+                        row -> row.team().settings().maxQueuedCount())
+                .withColumn(
+                        "queue_order",
+                        DataType.TEXT,
+                        row -> Ascii.toLowerCase(
+                                row.team().settings().queueOrder().name()))
                 .withColumn("is_paused", DataType.BOOLEAN, row -> row.team().isPaused());
     }
 
@@ -119,20 +176,35 @@ public final class SystemTables {
                 .withColumn("state", DataType.TEXT, ShardRow::getState)
                 .withColumn("row_count", DataType.BIGINT, row -> row.shard().getRowCount())
                 .withColumn("schema_name", DataType.TEXT, row -> row.table().schema())
-                .withColumn("segment_count", DataType.INTEGER, row -> row.shard().segments().size())
-                .withColumn("missing_segment_count", DataType.INTEGER, row -> row.replica().missingWriteIds().size())
-                .withColumn("byte_count", DataType.BIGINT, row -> row.shard().segments().stream().mapToLong(Segment::byteCount).sum());
+                .withColumn(
+                        "segment_count",
+                        DataType.INTEGER,
+                        row -> row.shard().segments().size())
+                .withColumn(
+                        "missing_segment_count",
+                        DataType.INTEGER,
+                        row -> row.replica().missingWriteIds().size())
+                .withColumn(
+                        "byte_count",
+                        DataType.BIGINT,
+                        row -> row.shard().segments().stream()
+                                .mapToLong(Segment::byteCount)
+                                .sum());
     }
 
     private List<ReservationRow> listReservations(Identity identity) {
-        ReadResult.Reservations ledger = reader.readState(new ReadRequest.ListReservations(), ReadResult.Reservations.class);
+        ReadResult.Reservations ledger =
+                reader.readState(new ReadRequest.ListReservations(), ReadResult.Reservations.class);
         // The catalog is read after the ledger, so that it has every worker of the ledger.
         Catalog catalog = reader.readCatalog();
         List<ReservationRow> rows = new ArrayList<>();
         for (ReadResult.Reservation reservation : ledger.reservations()) {
             if (identity.canActFor(reservation.team())) {
                 for (int workerIndex : reservation.vector().getWorkers()) {
-                    rows.add(new ReservationRow(reservation, catalog.getWorkerName(workerIndex), reservation.vector().getThreads(workerIndex)));
+                    rows.add(new ReservationRow(
+                            reservation,
+                            catalog.getWorkerName(workerIndex),
+                            reservation.vector().getThreads(workerIndex)));
                 }
             }
         }
@@ -140,30 +212,50 @@ public final class SystemTables {
     }
 
     private List<WorkerThreadsRow> listWorkerThreads() {
-        return listWorkers().stream().flatMap(row -> row.status().teams().stream().map(threads -> new WorkerThreadsRow(row.worker().getName(), threads))).toList();
+        return listWorkers().stream()
+                .flatMap(row -> row.status().teams().stream()
+                        .map(threads -> new WorkerThreadsRow(row.worker().getName(), threads)))
+                .toList();
     }
 
     /** Returns the workers that answer. These tables are read during failures, so one that does not is no error. */
     private List<WorkerRow> listWorkers() {
         List<CompletableFuture<Optional<WorkerRow>>> replies = reader.readCatalog().workers().stream()
                 .filter(Worker::isAlive)
-                .map(worker -> queries.fetchWorkerStatus(worker).thenApply(status -> Optional.of(new WorkerRow(worker, status))).exceptionally(_ -> Optional.empty()))
+                .map(worker -> queries.fetchWorkerStatus(worker)
+                        .thenApply(status -> Optional.of(new WorkerRow(worker, status)))
+                        .exceptionally(_ -> Optional.empty()))
                 .toList();
-        return replies.stream().flatMap(reply -> Blocking.awaitFuture(reply).stream()).toList();
+        return replies.stream()
+                .flatMap(reply -> Blocking.awaitFuture(reply).stream())
+                .toList();
     }
 
     private List<NodeRow> listNodes() {
-        ReadResult.Coordinators coordinators = reader.readState(new ReadRequest.ListCoordinators(), ReadResult.Coordinators.class);
+        ReadResult.Coordinators coordinators =
+                reader.readState(new ReadRequest.ListCoordinators(), ReadResult.Coordinators.class);
         List<NodeRow> rows = new ArrayList<>();
         for (ManagerStatus manager : queries.getControlPlane().listManagers()) {
-            rows.add(new NodeRow(manager.name(), "manager", formatLiveness(manager.isAlive()), manager.isLeader(), manager.address()));
+            rows.add(new NodeRow(
+                    manager.name(),
+                    "manager",
+                    formatLiveness(manager.isAlive()),
+                    manager.isLeader(),
+                    manager.address()));
         }
         for (ReadResult.CoordinatorStatus coordinator : coordinators.coordinators()) {
-            rows.add(new NodeRow(coordinator.identity().name(), "coordinator", formatLiveness(coordinator.hasLease()), false, coordinator.identity().address()));
+            rows.add(new NodeRow(
+                    coordinator.identity().name(),
+                    "coordinator",
+                    formatLiveness(coordinator.hasLease()),
+                    false,
+                    coordinator.identity().address()));
         }
         for (Worker worker : queries.getControlPlane().getCatalog().workers()) {
             if (worker.membership() != Worker.Membership.DROPPED) {
-                String state = worker.isAlive() && !worker.isActive() ? Ascii.toLowerCase(worker.membership().name()) : formatLiveness(worker.isAlive());
+                String state = worker.isAlive() && !worker.isActive()
+                        ? Ascii.toLowerCase(worker.membership().name())
+                        : formatLiveness(worker.isAlive());
                 rows.add(new NodeRow(worker.getName(), "worker", state, false, worker.getAddress()));
             }
         }
@@ -177,7 +269,12 @@ public final class SystemTables {
             for (int shardIndex = 0; shardIndex < table.shards().size(); shardIndex++) {
                 Shard shard = table.shards().get(shardIndex);
                 for (Replica replica : shard.replicas()) {
-                    rows.add(new ShardRow(table.definition().name(), shardIndex, shard, replica, catalog.getWorker(replica.workerIndex())));
+                    rows.add(new ShardRow(
+                            table.definition().name(),
+                            shardIndex,
+                            shard,
+                            replica,
+                            catalog.getWorker(replica.workerIndex())));
                 }
             }
         }

@@ -30,22 +30,40 @@ public final class TicketsTable {
                 .withColumn("backend_pid", DataType.INTEGER, ticket -> convertZeroToNull(ticket.backendPid()))
                 .withColumn("sequence", DataType.BIGINT, Ticket::sequence)
                 .withColumn("state", DataType.TEXT, ticket -> formatState(ticket.state()))
-                .withColumn("position", DataType.INTEGER, ticket -> ticket.queueStatus() instanceof QueueStatus status ? status.position() : null)
-                .withColumn("blocked_reason", DataType.TEXT, ticket -> ticket.queueStatus() instanceof QueueStatus status ? status.blockedReason() : null)
-                .withColumn("blocked_by_ticket_id", DataType.BIGINT, ticket -> ticket.queueStatus() instanceof QueueStatus status ? convertZeroToNull(status.blockedByTicketId()) : null)
+                .withColumn(
+                        "position",
+                        DataType.INTEGER,
+                        ticket -> ticket.queueStatus() == null ? null : ticket.queueStatus().position())
+                .withColumn(
+                        "blocked_reason",
+                        DataType.TEXT,
+                        ticket -> ticket.queueStatus() == null ? null : ticket.queueStatus().blockedReason())
+                .withColumn(
+                        "blocked_by_ticket_id",
+                        DataType.BIGINT,
+                        ticket -> ticket.queueStatus() == null ? null : convertZeroToNull(ticket.queueStatus().blockedByTicketId()))
                 .withColumn("admission_index", DataType.BIGINT, ticket -> convertZeroToNull(ticket.admissionIndex()))
                 .withColumn("attempt", DataType.INTEGER, Ticket::attempt)
                 .withColumn("coordinator", DataType.TEXT, Ticket::coordinator)
                 .withColumn("worker_count", DataType.INTEGER, Ticket::workerCount)
                 .withColumn("reserved_threads", DataType.BIGINT, Ticket::reservedThreads)
-                .withColumn("submitted_at", DataType.TIMESTAMPTZ, ticket -> convertToTimestamp(ticket.submittedAtMillis()))
-                .withColumn("admitted_at", DataType.TIMESTAMPTZ, ticket -> convertToTimestamp(ticket.admittedAtMillis()))
-                .withColumn("finished_at", DataType.TIMESTAMPTZ, ticket -> convertToTimestamp(ticket.finishedAtMillis()))
+                .withColumn(
+                        "submitted_at", DataType.TIMESTAMPTZ, ticket -> convertToTimestamp(ticket.submittedAtMillis()))
+                .withColumn(
+                        "admitted_at", DataType.TIMESTAMPTZ, ticket -> convertToTimestamp(ticket.admittedAtMillis()))
+                .withColumn(
+                        "finished_at", DataType.TIMESTAMPTZ, ticket -> convertToTimestamp(ticket.finishedAtMillis()))
                 .withColumn("cpu_ms", DataType.BIGINT, Ticket::cpuMillis)
                 .withColumn("sql", DataType.TEXT, Ticket::sql)
                 .withColumn("request_id", DataType.TEXT, Ticket::requestId)
-                .withColumn("error_sqlstate", DataType.TEXT, ticket -> ticket.error() instanceof SqlError error ? error.state().getCode() : null)
-                .withColumn("error_message", DataType.TEXT, ticket -> ticket.error() instanceof SqlError error ? error.message() : null);
+                .withColumn(
+                        "error_sqlstate",
+                        DataType.TEXT,
+                        ticket -> ticket.error() == null ? null : ticket.error().state().getCode())
+                .withColumn(
+                        "error_message",
+                        DataType.TEXT,
+                        ticket -> ticket.error() == null ? null : ticket.error().message());
     }
 
     public static String formatState(TicketState state) {
@@ -55,15 +73,26 @@ public final class TicketsTable {
     private static List<Ticket> readTickets(ClusterReader reader, ScanRequest request) {
         List<Object> ticketIds = switch (request.domains().get("ticket_id")) {
             case ValueDomain.AnyOf anyOf -> anyOf.members();
-            case ValueDomain.Range range when range.lower() instanceof Long bound && bound.equals(range.upper()) -> List.of(bound);
+            case ValueDomain.Range range
+            when range.lower() instanceof Long bound && bound.equals(range.upper()) -> List.of(bound);
             case null, default -> null;
         };
-        if (ticketIds != null && ticketIds.size() <= MAX_LOOKUP_COUNT && ticketIds.stream().allMatch(Long.class::isInstance)) {
-            return ticketIds.stream().distinct().flatMap(ticketId -> Stream.ofNullable(reader.findTicket((Long) ticketId, request.identity()))).toList();
+        if (ticketIds != null
+                && ticketIds.size() <= MAX_LOOKUP_COUNT
+                && ticketIds.stream().allMatch(Long.class::isInstance)) {
+            return ticketIds.stream()
+                    .distinct()
+                    .flatMap(ticketId -> Stream.ofNullable(reader.findTicket((Long) ticketId, request.identity())))
+                    .toList();
         }
         ValueDomain states = request.domains().get("state");
-        boolean needsFinished = states == null || Stream.of(TicketState.values()).anyMatch(state -> state.isFinished() && states.toPredicate().test(formatState(state)));
-        return needsFinished ? reader.listTickets(request.identity()) : reader.listUnfinishedTickets(request.identity());
+        boolean needsFinished = states == null
+                || Stream.of(TicketState.values())
+                        .anyMatch(state ->
+                                state.isFinished() && states.toPredicate().test(formatState(state)));
+        return needsFinished
+                ? reader.listTickets(request.identity())
+                : reader.listUnfinishedTickets(request.identity());
     }
 
     private static @Nullable Long convertToTimestamp(long epochMillis) {

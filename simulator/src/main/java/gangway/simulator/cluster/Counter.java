@@ -1,0 +1,23 @@
+package gangway.simulator.cluster;
+
+/** What a run counts, to show that the seeds reach the paths that they are meant to test. */
+public enum Counter {
+    STEPS,
+    SIMULATED_SECONDS,
+    NODE_FAULTS,
+    ELECTIONS,
+    SNAPSHOT_RESTORES,
+    TICKETS,
+    GRANTS,
+    RETRIES,
+    LEASE_EXPIRIES,
+    ADOPTIONS,
+    JOINS,
+    FENCE_WAITS,
+    REJECTED_STARTS,
+    TIMED_RECLAIMS,
+    COMMITTED_WRITES,
+    COMPACTIONS,
+    COPIED_FILES,
+    DELETED_FILES
+}

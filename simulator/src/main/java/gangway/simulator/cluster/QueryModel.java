@@ -1,0 +1,98 @@
+package gangway.simulator.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import gangway.control.catalog.Catalog;
+import gangway.control.catalog.Replica;
+import gangway.control.catalog.Segment;
+import gangway.control.catalog.Shard;
+import gangway.plan.ResourceVector;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The model of a statement and of its planner. The statement's text encodes the model, so that an adopting coordinator
+ * gets it from the ticket.
+ *
+ * @param targetMask one bit for each shard that the statement touches or, without storage, for each worker
+ */
+record QueryModel(Kind kind, int targetMask, int threadCount, int durationMillis) {
+    static final long TABLE_ID = 1;
+
+    /** What a statement does. An insert adds one row to each of its shards. */
+    enum Kind {
+        COMPUTE,
+        SCAN,
+        INSERT,
+        COMPACT
+    }
+
+    /** The workers that read and write one shard in an attempt. */
+    record ShardAccess(int shard, List<Long> readWriteIds, List<Integer> readers, List<Integer> writers) {}
+
+    record Plan(ResourceVector vector, List<ShardAccess> accesses) {}
+
+    static QueryModel parseSql(String sql) {
+        String[] words = sql.split(" ", -1);
+        return new QueryModel(
+                Kind.valueOf(words[0]),
+                Integer.parseInt(words[1]),
+                Integer.parseInt(words[2]),
+                Integer.parseInt(words[3]));
+    }
+
+    String formatSql() {
+        return kind + " " + targetMask + " " + threadCount + " " + durationMillis;
+    }
+
+    boolean isWrite() {
+        return kind == Kind.INSERT || kind == Kind.COMPACT;
+    }
+
+    /** Returns a plan within the team's limit, or null if no worker can serve a part of the statement. */
+    @Nullable
+    Plan createPlan(Catalog catalog, String team) {
+        int[] threadsByWorker = new int[catalog.workers().size()];
+        int loweredCount = Math.min(
+                threadCount,
+                requireNonNull(catalog.teams().get(team)).settings().threadLimit());
+        List<ShardAccess> accesses = new ArrayList<>();
+        if (kind == Kind.COMPUTE) {
+            for (int workerIndex : catalog.getLiveWorkers()) {
+                threadsByWorker[workerIndex] = isTarget(workerIndex) ? loweredCount : 0;
+            }
+            return new Plan(ResourceVector.of(threadsByWorker), accesses);
+        }
+        List<Shard> shards = catalog.getTable(TABLE_ID).shards();
+        for (int shardIndex = 0; shardIndex < shards.size(); shardIndex++) {
+            if (!isTarget(shardIndex)) {
+                continue;
+            }
+            int[] readable = catalog.getReadableReplicas(TABLE_ID, shardIndex);
+            if (readable.length == 0) {
+                return null;
+            }
+            Shard shard = shards.get(shardIndex);
+            ShardAccess access = new ShardAccess(
+                    shardIndex,
+                    kind == Kind.INSERT ? List.of() : Lists.transform(shard.segments(), Segment::writeId),
+                    kind == Kind.INSERT ? List.of() : List.of(readable[durationMillis % readable.length]),
+                    shard.replicas().stream()
+                            .map(Replica::workerIndex)
+                            .filter(index ->
+                                    isWrite() && catalog.getWorker(index).isAlive())
+                            .toList());
+            Iterables.concat(access.readers(), access.writers())
+                    .forEach(workerIndex -> threadsByWorker[workerIndex] = loweredCount);
+            accesses.add(access);
+        }
+        return new Plan(ResourceVector.of(threadsByWorker), accesses);
+    }
+
+    private boolean isTarget(int index) {
+        return (targetMask >> index & 1) != 0;
+    }
+}

@@ -1,0 +1,59 @@
+package gangway.simulator.cluster;
+
+import gangway.control.state.CoordinatorRegistry;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The parameters of one run. Clusters and limits are tiny, so that nearly every grant contends with another.
+ *
+ * @param hasStorage whether queries read and write a table
+ * @param faultDurationMillis how long faults and new queries arrive
+ * @param messageFaultRate the probability of each enabled kind of message fault
+ */
+record Scenario(
+        int managerCount,
+        int coordinatorCount,
+        int workerCount,
+        int teamCount,
+        int threadCapacity,
+        boolean hasStorage,
+        long faultDurationMillis,
+        long maxOutageMillis,
+        double messageFaultRate,
+        Set<Fault> faults) {
+
+    static Scenario drawScenario(EventLoop loop) {
+        boolean isTimely = loop.drawBoolean(0.15);
+        Set<Fault> faults = EnumSet.noneOf(Fault.class);
+        for (Fault fault : Fault.values()) {
+            if (isTimely ? fault.preservesTimeBounds && loop.drawBoolean(0.8) : loop.drawBoolean(0.5)) {
+                faults.add(fault);
+            }
+        }
+        // Rare long outages outlast the replacement of a worker, and the retention of a coordinator's channel.
+        long maxOutageMillis = loop.drawBoolean(0.0005)
+                ? 2 * CoordinatorRegistry.RETENTION_MILLIS
+                : loop.drawBoolean(0.03) ? 120_000 : 13_000;
+        return new Scenario(
+                isTimely ? 3 : loop.drawElement(List.of(1, 3, 3, 3, 5)),
+                loop.random.nextInt(1, 4),
+                loop.random.nextInt(1, 6),
+                loop.random.nextInt(1, 4),
+                loop.random.nextInt(2, 7),
+                loop.drawBoolean(0.3),
+                loop.random.nextLong(3_000, 20_000),
+                maxOutageMillis,
+                loop.random.nextDouble(0.01, 0.25),
+                faults);
+    }
+
+    boolean isTimely() {
+        return managerCount > 1 && faults.stream().allMatch(fault -> fault.preservesTimeBounds);
+    }
+
+    double getRate(Fault messageFault) {
+        return faults.contains(messageFault) ? messageFaultRate : 0;
+    }
+}

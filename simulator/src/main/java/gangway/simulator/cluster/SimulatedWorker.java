@@ -1,0 +1,195 @@
+package gangway.simulator.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import gangway.control.catalog.FileId;
+import gangway.control.catalog.WorkerIdentity;
+import gangway.control.protocol.StorageManifest;
+import gangway.control.protocol.WorkerMessage;
+import gangway.control.ticket.WorkerGrant;
+import gangway.control.worker.StorageReconciler;
+import gangway.control.worker.WorkerController;
+import gangway.control.worker.WorkerEffect;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Hosts a {@link WorkerController}. Its threads take a while to exit after they are told to stop. */
+final class SimulatedWorker extends SimulatedNode implements StorageReconciler.FileStore {
+    private static final long MAX_TIMELY_STOP_MILLIS = 200;
+    private static final long MAX_STOP_MILLIS = 4_000;
+
+    /** The disk, which survives a crash. */
+    final Set<FileId> files = new LinkedHashSet<>();
+    /** The grants whose threads exist. */
+    final Map<Long, WorkerGrant> runningGrants = new LinkedHashMap<>();
+
+    private long storedClusterId;
+    private @Nullable Boot boot;
+
+    SimulatedWorker(Simulation simulation, String name) {
+        super(simulation, name);
+    }
+
+    @Override
+    void onStart() {
+        boot = new Boot();
+    }
+
+    @Override
+    void onCrash() {
+        runningGrants.clear();
+        if (loop.drawBoolean(0.5)) {
+            simulation.managers.forEach(manager -> manager.onConnectionLost(name));
+        }
+    }
+
+    @Override
+    void onTick() {
+        getBoot().performEffects(getBoot().controller.onTick(readClockMillis()));
+    }
+
+    @Override
+    void onMessage(SimulatedNode sender, Object message) {
+        getBoot().onMessage(sender.name, message);
+    }
+
+    int getTombstoneCount() {
+        return getBoot().controller.getTombstoneCount();
+    }
+
+    @Override
+    public Set<FileId> listFiles() {
+        return new LinkedHashSet<>(files);
+    }
+
+    @Override
+    public boolean copyFile(FileId file, String sourceAddress) {
+        SimulatedWorker source = (SimulatedWorker) simulation.network.getNode(sourceAddress);
+        boolean isCopied = canReach(source) && source.files.contains(file);
+        if (isCopied) {
+            files.add(file);
+            simulation.incrementCounter(Counter.COPIED_FILES);
+        }
+        return isCopied;
+    }
+
+    @Override
+    public void deleteFile(FileId file) {
+        simulation.storageChecker.onFileDeleted(this, file);
+        simulation.incrementCounter(Counter.DELETED_FILES);
+        files.remove(file);
+    }
+
+    private Boot getBoot() {
+        return requireNonNull(boot);
+    }
+
+    /** The state that a crash loses. */
+    private final class Boot {
+        // Two workers share a host.
+        final WorkerController controller = new WorkerController(
+                new WorkerIdentity(
+                        name,
+                        loop.random.nextLong(),
+                        name,
+                        "host-" + simulation.workers.indexOf(SimulatedWorker.this) / 2,
+                        simulation.scenario.threadCapacity(),
+                        1),
+                storedClusterId,
+                simulation.listManagerAddresses());
+        final StorageReconciler reconciler = new StorageReconciler(SimulatedWorker.this);
+        final Map<Long, TaskMessage.Start> starts = new HashMap<>();
+        final Map<Long, String> coordinatorAddresses = new HashMap<>();
+        final Set<Long> stoppedGrants = new HashSet<>();
+        final Set<Long> succeededGrants = new HashSet<>();
+
+        void onMessage(String sender, Object message) {
+            switch (message) {
+                case TaskMessage.Start start -> {
+                    starts.put(start.grant().grantIndex(), start);
+                    coordinatorAddresses.put(start.grant().grantIndex(), sender);
+                    List<WorkerEffect> effects = controller.requestStart(start.grant(), readClockMillis());
+                    if (!effects.isEmpty() && effects.getFirst() instanceof WorkerEffect.Send) {
+                        simulation.incrementCounter(Counter.FENCE_WAITS);
+                    }
+                    performEffects(effects);
+                }
+                case TaskMessage.Cancel(long grantIndex) -> {
+                    coordinatorAddresses.put(grantIndex, sender);
+                    performEffects(controller.cancelGrant(grantIndex));
+                }
+                default -> performEffects(controller.onMessage((WorkerMessage) message, readClockMillis()));
+            }
+        }
+
+        void performEffects(List<WorkerEffect> effects) {
+            for (WorkerEffect effect : effects) {
+                switch (effect) {
+                    case WorkerEffect.Send send ->
+                        simulation.network.sendMessage(SimulatedWorker.this, send.address(), send.message());
+                    case WorkerEffect.Registered registered -> storedClusterId = registered.clusterId();
+                    case WorkerEffect.RegistrationRefused(String reason) ->
+                        throw new PromiseViolation("progress", name + " was refused: " + reason);
+                    case WorkerEffect.StartGrant(WorkerGrant grant) ->
+                        startTask(requireNonNull(starts.get(grant.grantIndex())));
+                    case WorkerEffect.RejectGrant reject -> {
+                        simulation.incrementCounter(Counter.REJECTED_STARTS);
+                        if (controller.getViolationCount() > 0) {
+                            throw new PromiseViolation(
+                                    "P2",
+                                    name + " refused a start for lack of threads: "
+                                            + reject.error().message());
+                        }
+                    }
+                    case WorkerEffect.StopGrant stop -> {
+                        stoppedGrants.add(stop.grantIndex());
+                        scheduleTask(
+                                loop.drawDuration(
+                                        simulation.scenario.isTimely() ? MAX_TIMELY_STOP_MILLIS : MAX_STOP_MILLIS),
+                                () -> exitTask(stop.grantIndex()));
+                    }
+                    case WorkerEffect.ConfirmGrant(long grantIndex) ->
+                        simulation.network.sendMessage(
+                                SimulatedWorker.this,
+                                requireNonNull(coordinatorAddresses.get(grantIndex)),
+                                new TaskMessage.Confirm(grantIndex, succeededGrants.contains(grantIndex)));
+                    case WorkerEffect.ReconcileStorage(StorageManifest manifest) ->
+                        scheduleTask(
+                                loop.drawDuration(1_500),
+                                () -> performEffects(
+                                        controller.onStorageReconciled(reconciler.reconcileFiles(manifest))));
+                }
+            }
+        }
+
+        void startTask(TaskMessage.Start start) {
+            long grantIndex = start.grant().grantIndex();
+            runningGrants.put(grantIndex, start.grant());
+            simulation.ledgerChecker.onThreadsStarted(SimulatedWorker.this, start.grant());
+            scheduleTask(start.durationMillis(), () -> {
+                if (stoppedGrants.contains(grantIndex)) {
+                    return;
+                }
+                if (files.containsAll(start.readFiles())) {
+                    files.addAll(start.writtenFiles());
+                    succeededGrants.add(grantIndex);
+                } else {
+                    simulation.storageChecker.onReadFailed(SimulatedWorker.this, start);
+                    controller.requestReconciliation();
+                }
+                exitTask(grantIndex);
+            });
+        }
+
+        void exitTask(long grantIndex) {
+            runningGrants.remove(grantIndex);
+            performEffects(controller.onGrantExited(grantIndex));
+        }
+    }
+}

@@ -1,0 +1,165 @@
+package gangway.simulator.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import gangway.columnar.SqlError;
+import gangway.columnar.SqlState;
+import gangway.control.catalog.Catalog;
+import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.FileId;
+import gangway.control.catalog.Replica;
+import gangway.control.catalog.Segment;
+import gangway.control.catalog.Shard;
+import gangway.control.catalog.Worker;
+import gangway.control.ticket.Grant;
+import gangway.control.ticket.Ticket;
+import gangway.control.ticket.TicketState;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Checks P6: a confirmed write stays whole, a refused one stays invisible, and no needed file is deleted. */
+final class StorageChecker {
+    private record Commit(Grant grant, CatalogChange.AppendWrite write) {}
+
+    private final Simulation simulation;
+    private final Map<Long, Commit> commitsByWriteId = new LinkedHashMap<>();
+    private final Map<Long, Boolean> answersByWriteId = new HashMap<>();
+    private final Set<FileId> damagedFiles = new HashSet<>();
+    private long confirmedRowCount;
+
+    StorageChecker(Simulation simulation) {
+        this.simulation = simulation;
+    }
+
+    long getConfirmedRowCount() {
+        return confirmedRowCount;
+    }
+
+    void onCommitRequested(Grant grant, CatalogChange.AppendWrite write) {
+        commitsByWriteId.put(write.writeId(), new Commit(grant, write));
+    }
+
+    void onCommitAnswered(long writeId, @Nullable SqlError error) {
+        if (error == null) {
+            CatalogChange.AppendWrite write =
+                    requireNonNull(commitsByWriteId.get(writeId)).write();
+            confirmedRowCount += write.isCompaction() ? 0 : write.shards().size();
+            simulation.incrementCounter(write.isCompaction() ? Counter.COMPACTIONS : Counter.COMMITTED_WRITES);
+        }
+        if (error == null || error.state() != SqlState.TRANSACTION_RESOLUTION_UNKNOWN) {
+            answersByWriteId.put(writeId, error == null);
+        }
+    }
+
+    void checkFreshness(Catalog catalog, long minRowCount) {
+        if (minRowCount > 0 && catalog.getRowCount(QueryModel.TABLE_ID) < minRowCount) {
+            throw new PromiseViolation(
+                    "P6",
+                    "a query sees %s rows, but %s were confirmed before it"
+                            .formatted(catalog.getRowCount(QueryModel.TABLE_ID), minRowCount));
+        }
+    }
+
+    void onFileDamaged(FileId file) {
+        damagedFiles.add(file);
+    }
+
+    void onFileDeleted(SimulatedWorker worker, FileId file) {
+        Catalog catalog = simulation.getCatalog();
+        Shard shard = catalog.getShard(file.tableId(), file.shard());
+        boolean isCommitted = shard.segments().stream().anyMatch(segment -> segment.writeId() == file.writeId());
+        if (isCommitted
+                && shard.replicas().stream()
+                        .anyMatch(replica -> getNode(replica).equals(worker) && replica.hasWrite(file.writeId()))) {
+            throw new PromiseViolation(
+                    "P6", "%s deleted %s, which the catalog lists for it".formatted(worker.name, file));
+        }
+    }
+
+    void onReadFailed(SimulatedWorker worker, TaskMessage.Start start) {
+        for (FileId file : start.readFiles()) {
+            if (!worker.files.contains(file)
+                    && !damagedFiles.contains(file)
+                    && simulation.ledgerChecker.isLive(start.grant().grantIndex())) {
+                throw new PromiseViolation(
+                        "P6",
+                        "%s lacks %s, which live grant %s reads"
+                                .formatted(worker.name, file, start.grant().grantIndex()));
+            }
+        }
+    }
+
+    /** Returns why the disks do not yet hold exactly the committed files on the intended replicas, or null. */
+    @Nullable
+    String findPendingRepair() {
+        if (!simulation.scenario.hasStorage()) {
+            return null;
+        }
+        Catalog catalog = simulation.getCatalog();
+        long replicaCount =
+                Math.min(3, catalog.workers().stream().filter(Worker::isActive).count());
+        List<Shard> shards = catalog.getTable(QueryModel.TABLE_ID).shards();
+        long expectedFileCount = 0;
+        for (int shardIndex = 0; shardIndex < shards.size(); shardIndex++) {
+            Shard shard = shards.get(shardIndex);
+            for (Replica replica : shard.replicas()) {
+                if (shard.replicas().size() != replicaCount
+                        || !replica.isInSync()
+                        || !catalog.getWorker(replica.workerIndex()).isActive()) {
+                    return "shard " + shardIndex + " has replicas " + shard.replicas();
+                }
+                for (Segment segment : shard.segments()) {
+                    if (!getNode(replica)
+                            .files
+                            .contains(new FileId(QueryModel.TABLE_ID, shardIndex, segment.writeId()))) {
+                        return getNode(replica).name + " lacks write " + segment.writeId() + " of shard " + shardIndex;
+                    }
+                }
+                expectedFileCount += shard.segments().size();
+            }
+        }
+        long fileCount = simulation.workers.stream()
+                .mapToLong(worker -> worker.files.size())
+                .sum();
+        return fileCount == expectedFileCount ? null : (fileCount - expectedFileCount) + " unreferenced files remain";
+    }
+
+    void checkFinalState() {
+        if (!simulation.scenario.hasStorage()) {
+            return;
+        }
+        List<Shard> shards =
+                simulation.getCatalog().getTable(QueryModel.TABLE_ID).shards();
+        long[] expectedRowCounts = new long[shards.size()];
+        commitsByWriteId.forEach((writeId, commit) -> {
+            Ticket ticket = simulation.ticketChecker.getTicket(commit.grant().ticketId());
+            boolean isCommitted = ticket.state() == TicketState.SUCCEEDED
+                    && ticket.attempt() == commit.grant().attempt();
+            if (answersByWriteId.getOrDefault(writeId, isCommitted) != isCommitted) {
+                throw new PromiseViolation(
+                        "P6", "the answer to the commit of write %s contradicts %s".formatted(writeId, ticket));
+            }
+            if (isCommitted && !commit.write().isCompaction()) {
+                commit.write().shards().forEach(file -> expectedRowCounts[file.shard()] += file.rowCount());
+            }
+        });
+        long[] rowCounts = shards.stream().mapToLong(Shard::getRowCount).toArray();
+        if (!Arrays.equals(rowCounts, expectedRowCounts)) {
+            throw new PromiseViolation(
+                    "P6",
+                    "the shards have %s rows, but %s were committed"
+                            .formatted(Arrays.toString(rowCounts), Arrays.toString(expectedRowCounts)));
+        }
+    }
+
+    private SimulatedWorker getNode(Replica replica) {
+        return (SimulatedWorker) simulation.network.getNode(
+                simulation.getCatalog().getWorker(replica.workerIndex()).getAddress());
+    }
+}

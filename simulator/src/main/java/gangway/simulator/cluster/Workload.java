@@ -1,0 +1,130 @@
+package gangway.simulator.cluster;
+
+import gangway.columnar.DataType;
+import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.Team;
+import gangway.control.catalog.TeamOptions;
+import gangway.control.catalog.TeamSettings;
+import gangway.control.ticket.QueryRequest;
+import gangway.plan.catalog.ColumnDefinition;
+import gangway.plan.catalog.Distribution;
+import gangway.plan.catalog.QualifiedName;
+import gangway.plan.catalog.TableDefinition;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** The clients and the administrator: queries, repeated requests, lookups, cancels and changes of teams and workers. */
+final class Workload {
+    private static final int MAX_SHARD_COUNT = 4;
+
+    private final Simulation simulation;
+    private final EventLoop loop;
+    private final List<String> teams;
+    private final List<QueryRequest> requests = new ArrayList<>();
+    private boolean hasDrainedWorker;
+
+    Workload(Simulation simulation) {
+        this.simulation = simulation;
+        loop = simulation.loop;
+        teams = IntStream.range(0, simulation.scenario.teamCount())
+                .mapToObj(index -> "team-" + index)
+                .toList();
+    }
+
+    List<CatalogChange> createInitialChanges() {
+        List<CatalogChange> changes = new ArrayList<>();
+        teams.forEach(team -> changes.add(new CatalogChange.CreateTeam(team, drawTeamOptions(), false)));
+        if (simulation.scenario.hasStorage()) {
+            TableDefinition table = new TableDefinition(
+                    QueryModel.TABLE_ID,
+                    new QualifiedName("public", "items"),
+                    List.of(new ColumnDefinition(0, "id", DataType.BIGINT, false)),
+                    new Distribution.Hashed(List.of(0), loop.random.nextInt(1, MAX_SHARD_COUNT + 1)));
+            changes.add(new CatalogChange.CreateTable(table, teams.getFirst()));
+        }
+        return changes;
+    }
+
+    void runOperation() {
+        SimulatedCoordinator coordinator = loop.drawElement(simulation.coordinators);
+        if (!coordinator.isRunning()
+                || coordinator.getController().getCatalog().teams().isEmpty()) {
+            return;
+        }
+        QueryRequest earlier =
+                requests.isEmpty() ? null : requests.get(requests.size() - (int) loop.drawDuration(requests.size()));
+        Long earlierTicketId = earlier == null ? null : simulation.ticketChecker.findTicketId(earlier);
+        int percentile = loop.random.nextInt(100);
+        if (percentile < 70 || earlier == null) {
+            requests.add(drawRequest());
+            coordinator.submitQuery(requests.getLast());
+        } else if (percentile < 74) {
+            coordinator.submitQuery(earlier);
+        } else if (percentile < 80) {
+            coordinator.cancelLocalQuery();
+        } else if (percentile < 89) {
+            coordinator.commitChanges(List.of(new CatalogChange.AlterTeam(loop.drawElement(teams), drawTeamOptions())));
+        } else if (percentile < 92) {
+            coordinator.commitChanges(
+                    List.of(new CatalogChange.SetTeamPaused(loop.drawElement(teams), loop.drawBoolean(0.2))));
+        } else if (percentile < 93 && simulation.workers.size() > 3 && !hasDrainedWorker) {
+            hasDrainedWorker = true;
+            coordinator.commitChanges(
+                    List.of(new CatalogChange.DrainWorker(loop.drawElement(simulation.workers).name)));
+        } else if (percentile < 96 && earlierTicketId != null) {
+            simulation.ticketChecker.onCancelRequested(earlier);
+            coordinator.cancelTicket(earlierTicketId);
+        } else if (earlierTicketId != null) {
+            coordinator.readTicket(earlierTicketId);
+        }
+    }
+
+    void resumeTeams() {
+        for (Team team : simulation.getCatalog().teams().values()) {
+            if (team.isPaused()) {
+                simulation
+                        .coordinators
+                        .getFirst()
+                        .commitChanges(List.of(new CatalogChange.SetTeamPaused(team.name(), false)));
+            }
+        }
+    }
+
+    private QueryRequest drawRequest() {
+        QueryModel.Kind kind = !simulation.scenario.hasStorage()
+                ? QueryModel.Kind.COMPUTE
+                : loop.drawBoolean(0.15)
+                        ? QueryModel.Kind.COMPACT
+                        : loop.drawBoolean(0.5) ? QueryModel.Kind.SCAN : QueryModel.Kind.INSERT;
+        int targetCount = simulation.scenario.hasStorage() ? MAX_SHARD_COUNT : simulation.workers.size();
+        QueryModel model = new QueryModel(
+                kind,
+                loop.random.nextInt(1, 1 << targetCount),
+                (int) loop.drawDuration(simulation.scenario.threadCapacity() + 1),
+                (int) loop.drawDuration(loop.drawBoolean(0.15) ? 15_000 : 1_000));
+        return new QueryRequest(
+                loop.drawElement(teams),
+                "user",
+                "",
+                0,
+                "request-" + requests.size(),
+                model.formatSql(),
+                List.of(),
+                Collections.emptyList(),
+                Map.of(),
+                model.isWrite(),
+                loop.drawBoolean(0.5));
+    }
+
+    private TeamOptions drawTeamOptions() {
+        return new TeamOptions(
+                loop.random.nextInt(1, simulation.scenario.threadCapacity() + 1),
+                loop.random.nextDouble(0.5, 3),
+                loop.random.nextLong(2_000, 30_000),
+                loop.random.nextInt(4, 24),
+                loop.drawBoolean(0.25) ? TeamSettings.QueueOrder.BACKFILL : TeamSettings.QueueOrder.FIFO);
+    }
+}
