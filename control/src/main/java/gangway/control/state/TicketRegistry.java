@@ -260,6 +260,10 @@ public final class TicketRegistry {
         return !listTickets(ticket -> ticket.request.team().equals(teamName)).isEmpty();
     }
 
+    boolean hasOpenDeletion(long tableId) {
+        return ticketsByWriteId.values().stream().anyMatch(ticket -> ticket.request.deletedTableId() == tableId);
+    }
+
     List<Long> listOpenWriteIds() {
         return List.copyOf(ticketsByWriteId.keySet());
     }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param settings the session settings that differ from their defaults
  * @param isWrite whether each grant opens a write intent, so that the ticket succeeds only by a commit
  * @param isDetached whether the statement needs no client connection, as with HTTP
+ * @param deletedTableId the table from which the statement deletes or updates rows, or 0
  */
 public record QueryRequest(
         String team,
@@ -26,4 +27,13 @@ public record QueryRequest(
         List<@Nullable Object> parameterValues,
         Map<String, String> settings,
         boolean isWrite,
-        boolean isDetached) {}
+        boolean isDetached, long deletedTableId) {
+
+    public QueryRequest(String team, String userName, String applicationName, int backendPid, @Nullable String requestId, String sql, List<DataType> parameterTypes, List<@Nullable Object> parameterValues, Map<String, String> settings, boolean isWrite, boolean isDetached) {
+        this(team, userName, applicationName, backendPid, requestId, sql, parameterTypes, parameterValues, settings, isWrite, isDetached, 0);
+    }
+
+    public QueryRequest withDeletedTableId(long tableId) {
+        return new QueryRequest(team, userName, applicationName, backendPid, requestId, sql, parameterTypes, parameterValues, settings, isWrite, isDetached, tableId);
+    }
+}
