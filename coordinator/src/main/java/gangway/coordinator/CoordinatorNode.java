@@ -1,14 +1,18 @@
 package gangway.coordinator;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import com.google.common.io.Closer;
 import gangway.coordinator.activity.SessionDirectory;
 import gangway.coordinator.execution.QueryService;
+import gangway.coordinator.http.HttpApiServer;
 import gangway.coordinator.local.VirtualTables;
 import gangway.coordinator.pgcatalog.PostgresCatalog;
 import gangway.coordinator.pgwire.PostgresServer;
 import gangway.coordinator.security.Authenticator;
 import gangway.coordinator.session.SessionManager;
 import gangway.coordinator.state.CoordinatorServices;
+import gangway.coordinator.system.SystemTables;
 import gangway.planner.Planner;
 import gangway.rpc.RpcEndpoint;
 import gangway.rpc.node.Credentials;
@@ -34,8 +38,7 @@ public final class CoordinatorNode implements AutoCloseable {
         }
     }
 
-    private void startServices(NodeConfig config, int sqlPort, @SuppressWarnings("unused") int httpPort)
-            throws IOException {
+    private void startServices(NodeConfig config, int sqlPort, int httpPort) throws IOException {
         Planner planner = new Planner();
         resources.register(planner::close);
         CompletableFuture<Void> warmUp = CompletableFuture.runAsync(() -> PlannerWarmUp.planStatements(planner));
@@ -50,7 +53,8 @@ public final class CoordinatorNode implements AutoCloseable {
 
         Credentials credentials = config.credentials();
         Authenticator authenticator = new Authenticator(queries.getControlPlane(), credentials);
-        VirtualTables virtualTables = new VirtualTables(PostgresCatalog.createTables(directory));
+        VirtualTables virtualTables = new VirtualTables(ImmutableList.copyOf(
+                Iterables.concat(PostgresCatalog.createTables(directory), SystemTables.createTables(queries))));
         SessionManager sessions =
                 new SessionManager(new CoordinatorServices(queries, planner, virtualTables, authenticator), directory);
 
@@ -58,6 +62,7 @@ public final class CoordinatorNode implements AutoCloseable {
         queries.start(sessions::analyzeDetached);
         warmUp.join();
         sqlServer.start(sessions, authenticator, credentials == null ? null : credentials.sslContext());
+        resources.register(HttpApiServer.start(config, httpPort, queries, authenticator::authenticate)::close);
     }
 
     @Override

@@ -313,8 +313,11 @@ public final class ClusterStateMachine {
                                 .formatted(write.writeId(), commit.writeIds()));
             }
             // The compaction would make the client's commit conflict, so the background work yields.
-            if (change instanceof CatalogChange.AppendWrite write && write.isCompaction() && tickets.hasOpenDeletion(write.tableId())) {
-                throw new SqlException(SqlState.SERIALIZATION_FAILURE, "could not compact a table that an open transaction updates");
+            if (change instanceof CatalogChange.AppendWrite write
+                    && write.isCompaction()
+                    && tickets.hasOpenDeletion(write.tableId())) {
+                throw new SqlException(
+                        SqlState.SERIALIZATION_FAILURE, "could not compact a table that an open transaction updates");
             }
             if (change instanceof CatalogChange.DropTeam(String name) && tickets.hasTickets(name)) {
                 throw new SqlException(

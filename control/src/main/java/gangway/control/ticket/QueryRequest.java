@@ -27,13 +27,49 @@ public record QueryRequest(
         List<@Nullable Object> parameterValues,
         Map<String, String> settings,
         boolean isWrite,
-        boolean isDetached, long deletedTableId) {
+        boolean isDetached,
+        long deletedTableId) {
 
-    public QueryRequest(String team, String userName, String applicationName, int backendPid, @Nullable String requestId, String sql, List<DataType> parameterTypes, List<@Nullable Object> parameterValues, Map<String, String> settings, boolean isWrite, boolean isDetached) {
-        this(team, userName, applicationName, backendPid, requestId, sql, parameterTypes, parameterValues, settings, isWrite, isDetached, 0);
+    public QueryRequest(
+            String team,
+            String userName,
+            String applicationName,
+            int backendPid,
+            @Nullable String requestId,
+            String sql,
+            List<DataType> parameterTypes,
+            List<@Nullable Object> parameterValues,
+            Map<String, String> settings,
+            boolean isWrite,
+            boolean isDetached) {
+        this(
+                team,
+                userName,
+                applicationName,
+                backendPid,
+                requestId,
+                sql,
+                parameterTypes,
+                parameterValues,
+                settings,
+                isWrite,
+                isDetached,
+                0);
     }
 
     public QueryRequest withDeletedTableId(long tableId) {
-        return new QueryRequest(team, userName, applicationName, backendPid, requestId, sql, parameterTypes, parameterValues, settings, isWrite, isDetached, tableId);
+        return new QueryRequest(
+                team,
+                userName,
+                applicationName,
+                backendPid,
+                requestId,
+                sql,
+                parameterTypes,
+                parameterValues,
+                settings,
+                isWrite,
+                isDetached,
+                tableId);
     }
 }

@@ -2,9 +2,7 @@ package gangway.coordinator.system;
 
 import com.google.common.base.Ascii;
 import gangway.columnar.DataType;
-import gangway.columnar.SqlError;
 import gangway.columnar.ValueDomain;
-import gangway.control.ticket.QueueStatus;
 import gangway.control.ticket.Ticket;
 import gangway.control.ticket.TicketState;
 import gangway.coordinator.local.ScanRequest;
@@ -33,15 +31,21 @@ public final class TicketsTable {
                 .withColumn(
                         "position",
                         DataType.INTEGER,
-                        ticket -> ticket.queueStatus() == null ? null : ticket.queueStatus().position())
+                        ticket -> ticket.queueStatus() == null
+                                ? null
+                                : ticket.queueStatus().position())
                 .withColumn(
                         "blocked_reason",
                         DataType.TEXT,
-                        ticket -> ticket.queueStatus() == null ? null : ticket.queueStatus().blockedReason())
+                        ticket -> ticket.queueStatus() == null
+                                ? null
+                                : ticket.queueStatus().blockedReason())
                 .withColumn(
                         "blocked_by_ticket_id",
                         DataType.BIGINT,
-                        ticket -> ticket.queueStatus() == null ? null : convertZeroToNull(ticket.queueStatus().blockedByTicketId()))
+                        ticket -> ticket.queueStatus() == null
+                                ? null
+                                : convertZeroToNull(ticket.queueStatus().blockedByTicketId()))
                 .withColumn("admission_index", DataType.BIGINT, ticket -> convertZeroToNull(ticket.admissionIndex()))
                 .withColumn("attempt", DataType.INTEGER, Ticket::attempt)
                 .withColumn("coordinator", DataType.TEXT, Ticket::coordinator)
@@ -59,7 +63,9 @@ public final class TicketsTable {
                 .withColumn(
                         "error_sqlstate",
                         DataType.TEXT,
-                        ticket -> ticket.error() == null ? null : ticket.error().state().getCode())
+                        ticket -> ticket.error() == null
+                                ? null
+                                : ticket.error().state().getCode())
                 .withColumn(
                         "error_message",
                         DataType.TEXT,
