@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import gangway.columnar.BatchBuilder;
 import gangway.columnar.DataType;
-import gangway.columnar.SqlException;
 import gangway.engine.aggregate.AggregationLayout;
 import gangway.engine.aggregate.PartialAggregation;
 import gangway.engine.aggregate.SharedAggregation;
@@ -25,6 +24,7 @@ import gangway.engine.pipeline.RangeReader;
 import gangway.engine.pipeline.Step;
 import gangway.engine.sort.SharedSort;
 import gangway.engine.vector.Columns;
+import gangway.engine.window.SharedWindow;
 import gangway.expression.Expression;
 import gangway.expression.Expressions;
 import gangway.expression.evaluation.Evaluator;
@@ -82,7 +82,11 @@ final class StepPlanner {
             case PlanNode.Join join -> addJoin(join, filters, consumer);
             case PlanNode.Aggregate aggregate -> addAggregate(aggregate, filters, consumer);
             case PlanNode.UnionAll union -> union.inputs().forEach(input -> addNode(input, filters, consumer));
-            case PlanNode.Window _ -> throw SqlException.createUnsupported("a window function");
+            case PlanNode.Window window -> {
+                SharedWindow sharedWindow = new SharedWindow(window, resources);
+                addNode(window.input(), List.of(), _ -> sharedWindow.createCollector());
+                steps.add(_ -> sharedWindow.startOutput(consumer));
+            }
             case PlanNode.Sort sort -> addSort(sort.input(), sort.keys(), SharedSort.NO_LIMIT, consumer);
             case PlanNode.TopN topN -> addSort(topN.input(), topN.keys(), topN.rowCount(), consumer);
             case PlanNode.Limit limit -> {

@@ -1,8 +1,9 @@
 package gangway.engine.accumulator;
 
 import gangway.columnar.DataType;
-import gangway.columnar.SqlException;
+import gangway.columnar.Interval;
 import gangway.columnar.TypeKind;
+import gangway.expression.value.Intervals;
 import gangway.plan.node.AggregateCall;
 
 /** Chooses the accumulator of a call. {@code DISTINCT}, {@code FILTER} and {@code ORDER BY} are left to the caller. */
@@ -53,7 +54,7 @@ public final class Accumulators {
             case NUMERIC ->
                 type.hasFixedScale() ? new ExactSumAccumulator(type) : ExactSumAccumulator.createBoxedSum(type);
             case DOUBLE -> new FloatSumAccumulator(type);
-            case OBJECT -> throw SqlException.createUnsupported("sum of intervals");
+            case OBJECT -> new FoldAccumulator(type, (left, right) -> Intervals.add((Interval) left, (Interval) right));
             case TEXT -> throw new IllegalArgumentException("sum cannot have type " + type);
         };
     }

@@ -1,6 +1,7 @@
 package gangway.engine.accumulator;
 
-import gangway.columnar.SqlException;
+import gangway.columnar.Interval;
+import gangway.expression.value.Intervals;
 import gangway.expression.value.Numerics;
 import gangway.plan.node.AggregateCall;
 import java.math.BigDecimal;
@@ -20,7 +21,7 @@ final class AverageAccumulator extends CompositeAccumulator {
             case BigDecimal sum -> Numerics.divide(sum, BigDecimal.valueOf(count));
             // PostgreSQL's avg starts from 0.0, so unlike its sum it never gives -0.0.
             case Double sum -> (sum + 0.0) / count;
-            default -> throw SqlException.createUnsupported("avg of intervals");
+            case Object sum -> Intervals.divide((Interval) sum, (double) count);
         };
     }
 }

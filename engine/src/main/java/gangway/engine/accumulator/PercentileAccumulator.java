@@ -11,6 +11,7 @@ import gangway.columnar.SqlState;
 import gangway.columnar.Values;
 import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
+import gangway.expression.value.Intervals;
 import org.jspecify.annotations.Nullable;
 
 /** Computes {@code percentile_cont} or {@code percentile_disc} from sorted rows of (value, fraction, group size). */
@@ -66,8 +67,9 @@ final class PercentileAccumulator extends ObjectStateAccumulator<PercentileAccum
     }
 
     private static Object interpolateValues(Object lower, Object upper, double proportion) {
-        if (lower instanceof Interval) {
-            throw SqlException.createUnsupported("percentile_cont of intervals");
+        if (lower instanceof Interval interval) {
+            return Intervals.add(
+                    interval, Intervals.multiply(Intervals.subtract((Interval) upper, interval), proportion));
         }
         return (Double) lower + proportion * ((Double) upper - (Double) lower);
     }

@@ -1,0 +1,173 @@
+package gangway.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import gangway.columnar.DataType;
+import gangway.columnar.KeyHash;
+import gangway.expression.AggregateFunction;
+import gangway.plan.node.AggregateCall;
+import gangway.plan.node.PlanNode;
+import gangway.plan.node.SortKey;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class AggregationTest {
+    private static final AggregateCall COUNT_ROWS =
+            new AggregateCall(AggregateFunction.COUNT, List.of(), List.of(), DataType.BIGINT);
+
+    static IntStream generateSeeds() {
+        return IntStream.range(0, 120);
+    }
+
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("generateSeeds")
+    void matchesReferenceOnRandomInput(int seed) {
+        Random random = new Random(KeyHash.hashLong(seed));
+        TestHost host = new TestHost(TestRows.drawElement(random, List.of(TestHost.Mode.values())));
+        List<List<Object>> rows = TestRows.drawRows(
+                random,
+                TestRows.TYPES,
+                TestRows.drawElement(random, List.of(0, 1, 30, 300, 300, 5000)),
+                TestRows.drawElement(random, List.of(2, 12, 5000)));
+        List<Integer> keys =
+                random.ints(random.nextInt(5), 0, TestRows.TYPES.size()).boxed().toList();
+        List<AggregateCall> calls = new ArrayList<>(Stream.generate(() -> ReferenceAggregates.drawCall(random))
+                .limit(random.nextInt(5))
+                .toList());
+        PlanNode input = host.addTable(TestRows.TYPES, rows);
+        TestRows.assertSameRowsInAnyOrder(
+                host.runPlan(createTwoSteps(input, keys, calls)), computeExpected(rows, keys, calls));
+
+        int column = random.nextInt(TestRows.TYPES.size());
+        DataType type = TestRows.TYPES.get(column);
+        if (random.nextBoolean()) {
+            List<SortKey> order = List.of(new SortKey(column, random.nextBoolean(), random.nextBoolean()));
+            calls.add(new AggregateCall(
+                    AggregateFunction.COUNT,
+                    List.of(column),
+                    List.of(type),
+                    true,
+                    ReferenceAggregates.BOOLEAN_COLUMN,
+                    List.of(),
+                    DataType.BIGINT));
+            calls.add(new AggregateCall(
+                    AggregateFunction.ARRAY_AGG,
+                    List.of(column),
+                    List.of(type),
+                    random.nextBoolean(),
+                    AggregateCall.NO_FILTER,
+                    order,
+                    DataType.ofArray(type)));
+        }
+        TestRows.assertSameRowsInAnyOrder(
+                host.runPlan(createSingleStep(input, keys, calls)), computeExpected(rows, keys, calls));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aggregatesManyGroups(TestHost.Mode mode) {
+        int groupCount = 60_000;
+        TestHost host = new TestHost(mode);
+        PlanNode input = host.addTable(
+                List.of(DataType.BIGINT, DataType.TEXT),
+                TestRows.createRows(2 * groupCount, index -> List.of(index % groupCount, "name" + index % groupCount)));
+        List<List<Object>> expected = TestRows.createRows(groupCount, index -> List.of(index, "name" + index, 2L));
+
+        TestRows.assertSameRowsInAnyOrder(
+                host.runPlan(createTwoSteps(input, List.of(0, 1), List.of(COUNT_ROWS))), expected);
+        host.assertSpilledOnlyWithoutMemory();
+    }
+
+    @Test
+    void partitionsAgainWhenOnePartitionExceedsMemory() {
+        int groupCount = 100_000;
+        String padding = "x".repeat(300);
+        TestHost host = new TestHost(TestHost.Mode.THREE_DRIVERS_SPILLING);
+        host.memory.hardLimit = 8 << 20;
+        PlanNode input = host.addTable(
+                List.of(DataType.TEXT),
+                TestRows.createRows(groupCount + groupCount / 2, index -> List.of(index % groupCount + padding)));
+        PlanNode counts = createSingleStep(input, List.of(0), List.of(COUNT_ROWS));
+
+        TestRows.assertSameRowsInAnyOrder(
+                host.runPlan(createSingleStep(counts, List.of(1), List.of(COUNT_ROWS))),
+                List.of(List.of(1L, 50_000L), List.of(2L, 50_000L)));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void computesHolisticAggregatesOfOneLargeGroup(TestHost.Mode mode) {
+        TestHost host = new TestHost(mode);
+        PlanNode input = host.addTable(
+                List.of(DataType.BIGINT, DataType.DOUBLE),
+                TestRows.createRows(100_000, index -> List.of(index * 7 % 50_000, 0.5)));
+        List<AggregateCall> calls = List.of(
+                new AggregateCall(
+                        AggregateFunction.COUNT,
+                        List.of(0),
+                        List.of(DataType.BIGINT),
+                        true,
+                        AggregateCall.NO_FILTER,
+                        List.of(),
+                        DataType.BIGINT),
+                new AggregateCall(
+                        AggregateFunction.PERCENTILE_DISC,
+                        List.of(0, 1),
+                        input.getOutputTypes(),
+                        false,
+                        AggregateCall.NO_FILTER,
+                        List.of(new SortKey(0, false, false)),
+                        DataType.BIGINT));
+
+        assertThat(host.runPlan(createSingleStep(input, List.of(1), calls)))
+                .containsExactly(List.of(0.5, 50_000L, 24_999L));
+        host.assertSpilledOnlyWithoutMemory();
+    }
+
+    @Test
+    void keepsTheFormOfEachGroupsOwnKey() {
+        TestHost host = new TestHost(TestHost.Mode.ONE_DRIVER);
+        List<List<Object>> rows =
+                List.of(List.of(1L, new BigDecimal("1.0"), 0.0), List.of(2L, new BigDecimal("1.00"), -0.0));
+        PlanNode input = host.addTable(List.of(DataType.INTEGER, DataType.NUMERIC, DataType.DOUBLE), rows);
+
+        assertThat(host.runPlan(createSingleStep(input, List.of(0, 1, 2), List.of())))
+                .isEqualTo(rows);
+    }
+
+    static PlanNode createSingleStep(PlanNode input, List<Integer> keys, List<AggregateCall> calls) {
+        return new PlanNode.Aggregate(input, PlanNode.Aggregate.Step.SINGLE, keys, calls);
+    }
+
+    static PlanNode createTwoSteps(PlanNode input, List<Integer> keys, List<AggregateCall> calls) {
+        return new PlanNode.Aggregate(
+                new PlanNode.Aggregate(input, PlanNode.Aggregate.Step.PARTIAL, keys, calls),
+                PlanNode.Aggregate.Step.FINAL,
+                IntStream.range(0, keys.size()).boxed().toList(),
+                calls.stream()
+                        .map(call ->
+                                new AggregateCall(call.function(), List.of(), call.argumentTypes(), call.resultType()))
+                        .toList());
+    }
+
+    private static List<List<Object>> computeExpected(
+            List<List<Object>> rows, List<Integer> keys, List<AggregateCall> calls) {
+        Map<List<Object>, List<List<Object>>> groups =
+                keys.isEmpty() ? Map.of(List.of(), rows) : TestRows.groupRows(rows, keys);
+        return groups.entrySet().stream()
+                .map(group -> TestRows.concatenateRows(
+                        group.getKey(),
+                        Lists.transform(calls, call -> ReferenceAggregates.computeResult(call, group.getValue()))))
+                .toList();
+    }
+}

@@ -1,0 +1,215 @@
+package gangway.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.ImmutableList;
+import gangway.columnar.DataType;
+import gangway.columnar.KeyHash;
+import gangway.columnar.Values;
+import gangway.expression.ComparisonOperator;
+import gangway.expression.Expression;
+import gangway.plan.node.JoinKey;
+import gangway.plan.node.JoinType;
+import gangway.plan.node.PlanNode;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class JoinTest {
+    private static final ImmutableList<DataType> PAIR_TYPES = ImmutableList.of(DataType.BIGINT, DataType.BIGINT);
+    private static final ImmutableList<JoinKey> FIRST_COLUMNS = ImmutableList.of(new JoinKey(0, 0, false));
+
+    static IntStream generateSeeds() {
+        return IntStream.range(0, 400);
+    }
+
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("generateSeeds")
+    void matchesNestedLoopsOnRandomInput(int seed) {
+        Random random = new Random(KeyHash.hashLong(seed));
+        JoinType type = TestRows.drawElement(random, List.of(JoinType.values()));
+        int keyCount = random.nextInt(3) + (type == JoinType.NULL_AWARE_MARK ? 1 : 0);
+        List<DataType> types = new ArrayList<>();
+        List<JoinKey> keys = new ArrayList<>();
+        for (int index = 0; index < keyCount; index++) {
+            types.add(random.nextBoolean() ? DataType.INTEGER : TestRows.drawElement(random, TestRows.TYPES));
+            boolean isNullAware = type == JoinType.NULL_AWARE_MARK && index == keyCount - 1;
+            keys.add(new JoinKey(index, index, !isNullAware && random.nextInt(4) == 0));
+        }
+        types.addAll(List.of(TestRows.drawElement(random, TestRows.TYPES), DataType.TEXT, DataType.INTEGER));
+        int distinctCount = TestRows.drawElement(random, List.of(3, 20, 400));
+        List<Integer> rowCounts = List.of(0, 1, 8, 40, keyCount == 0 ? 70 : 200);
+        List<List<Object>> probe =
+                TestRows.drawRows(random, types, TestRows.drawElement(random, rowCounts), distinctCount);
+        List<List<Object>> build =
+                TestRows.drawRows(random, types, TestRows.drawElement(random, rowCounts), distinctCount);
+        TestHost host = new TestHost(random.nextBoolean() ? TestHost.Mode.ONE_DRIVER : TestHost.Mode.THREE_DRIVERS);
+        PlanNode.Join join =
+                createJoin(type, host.addTable(types, probe), host.addTable(types, build), keys, random.nextBoolean());
+
+        TestRows.assertSameRowsInAnyOrder(host.runPlan(join), computeExpected(join, probe, build));
+    }
+
+    /** Most build rows have one key, so that their partition is joined in several chunks. */
+    @ParameterizedTest
+    @EnumSource
+    void givesTheSameRowsWhenASkewedBuildSideSpills(JoinType type) {
+        List<List<Object>> build = TestRows.createRows(
+                50_000,
+                index -> TestRows.createRow(index == 49_000 ? null : (Object) (index % 10 == 0 ? index : 7), index));
+        List<List<Object>> probe = TestRows.createRows(
+                3000, index -> TestRows.createRow(index == 5 ? null : (Object) index, index * 7001 % 60_000));
+        for (boolean hasResidual : new boolean[] {false, true}) {
+            List<List<List<Object>>> results = new ArrayList<>();
+            for (TestHost.Mode mode : List.of(TestHost.Mode.THREE_DRIVERS_SPILLING, TestHost.Mode.ONE_DRIVER)) {
+                TestHost host = new TestHost(mode);
+                results.add(host.runPlan(createJoin(
+                        type,
+                        host.addTable(PAIR_TYPES, probe),
+                        host.addTable(PAIR_TYPES, build),
+                        FIRST_COLUMNS,
+                        hasResidual)));
+                host.assertSpilledOnlyWithoutMemory();
+            }
+            TestRows.assertSameRowsInAnyOrder(results.getFirst(), results.getLast());
+        }
+    }
+
+    @Test
+    void partitionsAgainWhenOnePartitionExceedsMemory() {
+        TestHost host = new TestHost(TestHost.Mode.THREE_DRIVERS_SPILLING);
+        host.memory.hardLimit = 8 << 20;
+        PlanNode numbers = host.addTable(List.of(DataType.BIGINT), TestRows.createRows(1500, List::of));
+        PlanNode build = createJoin(JoinType.INNER, numbers, numbers, List.of(), false);
+        PlanNode probe = host.addTable(PAIR_TYPES, TestRows.createRows(2000, index -> List.of(index, index / 2)));
+        List<JoinKey> keys = List.of(new JoinKey(0, 0, false), new JoinKey(1, 1, false));
+
+        TestRows.assertSameRowsInAnyOrder(
+                host.runPlan(createJoin(JoinType.INNER, probe, build, keys, false)),
+                TestRows.createRows(1500, index -> List.of(index, index / 2, index, index / 2)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3, 500})
+    void readsOnlyTheProbeRowsInTheDomainOfTheBuildKeys(int buildRowCount) {
+        TestHost host = new TestHost(TestHost.Mode.ONE_DRIVER);
+        PlanNode probe = host.addTable(PAIR_TYPES, TestRows.createRows(5000, index -> List.of(index, 0L)));
+        PlanNode build =
+                host.addTable(PAIR_TYPES, TestRows.createRows(buildRowCount, index -> List.of(index + 100, 1L)));
+        PlanNode groupedProbe = AggregationTest.createSingleStep(probe, List.of(0, 1), List.of());
+
+        assertThat(host.runPlan(createJoin(JoinType.INNER, groupedProbe, build, FIRST_COLUMNS, false)))
+                .hasSize(buildRowCount);
+        assertThat(host.readRowCount).hasValue(2L * buildRowCount);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void keepsTheResultWhenARuntimeFilterPassesThroughAJoin(JoinType lowerType) {
+        Random random = new Random(1);
+        List<DataType> types = List.of(DataType.INTEGER, DataType.INTEGER);
+        List<List<Object>> probe = TestRows.drawRows(random, types, 40, 30);
+        List<List<Object>> build = TestRows.drawRows(random, types, 40, 30);
+        List<List<Object>> upperBuild = TestRows.drawRows(random, types, 15, 30);
+        TestHost host = new TestHost(TestHost.Mode.THREE_DRIVERS);
+        PlanNode.Join lower =
+                createJoin(lowerType, host.addTable(types, probe), host.addTable(types, build), FIRST_COLUMNS, false);
+        for (int column = 0; column < lower.outputColumns().size() - (lowerType.hasMark() ? 1 : 0); column++) {
+            PlanNode.Join upper = createJoin(
+                    JoinType.RIGHT,
+                    lower,
+                    host.addTable(types, upperBuild),
+                    List.of(new JoinKey(column, 0, false)),
+                    false);
+
+            TestRows.assertSameRowsInAnyOrder(
+                    host.runPlan(upper), computeExpected(upper, computeExpected(lower, probe, build), upperBuild));
+        }
+    }
+
+    /** The residual, if any, is that the probe row's last column is less than the build row's. */
+    private static PlanNode.Join createJoin(
+            JoinType type, PlanNode probe, PlanNode build, List<JoinKey> keys, boolean hasResidual) {
+        int probeWidth = probe.getOutputTypes().size();
+        int width = probeWidth + build.getOutputTypes().size();
+        IntStream outputColumns = switch (type) {
+            case INNER, LEFT, RIGHT, FULL -> IntStream.range(0, width);
+            case SEMI, ANTI -> IntStream.range(0, probeWidth);
+            case RIGHT_SEMI, RIGHT_ANTI -> IntStream.range(probeWidth, width);
+            case MARK, NULL_AWARE_MARK -> IntStream.concat(IntStream.range(0, probeWidth), IntStream.of(width));
+        };
+        DataType lastType = build.getOutputTypes().getLast();
+        Expression residual = new Expression.Comparison(
+                ComparisonOperator.LESS,
+                new Expression.ColumnReference(probeWidth - 1, lastType),
+                new Expression.ColumnReference(width - 1, lastType));
+        return new PlanNode.Join(
+                type,
+                probe,
+                build,
+                keys,
+                hasResidual ? residual : null,
+                outputColumns.boxed().toList());
+    }
+
+    private static List<List<Object>> computeExpected(
+            PlanNode.Join join, List<List<Object>> probe, List<List<Object>> build) {
+        JoinType type = join.type();
+        List<Object> probePadding =
+                Collections.nCopies(join.probe().getOutputTypes().size(), null);
+        List<Object> buildPadding =
+                Collections.nCopies(join.build().getOutputTypes().size(), null);
+        List<List<Object>> rows = new ArrayList<>();
+        for (List<Object> probeRow : probe) {
+            List<List<Object>> matches = build.stream()
+                    .filter(buildRow -> isMatch(join, join.keys(), probeRow, buildRow))
+                    .toList();
+            if (List.of(JoinType.INNER, JoinType.LEFT, JoinType.RIGHT, JoinType.FULL)
+                    .contains(type)) {
+                matches.forEach(buildRow -> rows.add(TestRows.concatenateRows(probeRow, buildRow)));
+            }
+            if (type.hasMark() || (matches.isEmpty() ? type.emitsUnmatchedProbeRows() : type == JoinType.SEMI)) {
+                boolean isUnknown = type == JoinType.NULL_AWARE_MARK
+                        && matches.isEmpty()
+                        && build.stream().anyMatch(buildRow -> isUnknown(join, probeRow, buildRow));
+                rows.add(TestRows.concatenateRows(probeRow, buildPadding));
+                rows.getLast().add(isUnknown ? null : (Object) !matches.isEmpty());
+            }
+        }
+        for (List<Object> buildRow : build) {
+            boolean isMatched = probe.stream().anyMatch(probeRow -> isMatch(join, join.keys(), probeRow, buildRow));
+            if (isMatched ? type == JoinType.RIGHT_SEMI : type.emitsUnmatchedBuildRows()) {
+                rows.add(TestRows.concatenateRows(probePadding, buildRow));
+            }
+        }
+        return rows.stream()
+                .map(row -> join.outputColumns().stream().map(row::get).toList())
+                .toList();
+    }
+
+    private static boolean isUnknown(PlanNode.Join join, List<Object> probeRow, List<Object> buildRow) {
+        JoinKey lastKey = join.keys().getLast();
+        return (probeRow.get(lastKey.probeColumn()) == null || buildRow.get(lastKey.buildColumn()) == null)
+                && isMatch(join, join.keys().subList(0, join.keys().size() - 1), probeRow, buildRow);
+    }
+
+    private static boolean isMatch(
+            PlanNode.Join join, List<JoinKey> keys, List<Object> probeRow, List<Object> buildRow) {
+        for (JoinKey key : keys) {
+            Object value = probeRow.get(key.probeColumn());
+            if ((value == null && !key.nullsEqual())
+                    || Values.compareValues(value, buildRow.get(key.buildColumn())) != 0) {
+                return false;
+            }
+        }
+        return join.residual() == null
+                || (buildRow.getLast() != null && Values.compareValues(probeRow.getLast(), buildRow.getLast()) < 0);
+    }
+}

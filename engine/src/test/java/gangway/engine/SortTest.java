@@ -1,0 +1,73 @@
+package gangway.engine;
+
+import gangway.columnar.DataType;
+import gangway.columnar.KeyHash;
+import gangway.expression.Expression;
+import gangway.plan.node.PlanNode;
+import gangway.plan.node.SortKey;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class SortTest {
+    static IntStream generateSeeds() {
+        return IntStream.range(0, 80);
+    }
+
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("generateSeeds")
+    void matchesAStableSortOnRandomInput(int seed) {
+        Random random = new Random(KeyHash.hashLong(seed));
+        TestHost host = new TestHost(TestHost.Mode.ONE_DRIVER_SPILLING);
+        List<List<Object>> rows = TestRows.drawRows(
+                random,
+                TestRows.TYPES,
+                TestRows.drawElement(random, List.of(0, 1, 20, 500, 4000)),
+                TestRows.drawElement(random, List.of(4, 40, 5000)));
+        List<SortKey> keys = TestRows.drawSortKeys(random, 1 + random.nextInt(3), TestRows.TYPES.size());
+        List<List<Object>> expected =
+                rows.stream().sorted(TestRows.createComparator(keys)).toList();
+        PlanNode input = host.addTable(TestRows.TYPES, rows);
+        int rowLimit = TestRows.drawElement(random, List.of(1, 10, 700));
+
+        TestRows.assertSameRows(host.runPlan(new PlanNode.Sort(input, keys)), expected);
+        TestRows.assertSameRows(
+                host.runPlan(new PlanNode.TopN(input, keys, rowLimit)),
+                expected.stream().limit(rowLimit).toList());
+    }
+
+    /** Without memory this makes more runs than one merge takes. */
+    @ParameterizedTest
+    @EnumSource
+    void sortsALargeInput(TestHost.Mode mode) {
+        int rowCount = 100_000;
+        String padding = "x".repeat(300);
+        TestHost host = new TestHost(mode);
+        PlanNode input = host.addTable(
+                List.of(DataType.BIGINT, DataType.TEXT),
+                TestRows.createRows(rowCount, index -> List.of(index * 7919 % rowCount, index + padding)));
+        PlanNode sort = new PlanNode.Sort(input, List.of(new SortKey(0, false, false)));
+
+        TestRows.assertSameRows(
+                host.runPlan(new PlanNode.Project(
+                        new PlanNode.Limit(sort, 5, PlanNode.Limit.UNLIMITED),
+                        List.of(new Expression.ColumnReference(0, DataType.BIGINT)))),
+                TestRows.createRows(rowCount - 5, index -> List.of(index + 5)));
+        host.assertSpilledOnlyWithoutMemory();
+    }
+
+    @Test
+    void keepsTheFirstRowsOfAllDrivers() {
+        TestHost host = new TestHost(TestHost.Mode.THREE_DRIVERS);
+        PlanNode input = host.addTable(
+                List.of(DataType.BIGINT), TestRows.createRows(50_000, index -> List.of(index * 7919 % 50_000)));
+
+        TestRows.assertSameRows(
+                host.runPlan(new PlanNode.TopN(input, List.of(new SortKey(0, true, false)), 2500)),
+                TestRows.createRows(2500, index -> List.of(49_999 - index)));
+    }
+}

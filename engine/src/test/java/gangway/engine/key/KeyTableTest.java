@@ -1,0 +1,63 @@
+package gangway.engine.key;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gangway.columnar.Batch;
+import gangway.columnar.DataType;
+import gangway.columnar.KeyHash;
+import gangway.columnar.Vector;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class KeyTableTest {
+    static IntStream generateSeeds() {
+        return IntStream.range(0, 60);
+    }
+
+    /** The ranges drift and jump, so that the table passes through array, narrow-hash and multi-word layouts. */
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("generateSeeds")
+    void keepsIdsAcrossLayoutChanges(int seed) {
+        Random random = new Random(KeyHash.hashLong(seed));
+        List<DataType> types = Collections.nCopies(1 + random.nextInt(4), DataType.BIGINT);
+        long origin = new long[] {0, Long.MAX_VALUE - 500, Long.MIN_VALUE + 500, 1 << 20}[random.nextInt(4)];
+        int maxBitCount = new int[] {3, 12, 63}[random.nextInt(3)];
+        long drift = random.nextInt(-40, 40);
+        KeyTable table = new KeyTable(types);
+        Map<List<Long>, Integer> expectedIds = new LinkedHashMap<>();
+        int batchCount = 30;
+        for (int batchIndex = 1; batchIndex <= batchCount; batchIndex++) {
+            long base = origin + drift * batchIndex;
+            long span = 1L << random.nextInt(1 + (maxBitCount - 1) * batchIndex / batchCount);
+            boolean hasNulls = random.nextInt(10) == 0;
+            Supplier<Long> values =
+                    () -> hasNulls && random.nextInt(5) == 0 ? null : Long.valueOf(base + random.nextLong(-span, span));
+            List<List<Long>> keys = Stream.generate(
+                            () -> Stream.generate(values).limit(types.size()).toList())
+                    .limit(1 + random.nextInt(200))
+                    .toList();
+            Vector[] columns = Batch.fromRows(types, keys).columns();
+            int[] ids = new int[keys.size()];
+            if (batchIndex < batchCount) {
+                keys.forEach(key -> expectedIds.putIfAbsent(key, expectedIds.size()));
+                table.insertKeys(columns, ids.length, ids);
+            } else {
+                table.createFinder().findKeys(columns, ids.length, ids);
+            }
+            assertThat(ids)
+                    .isEqualTo(keys.stream()
+                            .mapToInt(key -> expectedIds.getOrDefault(key, -1))
+                            .toArray());
+        }
+        Batch storedKeys = new Batch(table.getKeyCount(), table.getKeys(0, table.getKeyCount()));
+        assertThat(storedKeys.toRows(types)).isEqualTo(List.copyOf(expectedIds.keySet()));
+    }
+}
