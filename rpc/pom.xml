@@ -8,7 +8,7 @@
   </parent>
 
   <artifactId>gangway-rpc</artifactId>
-  <description>Typed messages between nodes, and the client of the manager group.</description>
+  <description>Typed messages between nodes, and the options that all nodes share.</description>
 
   <dependencies>
     <dependency>

@@ -16,10 +16,10 @@ import picocli.CommandLine.ScopeType;
         versionProvider = GangwayMain.class,
         scope = ScopeType.INHERIT,
         sortOptions = false,
-        subcommands = {DemoCommand.class, ClusterCommand.class})
+        subcommands = {DemoCommand.class, ClusterCommand.class, RecoverCommand.class})
 public final class GangwayMain implements IVersionProvider {
     public static void main(String[] arguments) {
-        CommandLine commandLine = NodeCommand.configureErrorReporting(new CommandLine(new GangwayMain()));
+        CommandLine commandLine = NodeCommand.configureCommandLine(new CommandLine(new GangwayMain()));
         commandLine
                 .getCommandSpec()
                 .usageMessage()

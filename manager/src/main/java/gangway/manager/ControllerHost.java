@@ -6,9 +6,10 @@ import gangway.control.protocol.LogEntry;
 import gangway.control.protocol.ManagerMessage;
 import gangway.control.state.ClusterSnapshot;
 import gangway.manager.raft.RaftHost;
-import gangway.manager.raft.RaftMessage;
+import gangway.manager.raft.RaftPacket;
 import gangway.rpc.RpcEndpoint;
 import gangway.rpc.codec.Codec;
+import gangway.rpc.node.StartupException;
 import gangway.transport.NodeAddress;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -50,8 +51,8 @@ final class ControllerHost implements RaftHost {
         return entry == null ? null : ENTRY_CODEC.encode(entry);
     }
 
-    /** Captures the current state. The supplier encodes it, and may run on any thread. */
-    Supplier<byte[]> captureState() {
+    @Override
+    public Supplier<byte[]> captureState() {
         ClusterSnapshot snapshot = controller.createSnapshot();
         return () -> SNAPSHOT_CODEC.encode(snapshot);
     }
@@ -67,8 +68,8 @@ final class ControllerHost implements RaftHost {
     }
 
     @Override
-    public void sendMessage(int member, RaftMessage message) {
-        peers.sendMessage(member, message);
+    public void sendPacket(int member, RaftPacket packet) {
+        peers.sendPacket(member, packet);
     }
 
     @Override
@@ -83,7 +84,7 @@ final class ControllerHost implements RaftHost {
 
     @Override
     public void onGroupReplaced() {
-        throw new IllegalStateException("\"gangway recover\" has formed a new manager group without this manager's log;"
+        throw new StartupException("\"gangway recover\" has formed a new manager group without this manager's log;"
                 + " move its data directory away and start it again");
     }
 

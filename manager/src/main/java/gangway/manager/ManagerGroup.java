@@ -28,9 +28,13 @@ record ManagerGroup(List<NodeAddress> addresses, int self) {
     }
 
     private static List<NodeAddress> sortAddresses(List<NodeAddress> addresses) {
-        return addresses.stream()
+        List<NodeAddress> sorted = addresses.stream()
                 .distinct()
                 .sorted(Comparator.comparing(NodeAddress::toString))
                 .toList();
+        if (sorted.size() % 2 == 0 && sorted.size() != 2) {
+            throw new StartupException("--managers must name 2 or an odd number of managers, got " + sorted.size());
+        }
+        return sorted;
     }
 }

@@ -1,109 +1,127 @@
 package gangway.manager;
 
+import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import gangway.control.protocol.ManagerMessage;
-import gangway.manager.raft.LogPosition;
-import gangway.manager.raft.RaftConfig;
-import gangway.manager.raft.RaftReplica;
-import gangway.manager.raft.Snapshot;
-import gangway.manager.store.GroupCommitStorage;
-import gangway.manager.store.RaftFiles;
+import gangway.manager.raft.RaftReplica.Status;
 import gangway.rpc.RpcEndpoint;
 import gangway.rpc.node.NodeConfig;
-import gangway.rpc.node.StartupException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.List;
-import java.util.Random;
-import java.util.function.Supplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** A running manager. */
+/** A running manager. While its disk is full or failing, it answers nothing and periodically reopens its files. */
 public final class ManagerNode implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ManagerNode.class);
     private static final Duration TICK_INTERVAL = Duration.ofMillis(50);
-    private static final int MAX_MESSAGE_BYTES = 1 << 20;
-    private static final int ENTRIES_PER_SNAPSHOT = 20_000;
+    private static final Duration REOPEN_INTERVAL = Duration.ofSeconds(2);
 
     private final long startNanos = System.nanoTime();
     private final Thread timerThread =
             Thread.ofPlatform().name("timer").daemon().unstarted(this::runTimer);
+    private final NodeConfig config;
+    private final ManagerGroup group;
     private final RpcEndpoint endpoint;
-    private final ControllerHost host;
-    private final GroupCommitStorage storage;
-    private final RaftReplica replica;
-    private long snapshotIndex;
+    private final PeerNetwork peers;
+    private @Nullable ManagerReplica openReplica;
+    private @Nullable Status loggedStatus;
     private volatile boolean isClosed;
 
     private ManagerNode(NodeConfig config) throws IOException {
-        ManagerGroup group = ManagerGroup.fromConfig(config);
-        List<String> members = ManagerGroup.formatMembers(group.addresses());
-        RaftFiles files = new RaftFiles(config.dataDirectory(), members);
-        RaftFiles.Contents contents = files.readContents();
-        if (!contents.members().isEmpty() && !contents.members().equals(members)) {
-            throw new StartupException("--managers is %s, but the data directory belongs to the group %s"
-                    .formatted(members, contents.members()));
-        }
-        files.replaceState(contents.state());
+        this.config = config;
+        group = ManagerGroup.fromConfig(config);
         endpoint = RpcEndpoint.bind(config);
-        PeerNetwork peers = new PeerNetwork(endpoint, group);
-        host = new ControllerHost(config.name(), endpoint, peers, this::getTimeMillis);
-        storage = new GroupCommitStorage(files, this::runLocked, ManagerNode::reportFatalError);
-        RaftConfig raftConfig = new RaftConfig(members.size(), group.self(), MAX_MESSAGE_BYTES);
-        replica = new RaftReplica(raftConfig, contents.state(), storage, host, new Random(), getTimeMillis());
-        snapshotIndex = replica.getAppliedPosition().index();
-
-        peers.onMessage((message, sender) -> runLocked(() -> replica.onMessage(sender, message, getTimeMillis())));
-        peers.onConnectionLost(member -> runLocked(() -> replica.onConnectionLost(member, getTimeMillis())));
-        endpoint.onMessage(ManagerMessage.class, (sender, message) -> runLocked(() -> host.onMessage(sender, message)));
-        endpoint.onConnectionLost(peer -> runLocked(() -> host.onConnectionLost(peer)));
+        peers = new PeerNetwork(endpoint, group);
+        peers.onPacket(
+                (packet, sender) -> handleEvent(replica -> replica.raft().onPacket(sender, packet, getTimeMillis())));
+        peers.onConnectionLost(member -> handleEvent(replica -> replica.raft().onConnectionLost(member)));
+        endpoint.onMessage(
+                ManagerMessage.class,
+                (sender, message) -> handleEvent(replica -> replica.controller().onMessage(sender, message)));
+        endpoint.onConnectionLost(
+                peer -> handleEvent(replica -> replica.controller().onConnectionLost(peer)));
     }
 
     public static ManagerNode start(NodeConfig config) throws IOException {
         ManagerNode node = new ManagerNode(config);
+        node.ensureReplicaOpen();
         node.endpoint.start();
         node.timerThread.start();
         return node;
     }
 
-    /** Runs one event. One entry is in flight at a time, and the next holds all commands that arrive meanwhile. */
-    private synchronized void runLocked(Runnable event) {
+    private synchronized void ensureReplicaOpen() throws IOException {
+        if (openReplica == null) {
+            ControllerHost controller = new ControllerHost(config.name(), endpoint, peers, this::getTimeMillis);
+            openReplica = ManagerReplica.open(config.dataDirectory(), group, controller, getTimeMillis());
+        }
+    }
+
+    private synchronized void closeReplica() {
+        try (ManagerReplica _ = openReplica) {
+            openReplica = null;
+        } catch (IOException exception) {
+            LOG.warn("Cannot close the Raft log: {}", exception.toString());
+        }
+    }
+
+    private synchronized void handleEvent(Consumer<ManagerReplica> event) {
+        ManagerReplica replica = openReplica;
+        if (replica == null) {
+            return;
+        }
         try {
-            event.run();
-            byte[] payload = replica.isReadyToPropose() ? host.pollPayload() : null;
-            if (payload != null) {
-                replica.proposePayload(payload, getTimeMillis());
-            }
+            event.accept(replica);
+            replica.proposeCommands();
         } catch (RuntimeException exception) {
-            reportFatalError(exception);
+            closeReplica();
+            if (Throwables.getRootCause(exception) instanceof IOException cause) {
+                LOG.error(
+                        "Leaving the manager group until {} is writable: {}", config.dataDirectory(), cause.toString());
+            } else {
+                // The state machine is deterministic, so reloading it would fail in the same way.
+                Thread thread = Thread.currentThread();
+                thread.getUncaughtExceptionHandler().uncaughtException(thread, exception);
+            }
         }
     }
 
     private void runTimer() {
         while (!isClosed) {
-            runLocked(() -> {
-                replica.onTick(getTimeMillis());
-                host.onTick();
-                startSnapshotIfDue();
+            try {
+                ensureReplicaOpen();
+            } catch (IOException | UncheckedIOException exception) {
+                LOG.error("Cannot reopen {}: {}", config.dataDirectory(), exception.getMessage());
+                Uninterruptibles.sleepUninterruptibly(REOPEN_INTERVAL);
+            }
+            handleEvent(replica -> {
+                replica.raft().onTick(getTimeMillis());
+                replica.controller().onTick();
+                logStatus(replica.raft().getStatus());
             });
             Uninterruptibles.sleepUninterruptibly(TICK_INTERVAL);
         }
     }
 
-    private void startSnapshotIfDue() {
-        LogPosition position = replica.getAppliedPosition();
-        if (position.index() - snapshotIndex >= ENTRIES_PER_SNAPSHOT) {
-            snapshotIndex = position.index();
-            Supplier<byte[]> state = host.captureState();
-            Thread.ofPlatform().name("snapshot").daemon().start(() -> {
-                Snapshot snapshot = new Snapshot(position, state.get());
-                runLocked(() -> replica.compactLog(snapshot));
-            });
+    private void logStatus(Status status) {
+        if (status == loggedStatus) {
+            return;
         }
-    }
-
-    /** Ends the process, because the state in memory may no longer match the log. */
-    private static void reportFatalError(Exception exception) {
-        Thread thread = Thread.currentThread();
-        thread.getUncaughtExceptionHandler().uncaughtException(thread, exception);
+        loggedStatus = status;
+        switch (status) {
+            case AWAITING_MEMBERS -> LOG.info("Waiting for a majority of the other managers in {}", group.addresses());
+            case QUORUM_LOST ->
+                LOG.warn(
+                        "Most managers have an empty or damaged data directory; if this persists, see \"gangway recover --help\"");
+            case CATCHING_UP -> LOG.info("Catching up with the other managers");
+            case AWAITING_LEADER -> LOG.info("Waiting for an election");
+            case FOLLOWING -> LOG.info("Following the leader");
+            case LEADING -> LOG.info("Leading");
+        }
     }
 
     private long getTimeMillis() {
@@ -115,6 +133,6 @@ public final class ManagerNode implements AutoCloseable {
         isClosed = true;
         Uninterruptibles.joinUninterruptibly(timerThread);
         endpoint.close();
-        storage.close();
+        closeReplica();
     }
 }

@@ -1,6 +1,6 @@
 package gangway.manager;
 
-import gangway.manager.raft.RaftMessage;
+import gangway.manager.raft.RaftPacket;
 import gangway.rpc.RpcEndpoint;
 import gangway.transport.NodeAddress;
 import java.util.Set;
@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 final class PeerNetwork {
     private static final Logger LOG = LoggerFactory.getLogger(PeerNetwork.class);
 
-    private record Envelope(int groupHash, RaftMessage message) {}
+    private record Envelope(int groupHash, RaftPacket packet) {}
 
     private final RpcEndpoint endpoint;
     private final ManagerGroup group;
@@ -27,14 +27,14 @@ final class PeerNetwork {
         groupHash = ManagerGroup.formatMembers(group.addresses()).hashCode();
     }
 
-    void sendMessage(int member, RaftMessage message) {
-        endpoint.send(group.addresses().get(member), new Envelope(groupHash, message));
+    void sendPacket(int member, RaftPacket packet) {
+        endpoint.send(group.addresses().get(member), new Envelope(groupHash, packet));
     }
 
-    void onMessage(ObjIntConsumer<RaftMessage> handler) {
+    void onPacket(ObjIntConsumer<RaftPacket> handler) {
         endpoint.onMessage(Envelope.class, (sender, envelope) -> {
             if (envelope.groupHash() == groupHash) {
-                handler.accept(envelope.message(), group.addresses().indexOf(sender));
+                handler.accept(envelope.packet(), group.addresses().indexOf(sender));
             } else if (reportedSenders.add(sender)) {
                 LOG.error("Ignoring manager {}, because its --managers is not {}", sender, group.addresses());
             }

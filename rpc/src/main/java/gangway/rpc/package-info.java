@@ -1,5 +1,5 @@
 /**
- * Typed messages between nodes. The entry points are {@link RpcEndpoint} and {@link ManagerClient}.
+ * Typed messages between nodes. The entry point is {@link RpcEndpoint}.
  *
  * <p>A message is any record that {@link gangway.rpc.codec.Codec} supports. Messages from one sender arrive in order
  * and at most once. They may be lost, and then the connection-lost listeners are called. A node decodes only the types

@@ -1,5 +1,7 @@
 package gangway.tests.manager;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import gangway.tests.fixture.GangwayCommand;
 import gangway.tests.fixture.PortRange;
 import java.io.IOException;
@@ -54,6 +56,17 @@ final class ManagerProcesses implements AutoCloseable {
 
     void sendSignal(int index, String signal) {
         GangwayCommand.sendSignal(processes.get(index).pid(), signal);
+    }
+
+    /** Sets the offset beyond which the manager's writes fail, as they do on a full disk. */
+    void limitFileSize(int index, String limit) {
+        String pid = Long.toString(processes.get(index).pid());
+        GangwayCommand.runProcess(new ProcessBuilder("prlimit", "--pid", pid, "--fsize=" + limit + ":"))
+                .requireSuccess();
+    }
+
+    void deleteData(int index) throws IOException {
+        MoreFiles.deleteRecursively(getDataDirectory(index), RecursiveDeleteOption.ALLOW_INSECURE);
     }
 
     Duration getCpuTime(int index) {

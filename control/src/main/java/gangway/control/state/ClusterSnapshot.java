@@ -14,4 +14,26 @@ public record ClusterSnapshot(
         CoordinatorRegistry.Snapshot coordinators,
         AdmissionScheduler.Snapshot scheduler,
         TicketRegistry.Snapshot tickets,
-        List<DeferredReply> deferredReplies) {}
+        List<DeferredReply> deferredReplies) {
+    private static final long SKIPPED_INDEX_COUNT = 1_000_000_000_000L;
+    private static final int SKIPPED_COORDINATOR_COUNT = 1_000_000;
+
+    /** Advances all counters, so that after a forced recovery no ticket, write or table gets the id of a lost one. */
+    public ClusterSnapshot skipLostIdentifiers() {
+        return new ClusterSnapshot(
+                clusterId,
+                stateIndex + SKIPPED_INDEX_COUNT,
+                clusterTimeMillis,
+                catalog,
+                fences,
+                new CoordinatorRegistry.Snapshot(
+                        coordinators.lastCoordinatorId() + SKIPPED_COORDINATOR_COUNT, coordinators.coordinators()),
+                scheduler,
+                new TicketRegistry.Snapshot(
+                        tickets.lastTicketId() + SKIPPED_INDEX_COUNT,
+                        tickets.lastAdmissionIndex(),
+                        tickets.liveTickets(),
+                        tickets.history()),
+                deferredReplies);
+    }
+}

@@ -1,12 +1,17 @@
 package gangway.manager.raft;
 
+import java.util.function.Supplier;
+
 /** The network and state machine of a {@link RaftReplica}. Its methods must not call the replica. */
 public interface RaftHost {
-    /** Sends a message, which may be lost, duplicated or reordered. */
-    void sendMessage(int member, RaftMessage message);
+    /** Sends a packet, which may be lost, duplicated or reordered. */
+    void sendPacket(int member, RaftPacket packet);
 
     /** Applies a committed entry's payload, in log order. */
     void applyPayload(byte[] payload);
+
+    /** Captures the current state. The supplier encodes it, and may run on any thread. */
+    Supplier<byte[]> captureState();
 
     /** Replaces the state machine's state. */
     void restoreState(byte[] state);

@@ -1,112 +1,172 @@
 package gangway.manager.raft;
 
+import io.microraft.model.log.LogEntry;
+import io.microraft.model.log.RaftGroupMembersView;
+import io.microraft.model.log.SnapshotChunk;
+import io.microraft.model.persistence.RaftEndpointPersistentState;
+import io.microraft.model.persistence.RaftTermPersistentState;
+import io.microraft.persistence.RaftStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** A member's hard state, snapshot and entries in memory. Every change is passed on to its {@link RaftStorage}. */
-final class RaftLog {
+/**
+ * MicroRaft's store. It keeps the entries since the last durable snapshot, so a snapshot can be written in the
+ * background although MicroRaft considers it stored at once.
+ */
+final class RaftLog implements RaftStore {
+    /** An entry's size in memory, apart from its payload. */
+    private static final int ENTRY_OVERHEAD_BYTES = 100;
+
     private final RaftStorage storage;
+    private final Executor snapshotExecutor;
     private final List<RaftEntry> entries;
     private HardState hardState;
     private Snapshot snapshot;
+    private long appendedBytes;
+    private @Nullable CompletableFuture<Snapshot> pendingSnapshot;
+    private int lastChunkTerm;
 
-    /** The position before {@code entries}. It trails the snapshot, so that a slow follower still gets entries. */
-    private LogPosition base;
-
-    RaftLog(StoredState state, RaftStorage storage) {
+    RaftLog(StoredState state, RaftStorage storage, Executor snapshotExecutor) {
         this.storage = storage;
+        this.snapshotExecutor = snapshotExecutor;
         hardState = state.hardState();
         snapshot = state.snapshot();
-        base = snapshot.position();
         entries = new ArrayList<>(state.entries());
+        replaceStoredLog();
     }
 
     HardState getHardState() {
         return hardState;
     }
 
-    long getCurrentTerm() {
-        return hardState.term();
+    void setHardState(HardState newState) {
+        hardState = newState;
+        storage.writeHardState(newState);
     }
 
-    void setVote(long term, int votedFor) {
-        hardState = new HardState(term, votedFor, hardState.diskStatus());
-        storage.writeHardState(hardState);
-    }
-
-    void markIntact() {
-        hardState = hardState.withDiskStatus(DiskStatus.INTACT);
-        storage.writeHardState(hardState);
-    }
-
-    Snapshot getSnapshot() {
-        return snapshot;
-    }
-
-    long getBaseIndex() {
-        return base.index();
-    }
-
-    long getLastIndex() {
-        return base.index() + entries.size();
+    StoredState getState() {
+        return new StoredState(hardState, snapshot, entries);
     }
 
     LogPosition getLastPosition() {
-        return getPosition(getLastIndex());
+        return getState().getLastPosition();
     }
 
-    LogPosition getPosition(long index) {
-        return index == base.index() ? base : new LogPosition(getEntry(index).term(), index);
+    int getEntryTerm(long index) {
+        return entries.get(countEntriesUpTo(index) - 1).term();
     }
 
-    RaftEntry getEntry(long index) {
-        return entries.get(countEntriesUpTo(index) - 1);
+    /** Comparing with the snapshot's size limits the cost of snapshots to that of writing the log. */
+    boolean isCompactionDue(long minimumBytes) {
+        return pendingSnapshot == null && appendedBytes > Math.max(minimumBytes, snapshot.state().length);
     }
 
-    boolean containsPosition(LogPosition position) {
-        long index = position.index();
-        return index >= base.index()
-                && index <= getLastIndex()
-                && getPosition(index).equals(position);
+    /** Encodes and stores the state at {@code index} in the background, and returns the encoding. */
+    CompletableFuture<byte[]> startCompaction(long index, Supplier<byte[]> state) {
+        LogPosition position = new LogPosition(getEntryTerm(index), index);
+        pendingSnapshot = CompletableFuture.supplyAsync(() -> storeSnapshot(position, state.get()), snapshotExecutor);
+        return pendingSnapshot.thenApply(Snapshot::state);
     }
 
-    /** Returns the entries after {@code index}, up to the first with which the payloads reach {@code maxBytes}. */
-    List<RaftEntry> copyEntriesAfter(long index, long maxBytes) {
-        int start = countEntriesUpTo(index);
-        int end = start;
-        for (long byteCount = 0; end < entries.size() && byteCount < maxBytes; end++) {
-            byteCount += entries.get(end).payload().length;
+    /** Discards the entries that the background snapshot covers, if it has become durable. */
+    void finishCompaction() {
+        if (pendingSnapshot != null && pendingSnapshot.isDone()) {
+            Snapshot storedSnapshot = pendingSnapshot.join();
+            adoptSnapshot(
+                    storedSnapshot, countEntriesUpTo(storedSnapshot.position().index()));
         }
-        return List.copyOf(entries.subList(start, end));
     }
 
-    void replaceEntriesAfter(long index, List<RaftEntry> newEntries) {
-        entries.subList(countEntriesUpTo(index), entries.size()).clear();
-        entries.addAll(newEntries);
-        storage.writeEntries(index + 1, newEntries);
+    /** Durably replaces the log with the snapshot whose chunks have just arrived, unless it is the stored one. */
+    void installSnapshot(long index, byte[] state) {
+        if (index > snapshot.position().index()) {
+            adoptSnapshot(storeSnapshot(new LogPosition(lastChunkTerm, index), state), entries.size());
+        }
     }
 
-    /** Stores a snapshot of this member's own state, and discards the entries up to the previous snapshot. */
-    void compactLog(Snapshot newSnapshot) {
-        entries.subList(0, countEntriesUpTo(snapshot.position().index())).clear();
-        base = snapshot.position();
-        storeSnapshot(newSnapshot);
+    private void adoptSnapshot(Snapshot storedSnapshot, int discardedEntryCount) {
+        entries.subList(0, discardedEntryCount).clear();
+        snapshot = storedSnapshot;
+        pendingSnapshot = null;
+        replaceStoredLog();
     }
 
-    /** Replaces the log with the leader's snapshot. */
-    void installSnapshot(Snapshot newSnapshot) {
-        entries.clear();
-        base = newSnapshot.position();
-        storeSnapshot(newSnapshot);
+    private Snapshot storeSnapshot(LogPosition position, byte[] state) {
+        try {
+            Snapshot newSnapshot = new Snapshot(position, state);
+            storage.writeSnapshot(newSnapshot);
+            return newSnapshot;
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
     }
 
-    private void storeSnapshot(Snapshot newSnapshot) {
-        snapshot = newSnapshot;
-        storage.replaceState(new StoredState(
-                hardState, snapshot, copyEntriesAfter(snapshot.position().index(), Long.MAX_VALUE)));
+    private void replaceStoredLog() {
+        try {
+            storage.replaceLog(hardState, snapshot.position(), entries);
+            appendedBytes = countBytes(entries);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
     }
 
     private int countEntriesUpTo(long index) {
-        return Math.toIntExact(index - base.index());
+        return Math.toIntExact(index - snapshot.position().index());
     }
+
+    private static long countBytes(List<RaftEntry> entries) {
+        return entries.stream()
+                .mapToLong(entry -> ENTRY_OVERHEAD_BYTES + entry.payload().length)
+                .sum();
+    }
+
+    @Override
+    public void persistAndFlushTerm(RaftTermPersistentState state) throws IOException {
+        setHardState(hardState.withVote(state.getTerm(), MemberEndpoint.getIndex(state.getVotedFor())));
+        flush();
+    }
+
+    @Override
+    public void persistLogEntries(List<LogEntry> logEntries) {
+        List<RaftEntry> newEntries = MicroRaftModel.toEntries(logEntries, Long.MAX_VALUE);
+        storage.writeEntries(logEntries.getFirst().getIndex(), newEntries);
+        entries.addAll(newEntries);
+        appendedBytes += countBytes(newEntries);
+    }
+
+    @Override
+    public void truncateLogEntriesFrom(long firstIndex) {
+        entries.subList(countEntriesUpTo(firstIndex - 1), entries.size()).clear();
+        storage.writeEntries(firstIndex, List.of());
+    }
+
+    @Override
+    public void flush() throws IOException {
+        storage.flush();
+    }
+
+    @Override
+    public void persistSnapshotChunk(SnapshotChunk chunk) {
+        lastChunkTerm = chunk.getTerm();
+    }
+
+    // Snapshots are stored whole by the methods above, and the members come from the configuration.
+
+    @Override
+    public void deleteSnapshotChunks(long index, int chunkCount) {}
+
+    @Override
+    public void truncateLogEntriesUntil(long lastIndex) {}
+
+    @Override
+    public void persistAndFlushLocalEndpoint(RaftEndpointPersistentState state) {}
+
+    @Override
+    public void persistAndFlushInitialGroupMembers(RaftGroupMembersView members) {}
 }

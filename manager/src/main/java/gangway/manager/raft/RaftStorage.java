@@ -1,17 +1,20 @@
 package gangway.manager.raft;
 
+import java.io.Flushable;
+import java.io.IOException;
 import java.util.List;
 
-/** A member's disk. No method blocks, and writes become durable in call order. */
-public interface RaftStorage {
+/** A member's disk. After an exception its contents are unknown, and it must not be used again. */
+public interface RaftStorage extends Flushable {
+    /** Buffers a change until {@link #flush} makes it durable. */
     void writeHardState(HardState hardState);
 
-    /** Replaces all entries from {@code firstIndex} on. */
+    /** Buffers the replacement of all entries from {@code firstIndex} on, until {@link #flush} makes it durable. */
     void writeEntries(long firstIndex, List<RaftEntry> entries);
 
-    /** Replaces the whole contents. */
-    void replaceState(StoredState state);
+    /** Durably replaces the snapshot, unless a newer one is stored. Unlike the other methods, it is thread-safe. */
+    void writeSnapshot(Snapshot snapshot) throws IOException;
 
-    /** Runs {@code action} when all earlier writes are durable, possibly at once, and never beside another call. */
-    void runWhenDurable(Runnable action);
+    /** Durably replaces the log. {@code base} is the stored snapshot's position. This precedes all buffered writes. */
+    void replaceLog(HardState hardState, LogPosition base, List<RaftEntry> entries) throws IOException;
 }

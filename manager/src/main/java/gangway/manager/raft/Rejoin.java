@@ -1,6 +1,6 @@
 package gangway.manager.raft;
 
-import gangway.manager.raft.RaftMessage.ProbeReply;
+import gangway.manager.raft.PeerMessage.ProbeReply;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -20,12 +20,12 @@ final class Rejoin {
     /** A vote in term T follows a pre-vote by a quorum in term T - 1, so some reply has reported at least T - 1. */
     private static final int FENCE_TERM_INCREMENT = 2;
 
-    private static final long NOT_FENCED = Long.MAX_VALUE;
+    private static final int NOT_FENCED = Integer.MAX_VALUE;
 
     private final int memberCount;
     private final long nonce;
     private final Map<Integer, ProbeReply> replies = new TreeMap<>();
-    private long fenceTerm = NOT_FENCED;
+    private int fenceTerm = NOT_FENCED;
 
     Rejoin(int memberCount, long nonce) {
         this.memberCount = memberCount;
@@ -46,7 +46,7 @@ final class Rejoin {
     }
 
     /** Returns the term that the member must adopt and then probe with. */
-    long startFencing(long currentTerm) {
+    int startFencing(int currentTerm) {
         fenceTerm = currentTerm + FENCE_TERM_INCREMENT;
         return fenceTerm;
     }
@@ -78,7 +78,7 @@ final class Rejoin {
         return replies.size() == memberCount - 1;
     }
 
-    private boolean hasMajorityOfOthers(long minimumTerm) {
+    private boolean hasMajorityOfOthers(int minimumTerm) {
         long replyCount = replies.values().stream()
                 .filter(reply ->
                         reply.term() >= minimumTerm && !reply.diskStatus().isIncomplete())

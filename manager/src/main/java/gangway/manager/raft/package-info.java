@@ -1,5 +1,5 @@
 /**
- * Raft for a fixed group, with pre-vote, snapshots, and a restart protocol that does not trust the member's own disk.
+ * Raft for a fixed group: MicroRaft, inside a restart protocol that does not trust the member's own disk.
  * The entry point is {@link RaftReplica}.
  *
  * <p>Invariant: an entry that any member has applied is in the log of every later leader. This holds while fewer than

@@ -79,9 +79,8 @@ final class BlockFile implements Closeable {
         fields.putInt(CHECKSUM_OFFSET, computeChecksum(header, 0, payload));
         writeBytes(header, endOffset);
         writeBytes(payload, endOffset + HEADER_BYTES);
-        boolean isFirstBlock = endOffset == 0;
         endOffset += HEADER_BYTES + payload.length;
-        if (endOffset > allocatedBytes && !isFirstBlock) {
+        if (endOffset > allocatedBytes) {
             // Overwriting allocated zeros needs no file system journal commit when it is synchronized.
             writeBytes(new byte[PREALLOCATION_BYTES], endOffset);
             allocatedBytes = endOffset + PREALLOCATION_BYTES;

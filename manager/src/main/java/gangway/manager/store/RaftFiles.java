@@ -7,6 +7,7 @@ import gangway.manager.raft.DiskStatus;
 import gangway.manager.raft.HardState;
 import gangway.manager.raft.LogPosition;
 import gangway.manager.raft.RaftEntry;
+import gangway.manager.raft.RaftStorage;
 import gangway.manager.raft.Snapshot;
 import gangway.manager.raft.StoredState;
 import gangway.manager.store.LogRecord.Block;
@@ -24,8 +25,8 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Synchronous access to the files in a manager's data directory. */
-public final class RaftFiles implements Closeable {
+/** The files in a manager's data directory. */
+public final class RaftFiles implements RaftStorage, Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(RaftFiles.class);
     private static final Codec<Block> BLOCK_CODEC = Codec.of(Block.class);
     private static final Codec<Snapshot> SNAPSHOT_CODEC = Codec.of(Snapshot.class);
@@ -40,6 +41,7 @@ public final class RaftFiles implements Closeable {
     private final Path logFile;
     private final Path snapshotFile;
     private final List<String> members;
+    private final List<LogRecord> unflushedRecords = new ArrayList<>();
     private LogPosition snapshotPosition = LogPosition.START;
     private @Nullable BlockFile openLog;
 
@@ -81,8 +83,8 @@ public final class RaftFiles implements Closeable {
         boolean isLogMissing = logBlocks.payloads().isEmpty() && Files.exists(snapshotFile);
         if (logBlocks.isDamaged() || isSnapshotMissing || isLogMissing) {
             LOG.warn("{} or {} is damaged or missing; continuing with the usable part", logFile, snapshotFile);
-            hardState = new HardState(
-                    Math.max(hardState.term(), snapshotPosition.term()), HardState.NO_MEMBER, DiskStatus.DAMAGED);
+            int term = Math.max(hardState.term(), snapshotPosition.term());
+            hardState = hardState.withVote(term, HardState.NO_MEMBER).withDiskStatus(DiskStatus.DAMAGED);
         }
         return new Contents(
                 header.members(),
@@ -113,24 +115,39 @@ public final class RaftFiles implements Closeable {
         return contents;
     }
 
-    /** Durably replaces the stored state, and opens the new log for {@link #appendRecords}. */
-    public void replaceState(StoredState state) throws IOException {
-        LogPosition base = state.snapshot().position();
-        if (!base.equals(snapshotPosition)) {
-            BlockFile.replaceFile(snapshotFile, SNAPSHOT_CODEC.encode(state.snapshot()))
-                    .close();
-            snapshotPosition = base;
-        }
-        Block block = new Block(List.of(
-                new Header(members, base),
-                new StateChange(state.hardState()),
-                new Entries(base.index() + 1, state.entries())));
-        close();
-        openLog = BlockFile.replaceFile(logFile, BLOCK_CODEC.encode(block));
+    @Override
+    public void writeHardState(HardState hardState) {
+        unflushedRecords.add(new StateChange(hardState));
     }
 
-    void appendRecords(List<LogRecord> records) throws IOException {
-        requireNonNull(openLog).appendBlock(BLOCK_CODEC.encode(new Block(records)));
+    @Override
+    public void writeEntries(long firstIndex, List<RaftEntry> entries) {
+        unflushedRecords.add(new Entries(firstIndex, entries));
+    }
+
+    @Override
+    public void flush() throws IOException {
+        if (!unflushedRecords.isEmpty()) {
+            requireNonNull(openLog).appendBlock(BLOCK_CODEC.encode(new Block(unflushedRecords)));
+            unflushedRecords.clear();
+        }
+    }
+
+    @Override
+    public synchronized void writeSnapshot(Snapshot snapshot) throws IOException {
+        if (snapshot.position().index() > snapshotPosition.index()) {
+            BlockFile.replaceFile(snapshotFile, SNAPSHOT_CODEC.encode(snapshot)).close();
+            snapshotPosition = snapshot.position();
+        }
+    }
+
+    @Override
+    public void replaceLog(HardState hardState, LogPosition base, List<RaftEntry> entries) throws IOException {
+        Block block = new Block(
+                List.of(new Header(members, base), new StateChange(hardState), new Entries(base.index() + 1, entries)));
+        close();
+        openLog = BlockFile.replaceFile(logFile, BLOCK_CODEC.encode(block));
+        unflushedRecords.clear();
     }
 
     @Override

@@ -1,37 +1,43 @@
 package gangway.manager.raft;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
+import java.util.concurrent.Executor;
 
-/** A disk on which writes become durable only when the test says so. */
-final class SimulatedDisk implements RaftStorage {
-    private final Queue<Runnable> pendingOperations = new ArrayDeque<>();
+/** A disk that loses unflushed writes in a crash, and an executor whose tasks run only when the test says so. */
+final class SimulatedDisk implements RaftStorage, Executor {
+    private final List<Runnable> unflushedWrites = new ArrayList<>();
+    private final List<Runnable> backgroundTasks = new ArrayList<>();
     private StoredState state;
+    private Snapshot latestSnapshot;
 
     SimulatedDisk(StoredState state) {
         this.state = state;
+        latestSnapshot = state.snapshot();
     }
 
     StoredState getDurableState() {
         return state;
     }
 
-    void completeOperations(int maxCount) {
-        for (int count = 0; count < maxCount && !pendingOperations.isEmpty(); count++) {
-            pendingOperations.remove().run();
-        }
+    @Override
+    public void execute(Runnable task) {
+        backgroundTasks.add(task);
+    }
+
+    void runBackgroundTasks() {
+        backgroundTasks.forEach(Runnable::run);
+        backgroundTasks.clear();
     }
 
     @Override
     public void writeHardState(HardState hardState) {
-        pendingOperations.add(() -> state = new StoredState(hardState, state.snapshot(), state.entries()));
+        unflushedWrites.add(() -> state = new StoredState(hardState, state.snapshot(), state.entries()));
     }
 
     @Override
     public void writeEntries(long firstIndex, List<RaftEntry> entries) {
-        pendingOperations.add(() -> {
+        unflushedWrites.add(() -> {
             int retainedCount =
                     (int) (firstIndex - 1 - state.snapshot().position().index());
             List<RaftEntry> allEntries = new ArrayList<>(state.entries().subList(0, retainedCount));
@@ -41,16 +47,21 @@ final class SimulatedDisk implements RaftStorage {
     }
 
     @Override
-    public void replaceState(StoredState newState) {
-        pendingOperations.add(() -> state = newState);
+    public void flush() {
+        unflushedWrites.forEach(Runnable::run);
+        unflushedWrites.clear();
     }
 
     @Override
-    public void runWhenDurable(Runnable action) {
-        if (pendingOperations.isEmpty()) {
-            action.run();
-        } else {
-            pendingOperations.add(action);
+    public void writeSnapshot(Snapshot snapshot) {
+        if (snapshot.position().index() > latestSnapshot.position().index()) {
+            latestSnapshot = snapshot;
         }
+    }
+
+    @Override
+    public void replaceLog(HardState hardState, LogPosition base, List<RaftEntry> entries) {
+        unflushedWrites.clear();
+        state = new StoredState(hardState, latestSnapshot, List.copyOf(entries));
     }
 }

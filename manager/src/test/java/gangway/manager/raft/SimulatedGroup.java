@@ -10,7 +10,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
-import java.util.SplittableRandom;
+import java.util.Random;
+import java.util.function.Supplier;
 
 /**
  * A group of replicas on a simulated clock, network and disks. Leaders propose unique values continuously. The group
@@ -19,12 +20,12 @@ import java.util.SplittableRandom;
 final class SimulatedGroup {
     static final int STEP_MILLIS = 10;
 
-    /** Smaller than a snapshot, so that every transfer takes several chunks. */
     private static final int MAX_MESSAGE_BYTES = 24;
 
+    private static final int SNAPSHOT_INTERVAL = 200;
     private static final int SNAPSHOT_BYTES = 60;
 
-    private record Delivery(long timeMillis, int sender, int receiver, RaftMessage message) {}
+    private record Delivery(long timeMillis, int sender, int receiver, RaftPacket packet) {}
 
     final class Member implements RaftHost {
         final int index;
@@ -51,14 +52,16 @@ final class SimulatedGroup {
             disk = new SimulatedDisk(state);
             appliedCount = 0;
             isPaused = false;
-            RaftConfig config = new RaftConfig(isLinkCut.length, index, MAX_MESSAGE_BYTES);
-            replica = new RaftReplica(config, state, disk, this, random, nowMillis);
+            ReplicaConfig config = new ReplicaConfig(
+                    isLinkCut.length, index, MAX_MESSAGE_BYTES, SNAPSHOT_INTERVAL, random.nextInt(30_000));
+            replica = new RaftReplica(config, state, disk, disk, this, random, nowMillis);
         }
 
-        void takeSnapshot() {
+        @Override
+        public Supplier<byte[]> captureState() {
             byte[] state = new byte[SNAPSHOT_BYTES];
             System.arraycopy(Ints.toByteArray(appliedCount), 0, state, SNAPSHOT_BYTES - Integer.BYTES, Integer.BYTES);
-            replica.compactLog(new Snapshot(replica.getAppliedPosition(), state));
+            return () -> state;
         }
 
         @Override
@@ -69,8 +72,9 @@ final class SimulatedGroup {
         }
 
         @Override
-        public void sendMessage(int member, RaftMessage message) {
-            if (message instanceof RaftMessage.Append) {
+        public void sendPacket(int member, RaftPacket packet) {
+            PeerMessage message = packet.message();
+            if (message instanceof PeerMessage.Append) {
                 RaftReplica leader = leadersByTerm.computeIfAbsent(message.term(), _ -> replica);
                 verify(leader.equals(replica), "term %s has two leaders", message.term());
             }
@@ -79,7 +83,7 @@ final class SimulatedGroup {
             }
             do {
                 long delayMillis = random.nextLong(random.nextDouble() < messageFaultProbability ? 3000 : STEP_MILLIS);
-                deliveries.add(new Delivery(nowMillis + 1 + delayMillis, index, member, message));
+                deliveries.add(new Delivery(nowMillis + 1 + delayMillis, index, member, packet));
             } while (random.nextDouble() < messageFaultProbability);
         }
 
@@ -106,7 +110,7 @@ final class SimulatedGroup {
     }
 
     final List<Member> members = new ArrayList<>();
-    final SplittableRandom random;
+    final Random random;
 
     /** The probability of each of loss, duplication and a long delay. */
     double messageFaultProbability;
@@ -114,13 +118,13 @@ final class SimulatedGroup {
     private final boolean[][] isLinkCut;
     private final PriorityQueue<Delivery> deliveries =
             new PriorityQueue<>(Comparator.comparingLong(Delivery::timeMillis));
-    private final Map<Long, RaftReplica> leadersByTerm = new HashMap<>();
+    private final Map<Integer, RaftReplica> leadersByTerm = new HashMap<>();
     private final List<Integer> committedValues = new ArrayList<>();
     private long nowMillis;
     private int lastProposedValue;
 
     SimulatedGroup(int memberCount, long seed) {
-        random = new SplittableRandom(seed);
+        random = new Random(seed);
         isLinkCut = new boolean[memberCount][memberCount];
         for (int index = 0; index < memberCount; index++) {
             members.add(new Member(index));
@@ -147,23 +151,25 @@ final class SimulatedGroup {
             Member receiver = members.get(delivery.receiver());
             if (receiver.isPaused) {
                 deliveries.add(
-                        new Delivery(nowMillis + 200, delivery.sender(), delivery.receiver(), delivery.message()));
+                        new Delivery(nowMillis + 200, delivery.sender(), delivery.receiver(), delivery.packet()));
             } else if (receiver.replica != null) {
-                receiver.replica.onMessage(delivery.sender(), delivery.message(), nowMillis);
+                receiver.replica.onPacket(delivery.sender(), delivery.packet(), nowMillis);
             }
         }
     }
 
     private void stepMember(Member member) {
-        member.disk.completeOperations(random.nextInt(12));
+        if (random.nextInt(10) == 0) {
+            member.disk.runBackgroundTasks();
+        }
         member.replica.onTick(nowMillis);
         if (member.replica.isReadyToPropose()) {
-            member.replica.proposePayload(Ints.toByteArray(++lastProposedValue), nowMillis);
+            member.replica.proposePayload(Ints.toByteArray(++lastProposedValue));
         }
     }
 
     void reportConnectionLoss(Member observer, Member peer) {
-        observer.replica.onConnectionLost(peer.index, nowMillis);
+        observer.replica.onConnectionLost(peer.index);
     }
 
     void cutLink(Member sender, Member receiver) {

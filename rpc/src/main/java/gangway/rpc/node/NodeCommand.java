@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNullElse;
 
 import gangway.transport.NodeAddress;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -94,14 +95,14 @@ public abstract class NodeCommand implements Callable<Integer> {
     }
 
     final CommandLine createCommandLine(Map<String, String> environment) {
-        return configureErrorReporting(new CommandLine(this))
+        return configureCommandLine(new CommandLine(this))
                 .setCommandName("gangway " + role)
-                .registerConverter(NodeAddress.class, NodeAddress::parse)
                 .setDefaultValueProvider(new OptionDefaults(environment));
     }
 
-    /** Makes a command report an operator's mistake or an I/O error as one line instead of a stack trace. */
-    public static CommandLine configureErrorReporting(CommandLine commandLine) {
+    /** Makes a command parse node addresses, and report an operator's mistake or an I/O error in one line. */
+    public static CommandLine configureCommandLine(CommandLine commandLine) {
+        commandLine.registerConverter(NodeAddress.class, NodeAddress::parse);
         return commandLine.setExecutionExceptionHandler((exception, failedCommand, _) -> {
             Exception cause = exception instanceof UncheckedIOException unchecked ? unchecked.getCause() : exception;
             if (!(cause instanceof StartupException || cause instanceof IOException)) {
@@ -133,16 +134,23 @@ public abstract class NodeCommand implements Callable<Integer> {
     public final Integer call() throws Exception {
         NodeConfig config = createConfig();
         Files.createDirectories(dataDirectory);
-        try (FileChannel lockFile = FileChannel.open(dataDirectory.resolve("lock"), CREATE, WRITE)) {
-            if (lockFile.tryLock() == null) {
-                throw new StartupException("another process is using --data-directory " + dataDirectory);
-            }
+        try (Closeable _ = lockDataDirectory(dataDirectory)) {
             AutoCloseable node = startNode(config);
             Runtime.getRuntime().addShutdownHook(new Thread(() -> closeNode(node), "shutdown"));
             LOG.info("Started {} on {}:{}", config.name(), config.advertisedHost(), port);
             Thread.currentThread().join();
         }
         return 0;
+    }
+
+    /** Excludes other processes from a node's data directory until the result is closed. */
+    public static Closeable lockDataDirectory(Path directory) throws IOException {
+        FileChannel lockFile = FileChannel.open(directory.resolve("lock"), CREATE, WRITE);
+        if (lockFile.tryLock() == null) {
+            lockFile.close();
+            throw new StartupException("another process is using --data-directory " + directory);
+        }
+        return lockFile;
     }
 
     private static void closeNode(AutoCloseable node) {
@@ -156,7 +164,11 @@ public abstract class NodeCommand implements Callable<Integer> {
     /** A node that has lost one of its service threads would look alive without working, so the process ends. */
     private static void handleUncaughtException(Thread thread, Throwable failure) {
         try {
-            LOG.error("Uncaught exception in {}", thread, failure);
+            if (failure instanceof StartupException) {
+                LOG.error("Exiting: {}", failure.getMessage());
+            } else {
+                LOG.error("Uncaught exception in {}", thread, failure);
+            }
         } finally {
             if (!thread.isVirtual()) {
                 Runtime.getRuntime().halt(1);

@@ -1,0 +1,69 @@
+package gangway.manager;
+
+import gangway.control.protocol.LogEntry;
+import gangway.control.state.ClusterStateMachine;
+import gangway.manager.raft.HardState;
+import gangway.manager.raft.LogPosition;
+import gangway.manager.raft.RaftEntry;
+import gangway.manager.raft.Snapshot;
+import gangway.manager.raft.StoredState;
+import gangway.manager.store.RaftFiles;
+import gangway.rpc.node.StartupException;
+import gangway.transport.NodeAddress;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+
+/** Forms a new manager group from the data directory of one stopped manager. */
+public final class ForcedRecovery {
+    private final Path directory;
+    private final RaftFiles.Contents contents;
+    private final ClusterStateMachine stateMachine;
+    private String lastEntryTime = "unknown";
+
+    /** Replays the stored log, including entries that may not have been committed. Changes nothing. */
+    public ForcedRecovery(Path directory) throws IOException {
+        this.directory = directory;
+        contents = new RaftFiles(directory, List.of()).readContents();
+        StoredState state = contents.state();
+        if (state.getLastPosition().index() == 0) {
+            throw new StartupException("--data-directory " + directory + " has no usable manager log");
+        }
+        stateMachine = state.snapshot().position().index() == 0
+                ? new ClusterStateMachine()
+                : new ClusterStateMachine(
+                        ControllerHost.SNAPSHOT_CODEC.decode(state.snapshot().state()));
+        for (RaftEntry raftEntry : state.entries()) {
+            if (raftEntry.payload().length > 0) {
+                LogEntry entry = ControllerHost.ENTRY_CODEC.decode(raftEntry.payload());
+                stateMachine.applyEntry(entry);
+                lastEntryTime = Instant.ofEpochMilli(entry.wallTimeMillis()).toString();
+            }
+        }
+    }
+
+    public List<NodeAddress> listStoredManagers() {
+        return contents.members().stream().map(NodeAddress::parse).toList();
+    }
+
+    /** Describes where the log ends, so that the operator can choose the most recent directory. */
+    public String describeLog() {
+        LogPosition position = contents.state().getLastPosition();
+        return "The log ends at term %s, index %s (time: %s)."
+                .formatted(position.term(), position.index(), lastEntryTime);
+    }
+
+    /** Declares this log complete, and the only source for a group of {@code managers}. */
+    public void formGroup(List<NodeAddress> managers) throws IOException {
+        HardState hardState = contents.state().hardState().startNextGeneration();
+        long intervalCount = contents.state().getLastPosition().index() / ManagerReplica.SNAPSHOT_INTERVAL + 1;
+        LogPosition position = new LogPosition(hardState.term(), intervalCount * ManagerReplica.SNAPSHOT_INTERVAL);
+        byte[] state = ControllerHost.SNAPSHOT_CODEC.encode(
+                stateMachine.createSnapshot().skipLostIdentifiers());
+        try (RaftFiles files = new RaftFiles(directory, ManagerGroup.formatMembers(managers))) {
+            files.writeSnapshot(new Snapshot(position, state));
+            files.replaceLog(hardState, position, List.of());
+        }
+    }
+}

@@ -1,0 +1,57 @@
+package gangway.manager;
+
+import gangway.manager.raft.RaftReplica;
+import gangway.manager.raft.ReplicaConfig;
+import gangway.manager.store.RaftFiles;
+import gangway.rpc.node.StartupException;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** All state that a manager derives from its data directory. After a storage failure it is discarded as a whole. */
+record ManagerReplica(RaftReplica raft, ControllerHost controller, RaftFiles files, ExecutorService snapshotExecutor)
+        implements Closeable {
+    static final int SNAPSHOT_INTERVAL = 1 << 15;
+    private static final int MAX_APPEND_BYTES = 256 << 10;
+    private static final long COMPACTION_BYTES = 16 << 20;
+
+    static ManagerReplica open(Path directory, ManagerGroup group, ControllerHost controller, long nowMillis)
+            throws IOException {
+        List<String> members = ManagerGroup.formatMembers(group.addresses());
+        RaftFiles files = new RaftFiles(directory, members);
+        RaftFiles.Contents contents = files.readContents();
+        if (!contents.members().isEmpty() && !contents.members().equals(members)) {
+            throw new StartupException(
+                    "--managers is %s, but %s belongs to the group %s; \"gangway recover\" changes a group's addresses"
+                            .formatted(members, directory, contents.members()));
+        }
+        ReplicaConfig config =
+                new ReplicaConfig(members.size(), group.self(), MAX_APPEND_BYTES, SNAPSHOT_INTERVAL, COMPACTION_BYTES);
+        ExecutorService executor = Executors.newSingleThreadExecutor(
+                Thread.ofPlatform().name("snapshot").daemon().factory());
+        RaftReplica raft =
+                new RaftReplica(config, contents.state(), files, executor, controller, new Random(), nowMillis);
+        return new ManagerReplica(raft, controller, files, executor);
+    }
+
+    /** One entry is in flight at a time, and the next holds all commands that arrive meanwhile. */
+    void proposeCommands() {
+        while (raft.isReadyToPropose()) {
+            byte[] payload = controller.pollPayload();
+            if (payload == null) {
+                return;
+            }
+            raft.proposePayload(payload);
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        snapshotExecutor.close();
+        files.close();
+    }
+}

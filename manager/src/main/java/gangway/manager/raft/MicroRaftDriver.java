@@ -1,0 +1,302 @@
+package gangway.manager.raft;
+
+import gangway.manager.raft.PeerMessage.Acknowledgment;
+import gangway.manager.raft.PeerMessage.Append;
+import gangway.manager.raft.PeerMessage.Candidacy;
+import gangway.manager.raft.PeerMessage.ChunkRequest;
+import gangway.manager.raft.PeerMessage.Rejection;
+import gangway.manager.raft.PeerMessage.SnapshotTransfer;
+import io.microraft.RaftEndpoint;
+import io.microraft.RaftNode;
+import io.microraft.RaftNodeStatus;
+import io.microraft.model.message.InstallSnapshotRequest;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.statemachine.StateMachine;
+import io.microraft.transport.Transport;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a MicroRaft node on the caller's thread. After a method has thrown, the driver must be discarded. */
+final class MicroRaftDriver {
+    private record ReceivedRejection(int sender, Rejection rejection) {}
+
+    private final int self;
+    private final int snapshotInterval;
+    private final RaftLog log;
+    private final RaftHost host;
+    private final ObjIntConsumer<PeerMessage> network;
+    private final MicroRaftModel model;
+    private final MicroRaftScheduler scheduler;
+    private final RaftNode node;
+
+    /** For each follower, the highest index that it has acknowledged, with the term in which it did. */
+    private final LogPosition[] acknowledgedPositions;
+
+    private @Nullable ReceivedRejection currentRejection;
+    private boolean isHandlingAcknowledgment;
+    private @Nullable Throwable stateMachineFailure;
+    private long appliedIndex;
+
+    /** The applied index at the last chunk request. A new snapshot would restart the transfer. */
+    private long lastTransferIndex;
+
+    private int lastTermWithLeader;
+    private boolean isLeadershipReported;
+
+    MicroRaftDriver(
+            ReplicaConfig config,
+            RaftLog log,
+            RaftHost host,
+            ObjIntConsumer<PeerMessage> network,
+            Random random,
+            long nowMillis) {
+        self = config.self();
+        snapshotInterval = config.snapshotInterval();
+        this.log = log;
+        this.host = host;
+        this.network = network;
+        model = new MicroRaftModel(config);
+        scheduler = new MicroRaftScheduler(random, nowMillis);
+        acknowledgedPositions = new LogPosition[config.memberCount()];
+        Arrays.fill(acknowledgedPositions, LogPosition.START);
+        lastTermWithLeader = getTerm();
+        StoredState state = log.getState();
+        node = RaftNode.newBuilder()
+                .setGroupId(MicroRaftModel.GROUP_ID)
+                .setRestoredState(model.toRestoredState(state))
+                .setConfig(MicroRaftScheduler.configureTimeouts()
+                        .setCommitCountToTakeSnapshot(snapshotInterval)
+                        .setMaxPendingLogEntryCount(state.entries().size() + 1)
+                        .setTransferSnapshotsFromFollowersEnabled(false)
+                        .build())
+                .setExecutor(scheduler)
+                .setClock(scheduler.getClock())
+                .setRandom(random)
+                .setStore(log)
+                .setTransport(new OutboundTransport())
+                .setStateMachine(new HostStateMachine())
+                .build();
+        var _ = node.start();
+    }
+
+    int getLeader() {
+        return MemberEndpoint.getIndex(node.getTerm().getLeaderEndpoint());
+    }
+
+    boolean isReadyToPropose() {
+        return isLeadershipReported && appliedIndex == log.getLastPosition().index();
+    }
+
+    void proposePayload(byte[] payload) {
+        var _ = node.replicate(payload);
+        runTasks();
+    }
+
+    /**
+     * Takes a snapshot between the periodic ones, unless another is within a tenth of their interval. MicroRaft keeps
+     * that many entries before a snapshot, and version 0.9 corrupts its log if it has already discarded them.
+     */
+    void takeEarlySnapshot() {
+        long distanceToPrevious =
+                appliedIndex - Math.max(log.getState().snapshot().position().index(), lastTransferIndex);
+        long distanceToNext = snapshotInterval - appliedIndex % snapshotInterval;
+        if (Math.min(distanceToPrevious, distanceToNext) > snapshotInterval / 10) {
+            var _ = node.takeSnapshot();
+            runTasks();
+        }
+    }
+
+    void advanceTime(long nowMillis) {
+        scheduler.advanceTime(nowMillis);
+        runTasks();
+    }
+
+    /** Skips the heartbeat timeout if {@code member} is the leader, because its process has probably ended. */
+    void suspectMember(int member) {
+        if (member == getLeader()) {
+            scheduler.expireHeartbeatTimeout();
+        }
+    }
+
+    /** Becomes a follower in {@code term} if it is higher. A candidacy is the only public way to cause that. */
+    void adoptTerm(int term) {
+        if (term > getTerm()) {
+            deliverMessage(self, new Candidacy(term, false, LogPosition.START));
+        }
+    }
+
+    void handleMessage(int sender, PeerMessage message) {
+        switch (message) {
+            case Acknowledgment acknowledgment -> handleAcknowledgment(sender, acknowledgment);
+            case Rejection rejection when rejection.term() == getTerm() -> handleRejection(sender, rejection);
+            // MicroRaft would not answer, and the leader would offer the same snapshot indefinitely.
+            case SnapshotTransfer transfer
+            when transfer.term() == getTerm() && transfer.position().index() < appliedIndex ->
+                network.accept(new Acknowledgment(getTerm(), transfer.sequence(), appliedIndex), sender);
+            case ChunkRequest request -> {
+                if (request.term() == getTerm() && getLeader() == self) {
+                    lastTransferIndex = appliedIndex;
+                    deliverMessage(sender, request);
+                }
+            }
+            default -> deliverMessage(sender, message);
+        }
+    }
+
+    private void handleAcknowledgment(int follower, Acknowledgment acknowledgment) {
+        LogPosition position = new LogPosition(acknowledgment.term(), acknowledgment.matchIndex());
+        if (position.isAtLeast(acknowledgedPositions[follower])) {
+            acknowledgedPositions[follower] = position;
+        }
+        isHandlingAcknowledgment = true;
+        deliverMessage(follower, acknowledgment);
+        isHandlingAcknowledgment = false;
+    }
+
+    private void handleRejection(int follower, Rejection rejection) {
+        if (acknowledgedPositions[follower].isAtLeast(new LogPosition(getTerm(), rejection.previousIndex()))) {
+            // The follower has lost entries. MicroRaft forgets a follower's match index only in a new term.
+            adoptTerm(getTerm() + 1);
+            return;
+        }
+        currentRejection = new ReceivedRejection(follower, rejection);
+        deliverMessage(follower, rejection);
+        currentRejection = null;
+    }
+
+    private void deliverMessage(int sender, PeerMessage message) {
+        node.handle(model.fromRecord(new MemberEndpoint(sender), message));
+        runTasks();
+    }
+
+    private void runTasks() {
+        for (Runnable task = scheduler.pollTask(); task != null; task = scheduler.pollTask()) {
+            task.run();
+            if (stateMachineFailure != null) {
+                throw new IllegalStateException("cannot apply the Raft log", stateMachineFailure);
+            }
+            if (node.getStatus() == RaftNodeStatus.TERMINATED) {
+                throw new UncheckedIOException(new IOException("cannot write the Raft log"));
+            }
+            reportLostLeadership();
+            if (getLeader() != HardState.NO_MEMBER) {
+                lastTermWithLeader = getTerm();
+            }
+            scheduler.setFailedElectionCount(getTerm() - lastTermWithLeader);
+        }
+    }
+
+    private void reportLostLeadership() {
+        if (isLeadershipReported && getLeader() != self) {
+            isLeadershipReported = false;
+            host.onLeadershipLost();
+        }
+    }
+
+    private int getTerm() {
+        return log.getHardState().term();
+    }
+
+    private final class OutboundTransport implements Transport {
+        @Override
+        public void send(RaftEndpoint target, RaftMessage outbound) {
+            int member = MemberEndpoint.getIndex(target);
+            if (member == self || stateMachineFailure != null || isAwaitingEncoding(outbound)) {
+                return;
+            }
+            PeerMessage message = model.toRecord(outbound, log.getLastPosition().index());
+            if (message instanceof Append append) {
+                if (isHandlingAcknowledgment && append.sequence() == 0) {
+                    // It carries only the new commit index, which the next entry or heartbeat carries too.
+                    return;
+                }
+                if (currentRejection instanceof ReceivedRejection(int sender, Rejection rejection)
+                        && sender == member
+                        && append.previous().index() > rejection.lastIndex()) {
+                    // MicroRaft steps back by one entry per rejection, so the certain ones skip the round trip.
+                    node.handle(model.fromRecord(
+                            target,
+                            new Rejection(
+                                    append.term(),
+                                    append.sequence(),
+                                    append.previous().index(),
+                                    rejection.lastIndex())));
+                    return;
+                }
+            }
+            network.accept(message, member);
+        }
+
+        private static boolean isAwaitingEncoding(RaftMessage message) {
+            return message instanceof InstallSnapshotRequest request
+                    && request.getSnapshotChunk() != null
+                    && !((ChunkContents) request.getSnapshotChunk().getOperation())
+                            .buffer()
+                            .isDone();
+        }
+
+        @Override
+        public boolean isReachable(RaftEndpoint endpoint) {
+            return true;
+        }
+    }
+
+    private final class HostStateMachine implements StateMachine {
+        @Override
+        public @Nullable Object runOperation(long index, Object operation) {
+            runGuarded(() -> {
+                byte[] payload = (byte[]) operation;
+                appliedIndex = index;
+                reportLostLeadership();
+                if (log.getHardState().diskStatus() == DiskStatus.RECOVERY_SOURCE) {
+                    log.setHardState(log.getHardState().withDiskStatus(DiskStatus.INTACT));
+                }
+                if (payload.length > 0) {
+                    host.applyPayload(payload);
+                } else if (getLeader() == self && log.getEntryTerm(index) == getTerm()) {
+                    isLeadershipReported = true;
+                    host.onLeadershipGained(getTerm());
+                }
+            });
+            return null;
+        }
+
+        @Override
+        public void takeSnapshot(long index, Consumer<Object> chunkConsumer) {
+            runGuarded(() -> ChunkContents.splitState(log.startCompaction(index, host.captureState()))
+                    .forEach(chunkConsumer));
+        }
+
+        @Override
+        public void installSnapshot(long index, List<Object> chunks) {
+            runGuarded(() -> {
+                byte[] state = ChunkContents.joinState(chunks);
+                log.installSnapshot(index, state);
+                appliedIndex = index;
+                host.restoreState(state);
+            });
+        }
+
+        @Override
+        public Object getNewTermOperation() {
+            return new byte[0];
+        }
+
+        /** MicroRaft would log a failure and continue with a state that no longer matches the log. */
+        private void runGuarded(Runnable action) {
+            try {
+                if (stateMachineFailure == null) {
+                    action.run();
+                }
+            } catch (RuntimeException | Error failure) {
+                stateMachineFailure = failure;
+            }
+        }
+    }
+}

@@ -1,0 +1,249 @@
+package gangway.manager.raft;
+
+import gangway.manager.raft.PeerMessage.Acknowledgment;
+import gangway.manager.raft.PeerMessage.Append;
+import gangway.manager.raft.PeerMessage.Candidacy;
+import gangway.manager.raft.PeerMessage.ChunkRequest;
+import gangway.manager.raft.PeerMessage.Probe;
+import gangway.manager.raft.PeerMessage.ProbeReply;
+import gangway.manager.raft.PeerMessage.Rejection;
+import gangway.manager.raft.PeerMessage.SnapshotTransfer;
+import gangway.manager.raft.PeerMessage.Vote;
+import io.microraft.RaftEndpoint;
+import io.microraft.model.RaftModelFactory;
+import io.microraft.model.impl.DefaultRaftModelFactory;
+import io.microraft.model.log.LogEntry;
+import io.microraft.model.log.RaftGroupMembersView;
+import io.microraft.model.log.SnapshotChunk;
+import io.microraft.model.message.AppendEntriesFailureResponse;
+import io.microraft.model.message.AppendEntriesRequest;
+import io.microraft.model.message.AppendEntriesSuccessResponse;
+import io.microraft.model.message.InstallSnapshotRequest;
+import io.microraft.model.message.InstallSnapshotResponse;
+import io.microraft.model.message.PreVoteRequest;
+import io.microraft.model.message.PreVoteResponse;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.model.message.VoteRequest;
+import io.microraft.model.message.VoteResponse;
+import io.microraft.persistence.RestoredRaftState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** Converts between MicroRaft's objects and the records that are sent and stored. */
+final class MicroRaftModel {
+    static final String GROUP_ID = "managers";
+    private static final RaftModelFactory FACTORY = new DefaultRaftModelFactory();
+
+    private final RaftGroupMembersView members;
+    private final ReplicaConfig config;
+
+    MicroRaftModel(ReplicaConfig config) {
+        this.config = config;
+        List<RaftEndpoint> endpoints = IntStream.range(0, config.memberCount())
+                .<RaftEndpoint>mapToObj(MemberEndpoint::new)
+                .toList();
+        members = FACTORY.createRaftGroupMembersViewBuilder()
+                .setMembers(endpoints)
+                .setVotingMembers(endpoints)
+                .build();
+    }
+
+    RestoredRaftState toRestoredState(StoredState state) {
+        LogPosition base = state.snapshot().position();
+        List<SnapshotChunk> chunks = new ArrayList<>();
+        for (ChunkContents contents : ChunkContents.splitState(
+                CompletableFuture.completedFuture(state.snapshot().state()))) {
+            chunks.add(createChunk(base, chunks.size(), contents));
+        }
+        return new RestoredRaftState(
+                FACTORY.createRaftEndpointPersistentStateBuilder()
+                        .setLocalEndpoint(new MemberEndpoint(config.self()))
+                        .setVoting(true)
+                        .build(),
+                members,
+                FACTORY.createRaftTermPersistentStateBuilder()
+                        .setTerm(state.hardState().term())
+                        .setVotedFor(new MemberEndpoint(state.hardState().votedFor()))
+                        .build(),
+                FACTORY.createSnapshotEntryBuilder()
+                        .setTerm(base.term())
+                        .setIndex(base.index())
+                        .setSnapshotChunks(chunks)
+                        .setGroupMembersView(members)
+                        .build(),
+                toLogEntries(base.index(), state.entries()));
+    }
+
+    /** Converts an outgoing message of a member whose log ends at {@code lastIndex}. */
+    PeerMessage toRecord(RaftMessage message, long lastIndex) {
+        int term = message.getTerm();
+        return switch (message) {
+            case AppendEntriesRequest request ->
+                new Append(
+                        term,
+                        request.getFlowControlSequenceNumber(),
+                        new LogPosition(request.getPreviousLogTerm(), request.getPreviousLogIndex()),
+                        toEntries(request.getLogEntries(), config.maxAppendBytes()),
+                        request.getCommitIndex());
+            case AppendEntriesSuccessResponse response ->
+                new Acknowledgment(term, response.getFlowControlSequenceNumber(), response.getLastLogIndex());
+            case AppendEntriesFailureResponse response ->
+                new Rejection(
+                        term, response.getFlowControlSequenceNumber(), response.getExpectedNextIndex() - 1, lastIndex);
+            case PreVoteRequest request ->
+                new Candidacy(term, true, new LogPosition(request.getLastLogTerm(), request.getLastLogIndex()));
+            case VoteRequest request ->
+                new Candidacy(term, false, new LogPosition(request.getLastLogTerm(), request.getLastLogIndex()));
+            case PreVoteResponse response -> new Vote(term, true, response.isGranted());
+            case VoteResponse response -> new Vote(term, false, response.isGranted());
+            case InstallSnapshotRequest request -> {
+                SnapshotChunk chunk = request.getSnapshotChunk();
+                yield new SnapshotTransfer(
+                        term,
+                        request.getFlowControlSequenceNumber(),
+                        new LogPosition(request.getSnapshotTerm(), request.getSnapshotIndex()),
+                        chunk == null ? 0 : chunk.getSnapshotChunkIndex(),
+                        chunk == null ? null : ((ChunkContents) chunk.getOperation()).copyBytes());
+            }
+            case InstallSnapshotResponse response ->
+                new ChunkRequest(
+                        term,
+                        response.getFlowControlSequenceNumber(),
+                        response.getSnapshotIndex(),
+                        response.getRequestedSnapshotChunkIndex());
+            default -> throw new IllegalArgumentException("unexpected MicroRaft message " + message);
+        };
+    }
+
+    RaftMessage fromRecord(RaftEndpoint sender, PeerMessage message) {
+        return switch (message) {
+            case Append append ->
+                FACTORY.createAppendEntriesRequestBuilder()
+                        .setGroupId(GROUP_ID)
+                        .setSender(sender)
+                        .setTerm(append.term())
+                        .setFlowControlSequenceNumber(append.sequence())
+                        .setPreviousLogTerm(append.previous().term())
+                        .setPreviousLogIndex(append.previous().index())
+                        .setLogEntries(toLogEntries(append.previous().index(), append.entries()))
+                        .setCommitIndex(append.commitIndex())
+                        .build();
+            case Acknowledgment acknowledgment ->
+                FACTORY.createAppendEntriesSuccessResponseBuilder()
+                        .setGroupId(GROUP_ID)
+                        .setSender(sender)
+                        .setTerm(acknowledgment.term())
+                        .setFlowControlSequenceNumber(acknowledgment.sequence())
+                        .setLastLogIndex(acknowledgment.matchIndex())
+                        .build();
+            case Rejection rejection ->
+                FACTORY.createAppendEntriesFailureResponseBuilder()
+                        .setGroupId(GROUP_ID)
+                        .setSender(sender)
+                        .setTerm(rejection.term())
+                        .setFlowControlSequenceNumber(rejection.sequence())
+                        .setExpectedNextIndex(rejection.previousIndex() + 1)
+                        .build();
+            case Candidacy candidacy
+            when candidacy.isPreVote() ->
+                FACTORY.createPreVoteRequestBuilder()
+                        .setGroupId(GROUP_ID)
+                        .setSender(sender)
+                        .setTerm(candidacy.term())
+                        .setLastLogTerm(candidacy.lastPosition().term())
+                        .setLastLogIndex(candidacy.lastPosition().index())
+                        .build();
+            // Only pre-votes are sticky: a candidate has passed one, so every receiver adopts its term.
+            case Candidacy candidacy ->
+                FACTORY.createVoteRequestBuilder()
+                        .setGroupId(GROUP_ID)
+                        .setSender(sender)
+                        .setTerm(candidacy.term())
+                        .setLastLogTerm(candidacy.lastPosition().term())
+                        .setLastLogIndex(candidacy.lastPosition().index())
+                        .setSticky(false)
+                        .build();
+            case Vote vote
+            when vote.isPreVote() ->
+                FACTORY.createPreVoteResponseBuilder()
+                        .setGroupId(GROUP_ID)
+                        .setSender(sender)
+                        .setTerm(vote.term())
+                        .setGranted(vote.isGranted())
+                        .build();
+            case Vote vote ->
+                FACTORY.createVoteResponseBuilder()
+                        .setGroupId(GROUP_ID)
+                        .setSender(sender)
+                        .setTerm(vote.term())
+                        .setGranted(vote.isGranted())
+                        .build();
+            case SnapshotTransfer transfer ->
+                FACTORY.createInstallSnapshotRequestBuilder()
+                        .setGroupId(GROUP_ID)
+                        .setSender(sender)
+                        .setTerm(transfer.term())
+                        .setFlowControlSequenceNumber(transfer.sequence())
+                        .setSenderLeader(true)
+                        .setSnapshottedMembers(List.of(sender))
+                        .setGroupMembersView(members)
+                        .setSnapshotTerm(transfer.position().term())
+                        .setSnapshotIndex(transfer.position().index())
+                        .setTotalSnapshotChunkCount(ChunkContents.CHUNK_COUNT)
+                        .setSnapshotChunk(
+                                transfer.bytes() == null
+                                        ? null
+                                        : createChunk(
+                                                transfer.position(),
+                                                transfer.chunkIndex(),
+                                                ChunkContents.wrap(transfer.bytes())))
+                        .build();
+            case ChunkRequest request ->
+                FACTORY.createInstallSnapshotResponseBuilder()
+                        .setGroupId(GROUP_ID)
+                        .setSender(sender)
+                        .setTerm(request.term())
+                        .setFlowControlSequenceNumber(request.sequence())
+                        .setSnapshotIndex(request.snapshotIndex())
+                        .setRequestedSnapshotChunkIndex(request.chunkIndex())
+                        .build();
+            case Probe _, ProbeReply _ -> throw new IllegalArgumentException("MicroRaft has no " + message);
+        };
+    }
+
+    /** Converts entries up to the first with which the payloads reach {@code maxBytes}. */
+    static List<RaftEntry> toEntries(List<LogEntry> logEntries, long maxBytes) {
+        List<RaftEntry> entries = new ArrayList<>();
+        for (long byteCount = 0; entries.size() < logEntries.size() && byteCount < maxBytes; ) {
+            LogEntry logEntry = logEntries.get(entries.size());
+            entries.add(new RaftEntry(logEntry.getTerm(), (byte[]) logEntry.getOperation()));
+            byteCount += entries.getLast().payload().length;
+        }
+        return entries;
+    }
+
+    private static List<LogEntry> toLogEntries(long previousIndex, List<RaftEntry> entries) {
+        List<LogEntry> logEntries = new ArrayList<>();
+        for (RaftEntry entry : entries) {
+            logEntries.add(FACTORY.createLogEntryBuilder()
+                    .setIndex(previousIndex + logEntries.size() + 1)
+                    .setTerm(entry.term())
+                    .setOperation(entry.payload())
+                    .build());
+        }
+        return logEntries;
+    }
+
+    private SnapshotChunk createChunk(LogPosition position, int chunkIndex, ChunkContents contents) {
+        return FACTORY.createSnapshotChunkBuilder()
+                .setTerm(position.term())
+                .setIndex(position.index())
+                .setSnapshotChunkIndex(chunkIndex)
+                .setSnapshotChunkCount(ChunkContents.CHUNK_COUNT)
+                .setOperation(contents)
+                .setGroupMembersView(members)
+                .build();
+    }
+}

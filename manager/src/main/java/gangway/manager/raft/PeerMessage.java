@@ -1,0 +1,35 @@
+package gangway.manager.raft;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A message between members. A reply repeats its request's {@code nonce} or {@code sequence}. */
+public sealed interface PeerMessage {
+    int term();
+
+    /** Asks for the receiver's term and log position after the sender has started. */
+    record Probe(int term, long nonce) implements PeerMessage {}
+
+    record ProbeReply(int term, long nonce, LogPosition lastPosition, DiskStatus diskStatus) implements PeerMessage {}
+
+    /** Asks for a vote in {@code term} or, as a pre-vote, whether the receiver would give one. */
+    record Candidacy(int term, boolean isPreVote, LogPosition lastPosition) implements PeerMessage {}
+
+    record Vote(int term, boolean isPreVote, boolean isGranted) implements PeerMessage {}
+
+    /** Entries or a heartbeat. {@code sequence} is 0 if the leader does not wait for the reply. */
+    record Append(int term, long sequence, LogPosition previous, List<RaftEntry> entries, long commitIndex)
+            implements PeerMessage {}
+
+    /** States that the follower's log equals the leader's up to {@code matchIndex}. */
+    record Acknowledgment(int term, long sequence, long matchIndex) implements PeerMessage {}
+
+    /** States that the follower, whose log ends at {@code lastIndex}, lacks the leader's entry {@code previousIndex}. */
+    record Rejection(int term, long sequence, long previousIndex, long lastIndex) implements PeerMessage {}
+
+    /** Carries one chunk of a snapshot, or offers the snapshot if {@code bytes} is null. */
+    record SnapshotTransfer(int term, long sequence, LogPosition position, int chunkIndex, byte @Nullable [] bytes)
+            implements PeerMessage {}
+
+    record ChunkRequest(int term, long sequence, long snapshotIndex, int chunkIndex) implements PeerMessage {}
+}

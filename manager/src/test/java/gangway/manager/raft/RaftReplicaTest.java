@@ -1,0 +1,120 @@
+package gangway.manager.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Iterables;
+import gangway.manager.raft.RaftReplica.Status;
+import gangway.manager.raft.SimulatedGroup.Member;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class RaftReplicaTest {
+    private SimulatedGroup group;
+    private Member leader;
+    private List<Member> followers;
+
+    private void startGroup(int memberCount) {
+        group = new SimulatedGroup(memberCount, 1);
+        assertThat(group.runFor(2000)).isPositive();
+        leader = Iterables.getOnlyElement(group.listMembers(Status.LEADING));
+        followers = group.listMembers(Status.FOLLOWING);
+    }
+
+    @Test
+    void staleDiskCannotElectMemberThatMissedCommittedEntries() {
+        startGroup(3);
+        StoredState staleState = followers.getFirst().disk.getDurableState();
+        followers.getLast().isPaused = true;
+        group.isolateMember(followers.getLast());
+        assertThat(group.runFor(1000)).isPositive();
+
+        leader.crash();
+        followers.getFirst().restartFrom(staleState);
+        followers.getLast().isPaused = false;
+        group.healLinks();
+        assertThat(group.runFor(10_000)).isZero();
+        assertThat(group.listMembers(Status.AWAITING_MEMBERS)).containsExactly(followers.getFirst());
+
+        leader.restart();
+        assertAllMembersCatchUp();
+    }
+
+    @Test
+    void emptyDiskCatchesUpFromSnapshot() {
+        startGroup(3);
+        group.runFor(10_000);
+        followers.getFirst().restartFrom(StoredState.INITIAL);
+        assertAllMembersCatchUp();
+        assertThat(followers.getFirst().restoreCount).isPositive();
+    }
+
+    @Test
+    void followerRestartCausesNoElection() {
+        startGroup(3);
+        int expectedElectionCount = group.getElectionCount();
+        followers.getFirst().restart();
+        assertAllMembersCatchUp();
+        assertThat(group.getElectionCount()).isEqualTo(expectedElectionCount);
+    }
+
+    @Test
+    void oneOfFiveRejoinsWithEmptyDiskWhileAnotherIsDown() {
+        startGroup(5);
+        leader.crash();
+        followers.getFirst().restartFrom(StoredState.INITIAL);
+        group.runFor(10_000);
+
+        followers.getLast().crash();
+        group.runFor(3000);
+        assertThat(group.runFor(1000)).isPositive();
+    }
+
+    @Test
+    void replacesLeaderThatCanSendButNotReceive() {
+        startGroup(3);
+        followers.forEach(follower -> group.cutLink(follower, leader));
+        group.runFor(100);
+        assertThat(group.runFor(3000)).isPositive();
+    }
+
+    @Test
+    void electsBeforeHeartbeatTimeoutWhenLeaderConnectionCloses() {
+        startGroup(3);
+        leader.crash();
+        group.runFor(50);
+        followers.forEach(follower -> group.reportConnectionLoss(follower, leader));
+        assertThat(group.runFor(600)).isPositive();
+    }
+
+    @Test
+    void lostMajorityNeedsForcedRecovery() {
+        startGroup(3);
+        followers.forEach(follower -> follower.restartFrom(StoredState.INITIAL));
+        group.runFor(100);
+        assertThat(group.runFor(10_000)).isZero();
+        assertThat(group.listMembers(Status.QUORUM_LOST)).isEqualTo(followers);
+
+        forceRecovery(leader);
+        assertAllMembersCatchUp();
+    }
+
+    @Test
+    void logFromBeforeForcedRecoveryIsRefused() {
+        startGroup(3);
+        forceRecovery(leader);
+        group.runFor(1000);
+        assertThat(followers).allMatch(follower -> follower.isReplaced);
+    }
+
+    private static void forceRecovery(Member member) {
+        StoredState state = member.disk.getDurableState();
+        member.restartFrom(new StoredState(state.hardState().startNextGeneration(), state.snapshot(), state.entries()));
+    }
+
+    private void assertAllMembersCatchUp() {
+        int committedCount = group.getCommittedCount();
+        group.runFor(10_000);
+        assertThat(group.members).allMatch(member -> member.appliedCount > committedCount);
+        assertThat(group.listMembers(Status.FOLLOWING)).hasSize(group.members.size() - 1);
+    }
+}

@@ -1,0 +1,129 @@
+package gangway.manager.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.primitives.Bytes;
+import gangway.manager.raft.DiskStatus;
+import gangway.manager.raft.HardState;
+import gangway.manager.raft.LogPosition;
+import gangway.manager.raft.RaftEntry;
+import gangway.manager.raft.Snapshot;
+import gangway.manager.raft.StoredState;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class RaftFilesTest {
+    private static final List<String> MEMBERS = List.of("a:1", "b:1", "c:1");
+    private static final HardState HARD_STATE = new HardState(0, 9, 2, DiskStatus.INTACT);
+
+    @TempDir
+    Path directory;
+
+    private RaftFiles files;
+
+    @BeforeEach
+    void writeThreeEntries() throws IOException {
+        files = new RaftFiles(directory, MEMBERS);
+        files.replaceLog(HardState.INITIAL, LogPosition.START, List.of());
+        files.writeHardState(HARD_STATE);
+        for (int term = 1; term <= 3; term++) {
+            files.writeEntries(term, List.of(new RaftEntry(term, createPayload(term))));
+            files.flush();
+        }
+    }
+
+    @AfterEach
+    void closeFiles() throws IOException {
+        files.close();
+    }
+
+    @Test
+    void readsFlushedWritesIncludingReplacedEntries() throws IOException {
+        files.writeEntries(2, List.of(new RaftEntry(7, createPayload(7))));
+        files.flush();
+
+        assertThat(readState().hardState()).isEqualTo(HARD_STATE);
+        assertThat(readState().entries())
+                .extracting(RaftEntry::payload)
+                .containsExactly(createPayload(1), createPayload(7));
+    }
+
+    @Test
+    void treatsInvalidLastBlockAsTornWrite() throws IOException {
+        corruptPayload("log", 3);
+        assertState(DiskStatus.INTACT, 1, 2);
+    }
+
+    @Test
+    void reportsInvalidEarlierBlockAsDamageAndKeepsCopy() throws IOException {
+        corruptPayload("log", 2);
+        assertState(DiskStatus.DAMAGED, 1);
+        assertThat(directory.resolve("log.damaged")).hasSameBinaryContentAs(directory.resolve("log"));
+    }
+
+    @Test
+    void keepsLaterEntriesAfterCrashBetweenSnapshotAndCompaction() throws IOException {
+        files.writeSnapshot(new Snapshot(new LogPosition(2, 2), createPayload(8)));
+        assertState(DiskStatus.INTACT, 3);
+    }
+
+    @Test
+    void discardsEntriesThatConflictWithInstalledSnapshot() throws IOException {
+        files.writeSnapshot(new Snapshot(new LogPosition(5, 2), createPayload(8)));
+        assertState(DiskStatus.INTACT);
+    }
+
+    @Test
+    void reportsCorruptSnapshotAsDamage() throws IOException {
+        LogPosition position = new LogPosition(2, 2);
+        files.writeSnapshot(new Snapshot(position, createPayload(8)));
+        files.replaceLog(HARD_STATE, position, List.of(new RaftEntry(3, createPayload(3))));
+        corruptPayload("snapshot", 8);
+        assertState(DiskStatus.DAMAGED);
+    }
+
+    @Test
+    void refusesUnknownFormatVersion() throws IOException {
+        files.writeSnapshot(new Snapshot(new LogPosition(2, 2), createPayload(8)));
+        byte[] bytes = Files.readAllBytes(directory.resolve("snapshot"));
+        ByteBuffer.wrap(bytes).putInt(8, 2);
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes, 8, 8 + ByteBuffer.wrap(bytes).getInt(12));
+        ByteBuffer.wrap(bytes).putInt(4, (int) checksum.getValue());
+        Files.write(directory.resolve("snapshot"), bytes);
+
+        assertThatThrownBy(this::readState)
+                .hasMessageEndingWith("has format version 2, but this release reads only version 1");
+    }
+
+    private static byte[] createPayload(int value) {
+        byte[] payload = new byte[32];
+        Arrays.fill(payload, (byte) value);
+        return payload;
+    }
+
+    private void corruptPayload(String fileName, int value) throws IOException {
+        byte[] bytes = Files.readAllBytes(directory.resolve(fileName));
+        bytes[Bytes.indexOf(bytes, createPayload(value)) + 5]++;
+        Files.write(directory.resolve(fileName), bytes);
+    }
+
+    private StoredState readState() throws IOException {
+        return new RaftFiles(directory, MEMBERS).readContents().state();
+    }
+
+    private void assertState(DiskStatus expectedStatus, Integer... expectedTerms) throws IOException {
+        assertThat(readState().hardState().diskStatus()).isEqualTo(expectedStatus);
+        assertThat(readState().entries()).extracting(RaftEntry::term).containsExactly(expectedTerms);
+    }
+}
