@@ -24,7 +24,12 @@ public final class FunctionCatalog {
             createLazily(SessionFunctions::defineFunctions),
             createLazily(ConditionalFunctions::defineFunctions),
             createLazily(SeriesFunctions::defineFunctions),
-            createLazily(ArrayFunctions::defineFunctions));
+            createLazily(MathFunctions::defineFunctions),
+            createLazily(FormattingFunctions::defineFunctions),
+            createLazily(RegexFunctions::defineFunctions),
+            createLazily(ArrayFunctions::defineFunctions),
+            createLazily(EncodingFunctions::defineFunctions),
+            createLazily(JsonFunctions::defineFunctions));
 
     private FunctionCatalog() {}
 

@@ -1,0 +1,126 @@
+package gangway.expression.library;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.expression.Volatility;
+import gangway.expression.kernel.Row;
+import gangway.expression.text.ByteaText;
+import gangway.expression.text.Utf8Text;
+import gangway.expression.value.ValueErrors;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Base64;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.UUID;
+
+/** Digests, binary strings, radix conversions and UUIDs. */
+final class EncodingFunctions {
+    private static final int BASE64_LINE_LENGTH = 76;
+
+    private EncodingFunctions() {}
+
+    static void defineFunctions(FunctionLibrary library) {
+        library.define(
+                "md5(text) text",
+                row -> HexFormat.of()
+                        .formatHex(computeDigest(row, "MD5", row.getText(0).getBytes(UTF_8))));
+        library.define("md5(bytea) text", row -> HexFormat.of().formatHex(computeDigest(row, "MD5", getBytes(row))));
+        for (int bitCount : new int[] {224, 256, 384, 512}) {
+            library.define(
+                    "sha" + bitCount + "(bytea) bytea",
+                    row -> ByteaText.formatBytes(computeDigest(row, "SHA-" + bitCount, getBytes(row))));
+        }
+        library.define("length(bytea) int4", row -> (long) getBytes(row).length);
+        library.defineAlias("octet_length", "length");
+        library.define(
+                "||(bytea,bytea) bytea", row -> row.getText(0) + row.getText(1).substring("\\x".length()));
+        library.define("encode(bytea,text) text", row -> encodeBytes(getBytes(row), row.getText(1)));
+        library.define(
+                "decode(text,text) bytea", row -> ByteaText.formatBytes(decodeText(row.getText(0), row.getText(1))));
+        library.define("convert_to(text,name) bytea", row -> {
+            requireUtf8(row.getText(1));
+            return ByteaText.formatBytes(row.getText(0).getBytes(UTF_8));
+        });
+        library.define("convert_from(bytea,name) text", row -> {
+            requireUtf8(row.getText(1));
+            byte[] bytes = getBytes(row);
+            return Utf8Text.decode(bytes, 0, bytes.length);
+        });
+        Map.of("to_bin", 2, "to_oct", 8, "to_hex", 16).forEach((name, radix) -> {
+            library.define(name + "(int4) text", row -> Integer.toUnsignedString(row.getInt(0), radix));
+            library.define(name + "(int8) text", row -> Long.toUnsignedString(row.getLong(0), radix));
+        });
+        library.define("gen_random_uuid() uuid", _ -> UUID.randomUUID().toString())
+                .setVolatility(Volatility.VOLATILE);
+        library.defineAlias("uuidv4", "gen_random_uuid");
+    }
+
+    private static byte[] getBytes(Row row) {
+        return ByteaText.parseBytes(row.getText(0));
+    }
+
+    private static byte[] computeDigest(Row row, String algorithm, byte[] bytes) {
+        return row.getCompiled(algorithm, EncodingFunctions::createDigest).digest(bytes);
+    }
+
+    private static MessageDigest createDigest(String algorithm) {
+        try {
+            return MessageDigest.getInstance(algorithm);
+        } catch (NoSuchAlgorithmException exception) {
+            throw new IllegalStateException("the JDK has no digest " + algorithm, exception);
+        }
+    }
+
+    private static String encodeBytes(byte[] bytes, String format) {
+        return switch (Ascii.toLowerCase(format)) {
+            case "hex" -> HexFormat.of().formatHex(bytes);
+            // PostgreSQL also ends the last line if it is full.
+            case "base64" ->
+                Base64.getMimeEncoder(BASE64_LINE_LENGTH, new byte[] {'\n'}).encodeToString(bytes)
+                        + (bytes.length > 0 && bytes.length % (BASE64_LINE_LENGTH / 4 * 3) == 0 ? "\n" : "");
+            case "escape" -> {
+                StringBuilder text = new StringBuilder();
+                for (byte value : bytes) {
+                    text.append(
+                            value > 0 ? Character.toString(value).replace("\\", "\\\\") : "\\%03o".formatted(value));
+                }
+                yield text.toString();
+            }
+            default -> throw createFormatError(format);
+        };
+    }
+
+    private static byte[] decodeText(String text, String format) {
+        return switch (Ascii.toLowerCase(format)) {
+            case "hex" -> ByteaText.parseHex(text);
+            case "escape" -> ByteaText.parseEscaped(text);
+            case "base64" -> {
+                try {
+                    yield Base64.getDecoder()
+                            .decode(CharMatcher.anyOf(" \t\r\n").removeFrom(text));
+                } catch (IllegalArgumentException exception) {
+                    throw new SqlException(
+                            SqlState.INVALID_PARAMETER_VALUE,
+                            "invalid base64 sequence: " + exception.getMessage(),
+                            exception);
+                }
+            }
+            default -> throw createFormatError(format);
+        };
+    }
+
+    private static void requireUtf8(String encoding) {
+        if (!Ascii.equalsIgnoreCase(encoding.replace("-", ""), "utf8")) {
+            throw SqlException.createUnsupported("conversion with encoding \"%s\"".formatted(encoding));
+        }
+    }
+
+    private static SqlException createFormatError(String format) {
+        return ValueErrors.createInvalidParameter("unrecognized encoding: \"%s\"".formatted(format));
+    }
+}

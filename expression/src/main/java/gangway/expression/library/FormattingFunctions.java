@@ -1,0 +1,83 @@
+package gangway.expression.library;
+
+import static java.util.Objects.requireNonNull;
+
+import gangway.columnar.DataType;
+import gangway.columnar.TypeKind;
+import gangway.expression.Volatility;
+import gangway.expression.kernel.Casts;
+import gangway.expression.kernel.Row;
+import gangway.expression.template.CalendarFields;
+import gangway.expression.template.DateTimeReader;
+import gangway.expression.template.DateTimeTemplate;
+import gangway.expression.template.DateTimeWriter;
+import gangway.expression.template.NumberReader;
+import gangway.expression.template.NumberTemplate;
+import gangway.expression.template.NumberWriter;
+import gangway.expression.text.SqlQuoting;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Conversion by templates, {@code format}, and the quoting functions. */
+final class FormattingFunctions {
+    private FormattingFunctions() {}
+
+    static void defineFunctions(FunctionLibrary library) {
+        library.define(
+                "to_char(timestamp,text) text",
+                row -> formatFields(row, CalendarFields.fromTimestamp(row.getLong(0), null)));
+        library.define(
+                        "to_char(timestamptz,text) text",
+                        row -> formatFields(row, CalendarFields.fromTimestamp(row.getLong(0), row.getZone())))
+                .setVolatility(Volatility.STABLE);
+        library.define(
+                "to_char(interval,text) text",
+                row -> formatFields(row, CalendarFields.fromInterval(row.getInterval(0))));
+        library.define("to_date(text,text) date", row -> readFields(row).getDate());
+        library.define(
+                        "to_timestamp(text,text) timestamptz",
+                        row -> readFields(row).getTimestamp(row.getZone()))
+                .setVolatility(Volatility.STABLE);
+        for (TypeKind kind :
+                List.of(TypeKind.INTEGER, TypeKind.BIGINT, TypeKind.NUMERIC, TypeKind.REAL, TypeKind.DOUBLE)) {
+            library.define(
+                    ArithmeticFunctions.declareFor(kind, "to_char(T,text) text"),
+                    row -> NumberWriter.formatNumber(
+                            getNumberTemplate(row), (Number) requireNonNull(row.getValue(0)), kind));
+        }
+        library.define(
+                "to_number(text,text) numeric",
+                row -> row.getText(1).isEmpty()
+                        ? null
+                        : NumberReader.parseNumber(getNumberTemplate(row), row.getText(0)));
+        library.define("format(text,any?...) text", row -> row.isNull(0) ? null : new FormatCall(row).formatArguments())
+                .acceptNulls()
+                .setVolatility(Volatility.STABLE);
+        library.define("quote_ident(text) text", row -> SqlQuoting.quoteIdentifier(row.getText(0)));
+        library.define("quote_literal(any) text", FormattingFunctions::quoteArgument)
+                .setVolatility(Volatility.STABLE);
+        library.define("quote_nullable(any) text", row -> row.isNull(0) ? "NULL" : quoteArgument(row))
+                .acceptNulls()
+                .setVolatility(Volatility.STABLE);
+    }
+
+    private static String quoteArgument(Row row) {
+        return SqlQuoting.quoteLiteral((String) row.getCompiled(
+                        row.getType(0), type -> Casts.createConverter(type, DataType.TEXT, true, row.getSession()))
+                .apply(requireNonNull(row.getValue(0))));
+    }
+
+    private static @Nullable String formatFields(Row row, CalendarFields fields) {
+        return row.getText(1).isEmpty()
+                ? null
+                : DateTimeWriter.formatFields(row.getCompiled(row.getText(1), DateTimeTemplate::parse), fields);
+    }
+
+    private static DateTimeReader readFields(Row row) {
+        return new DateTimeReader(row.getCompiled(row.getText(1), DateTimeTemplate::parse), row.getText(0));
+    }
+
+    private static NumberTemplate getNumberTemplate(Row row) {
+        return row.getCompiled(row.getText(1), NumberTemplate::new);
+    }
+}

@@ -1,0 +1,137 @@
+package gangway.expression.value;
+
+import ch.obermuhlner.math.big.BigDecimalMath;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
+import java.util.function.Function;
+
+/**
+ * Roots, powers and logarithms of numerics. As in PostgreSQL, the scale of a result gives about 16 significant digits
+ * according to an estimate of its magnitude, and is at least the scale of each operand.
+ */
+public final class NumericPowers {
+    private static final int GUARD_DIGITS = 10;
+    private static final double LN_10 = Math.log(10);
+    private static final double MAX_EXPONENT = 6000;
+    private static final BigDecimal ONE_TENTH = new BigDecimal("0.1");
+
+    private NumericPowers() {}
+
+    public static BigDecimal computeSquareRoot(BigDecimal value) {
+        checkSquareRootArgument(value.signum());
+        return Numerics.computeSquareRoot(value, chooseScale(Numerics.getWeight(value) * 2 + 1, value));
+    }
+
+    public static BigDecimal computeExponential(BigDecimal value) {
+        if (value.doubleValue() >= MAX_EXPONENT) {
+            throw ValueErrors.createNumericOverflow();
+        }
+        return computeRounded(value.doubleValue() / LN_10, context -> BigDecimalMath.exp(value, context), value);
+    }
+
+    public static BigDecimal computeNaturalLogarithm(BigDecimal value) {
+        checkLogarithmArgument(value.signum());
+        return computeRounded(estimateLogarithmMagnitude(value), context -> BigDecimalMath.log(value, context), value);
+    }
+
+    public static BigDecimal computeLogarithm(BigDecimal base, BigDecimal value) {
+        checkLogarithmArgument(base.signum());
+        checkLogarithmArgument(value.signum());
+        if (base.compareTo(BigDecimal.ONE) == 0) {
+            throw ValueErrors.createDivisionByZero();
+        }
+        return computeRounded(
+                estimateLogarithmMagnitude(value) - estimateLogarithmMagnitude(base),
+                context -> BigDecimalMath.log(value, context).divide(BigDecimalMath.log(base, context), context),
+                base,
+                value);
+    }
+
+    public static BigDecimal computePower(BigDecimal base, BigDecimal exponent) {
+        boolean isIntegral = exponent.stripTrailingZeros().scale() <= 0;
+        checkPowerArguments(base.signum(), exponent.signum(), isIntegral);
+        if (base.signum() == 0) {
+            return BigDecimal.valueOf(exponent.signum() == 0 ? 1 : 0)
+                    .setScale(isIntegral ? chooseScale(0, base, exponent) : Numerics.MIN_SIGNIFICANT_DIGITS);
+        }
+        double magnitude = exponent.doubleValue() * estimateLog10(base.abs());
+        if (!(magnitude <= (isIntegral ? Numerics.MAX_INTEGER_DIGITS : MAX_EXPONENT / LN_10))) {
+            throw ValueErrors.createNumericOverflow();
+        }
+        BigDecimal result = computeRounded(
+                magnitude,
+                context -> isIntegral && Math.abs(exponent.doubleValue()) < 1e9
+                        ? base.abs().pow(exponent.intValue(), context)
+                        : BigDecimalMath.exp(
+                                exponent.multiply(BigDecimalMath.log(base.abs(), context), context), context),
+                base,
+                exponent);
+        return base.signum() < 0 && exponent.toBigInteger().testBit(0) ? result.negate() : result;
+    }
+
+    public static void checkSquareRootArgument(double value) {
+        if (value < 0) {
+            throw new SqlException(
+                    SqlState.INVALID_ARGUMENT_FOR_POWER_FUNCTION, "cannot take square root of a negative number");
+        }
+    }
+
+    public static void checkLogarithmArgument(double value) {
+        if (value <= 0) {
+            throw new SqlException(
+                    SqlState.INVALID_ARGUMENT_FOR_LOGARITHM,
+                    "cannot take logarithm of " + (value == 0 ? "zero" : "a negative number"));
+        }
+    }
+
+    public static void checkPowerArguments(double base, double exponent, boolean isIntegralExponent) {
+        if (base == 0 && exponent < 0) {
+            throw new SqlException(
+                    SqlState.INVALID_ARGUMENT_FOR_POWER_FUNCTION, "zero raised to a negative power is undefined");
+        }
+        if (base < 0 && !isIntegralExponent) {
+            throw new SqlException(
+                    SqlState.INVALID_ARGUMENT_FOR_POWER_FUNCTION,
+                    "a negative number raised to a non-integer power yields a complex result");
+        }
+    }
+
+    /** {@code magnitude} estimates the decimal logarithm of the result. */
+    private static BigDecimal computeRounded(
+            double magnitude, Function<MathContext, BigDecimal> computation, BigDecimal... operands) {
+        if (magnitude + 1 < -Numerics.MAX_RESULT_SCALE) {
+            return BigDecimal.ZERO.setScale(Numerics.MAX_RESULT_SCALE);
+        }
+        int scale = chooseScale((int) magnitude, operands);
+        return computation
+                .apply(new MathContext(Math.max(scale + (int) magnitude, 0) + GUARD_DIGITS))
+                .setScale(scale, RoundingMode.HALF_UP);
+    }
+
+    private static int chooseScale(int magnitude, BigDecimal... operands) {
+        int scale = Numerics.MIN_SIGNIFICANT_DIGITS - magnitude;
+        for (BigDecimal operand : operands) {
+            scale = Math.max(scale, operand.scale());
+        }
+        return Math.clamp(scale, 0, Numerics.MAX_RESULT_SCALE);
+    }
+
+    private static int estimateLogarithmMagnitude(BigDecimal value) {
+        BigDecimal distance = value.subtract(BigDecimal.ONE).abs();
+        if (distance.compareTo(ONE_TENTH) <= 0) {
+            return distance.signum() == 0 ? 0 : BigDecimalMath.exponent(distance);
+        }
+        return (int) Math.log10(Math.abs(estimateLog10(value) * LN_10));
+    }
+
+    private static double estimateLog10(BigDecimal value) {
+        double distance = value.subtract(BigDecimal.ONE).doubleValue();
+        return Math.abs(distance) < 0.1
+                ? Math.log1p(distance) / LN_10
+                : BigDecimalMath.exponent(value)
+                        + Math.log10(BigDecimalMath.mantissa(value).doubleValue());
+    }
+}

@@ -1,0 +1,159 @@
+package gangway.expression.evaluation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import gangway.columnar.Batch;
+import gangway.columnar.DataType;
+import gangway.columnar.LongVector;
+import gangway.columnar.SqlException;
+import gangway.columnar.Values;
+import gangway.columnar.Vector;
+import gangway.expression.ComparisonOperator;
+import gangway.expression.EvaluationContext;
+import gangway.expression.Expression;
+import gangway.expression.Expression.Case;
+import gangway.expression.Expression.Coalesce;
+import gangway.expression.Expression.ColumnReference;
+import gangway.expression.Expression.Comparison;
+import gangway.expression.Expression.Constant;
+import gangway.expression.Expression.InList;
+import gangway.expression.Expression.Parameter;
+import gangway.expression.SessionValues;
+import gangway.expression.function.FunctionRegistry;
+import gangway.expression.function.SpecialForms;
+import java.math.BigDecimal;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class EvaluatorTest {
+    private static final EvaluationContext CONTEXT = () -> SessionValues.DEFAULT;
+
+    @ParameterizedTest(name = "seed={0}")
+    @ValueSource(longs = {1, 2, 3})
+    void agreesWithRowInterpreterOnValuesAndErrors(long seed) {
+        RandomExpressions generator = new RandomExpressions(seed);
+        int comparedCount = 0;
+        for (int iteration = 0; iteration < 2000; iteration++) {
+            Expression expression = generator.createExpression();
+            Expression compiled = iteration % 2 == 0 ? expression : foldConditionally(expression);
+            Evaluator evaluator = Evaluator.compile(compiled, CONTEXT);
+            for (int batchIndex = 0; batchIndex < 6; batchIndex++) {
+                Batch batch = generator.createBatch();
+                List<Object> expected;
+                try {
+                    expected = batch.toRows(RandomExpressions.TYPES).stream()
+                            .map(row -> new RowInterpreter(row).evaluate(expression))
+                            .toList();
+                } catch (SqlException _) {
+                    assertThatThrownBy(
+                                    () -> Evaluator.compile(expression, CONTEXT).evaluate(batch), "%s", expression)
+                            .isInstanceOf(SqlException.class);
+                    continue;
+                }
+                assertResults(compiled, evaluator.evaluate(batch), expected);
+                if (expression.type().equals(DataType.BOOLEAN)) {
+                    assertSelection(compiled, batch, expected);
+                }
+                comparedCount += expected.size();
+            }
+        }
+        assertThat(comparedCount).isGreaterThan(50_000);
+    }
+
+    @Test
+    void sleepsOncePerRowThatReachesTheCall() {
+        List<Long> durations = new ArrayList<>();
+        EvaluationContext context = new EvaluationContext() {
+            @Override
+            public SessionValues getSession() {
+                return SessionValues.DEFAULT;
+            }
+
+            @Override
+            public void sleep(long durationNanos) {
+                durations.add(durationNanos);
+            }
+        };
+        Expression sleep = FunctionRegistry.resolveFunction("pg_sleep", List.of(new Constant(2L, DataType.INTEGER)));
+        Expression choice = SpecialForms.createCase(
+                List.of(new Case.Branch(new ColumnReference(0, DataType.BOOLEAN), sleep)), null);
+
+        Evaluator.compile(ConstantFolder.foldConstants(choice, List.of(), context), context)
+                .evaluate(new Batch(3, new LongVector(new long[] {1, 0, 1}, null)));
+
+        assertThat(durations).containsExactly(2_000_000_000L, 2_000_000_000L);
+    }
+
+    @Test
+    void normalizesComparisonWithParameterToColumnAndConstant() {
+        ColumnReference column = new ColumnReference(0, DataType.INTEGER);
+        Expression comparison = FunctionRegistry.resolveOperator("<=", new Parameter(0, DataType.NUMERIC), column);
+
+        assertThat(ConstantFolder.foldConstants(comparison, List.of(new BigDecimal("2.5")), CONTEXT))
+                .isEqualTo(new Comparison(ComparisonOperator.GREATER, column, new Constant(2L, DataType.BIGINT)));
+    }
+
+    @Test
+    void normalizesAnyOfArrayParameterToInList() {
+        ColumnReference column = new ColumnReference(0, DataType.BIGINT);
+        Expression comparison =
+                SpecialForms.createArrayComparison("=", column, new Parameter(0, DataType.UNKNOWN), false);
+
+        assertThat(ConstantFolder.foldConstants(comparison, List.of(List.of(7L)), CONTEXT))
+                .isEqualTo(new InList(column, List.of(new Constant(7L, DataType.BIGINT))));
+    }
+
+    @Test
+    void extractsCalendarFieldsOfDatesThatShareCacheSlots() {
+        long[] dates =
+                new Random(1).longs(Batch.MAX_ROW_COUNT, -700_000, 3_000_000).toArray();
+        Map.<String, Function<LocalDate, Integer>>of(
+                        "year", LocalDate::getYear, "month", LocalDate::getMonthValue, "day", LocalDate::getDayOfMonth)
+                .forEach((field, accessor) -> {
+                    Expression call = FunctionRegistry.resolveFunction(
+                            "extract",
+                            List.of(new Constant(field, DataType.TEXT), new ColumnReference(0, DataType.DATE)));
+
+                    LongVector result = (LongVector) Evaluator.compile(call, CONTEXT)
+                            .evaluate(new Batch(dates.length, new LongVector(dates, null)));
+
+                    assertThat(result.values())
+                            .isEqualTo(Arrays.stream(dates)
+                                    .map(date -> accessor.apply(LocalDate.ofEpochDay(date)))
+                                    .toArray());
+                });
+    }
+
+    /** Folds inside a {@code COALESCE}, so that a constant error is deferred to the rows. */
+    private static Expression foldConditionally(Expression expression) {
+        return ConstantFolder.foldConstants(new Coalesce(List.of(expression), expression.type()), List.of(), CONTEXT);
+    }
+
+    private static void assertResults(Expression expression, Vector actual, List<Object> expected) {
+        for (int rowIndex = 0; rowIndex < expected.size(); rowIndex++) {
+            assertThat(Values.getValue(expression.type(), actual, rowIndex))
+                    .as("%s", expression)
+                    .isEqualTo(expected.get(rowIndex));
+        }
+    }
+
+    private static void assertSelection(Expression predicate, Batch batch, List<Object> expected) {
+        int[] selection = new int[batch.rowCount()];
+        int count = Filter.compile(predicate, CONTEXT).selectRows(batch, selection);
+        assertThat(Arrays.copyOf(selection, count))
+                .as("%s", predicate)
+                .isEqualTo(IntStream.range(0, expected.size())
+                        .filter(index -> expected.get(index) instanceof Boolean isTrue && isTrue)
+                        .toArray());
+    }
+}

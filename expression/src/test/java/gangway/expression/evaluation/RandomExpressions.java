@@ -1,0 +1,184 @@
+package gangway.expression.evaluation;
+
+import static gangway.expression.value.DateTimes.MICROS_PER_HOUR;
+
+import com.google.common.collect.ImmutableList;
+import gangway.columnar.Batch;
+import gangway.columnar.DataType;
+import gangway.columnar.Dictionary;
+import gangway.columnar.DictionaryVector;
+import gangway.columnar.TextVector;
+import gangway.columnar.Vector;
+import gangway.columnar.VectorBuilder;
+import gangway.expression.ComparisonOperator;
+import gangway.expression.Expression;
+import gangway.expression.Expression.And;
+import gangway.expression.Expression.Case;
+import gangway.expression.Expression.ColumnReference;
+import gangway.expression.Expression.Constant;
+import gangway.expression.Expression.IsNull;
+import gangway.expression.Expression.Not;
+import gangway.expression.Expression.Or;
+import gangway.expression.function.CoercionContext;
+import gangway.expression.function.FunctionRegistry;
+import gangway.expression.function.SpecialForms;
+import gangway.expression.function.TypeCoercion;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Random;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
+
+/** Generates seeded expressions and batches with NULLs, 64-bit overflow, failing rows and both text encodings. */
+final class RandomExpressions {
+    static final ImmutableList<DataType> TYPES = ImmutableList.of(
+            DataType.BOOLEAN,
+            DataType.INTEGER,
+            DataType.BIGINT,
+            DataType.ofNumeric(30, 2),
+            DataType.ofNumeric(12, 4),
+            DataType.TEXT,
+            DataType.TEXT,
+            DataType.DATE);
+    private static final ImmutableList<String> STRINGS =
+            ImmutableList.of("", "1", "20", "0", "añ😀", "ab", "a long string with ab in it");
+    private static final long[] LARGE_VALUES = {
+        Integer.MAX_VALUE, Integer.MIN_VALUE, 1L << 32, Long.MAX_VALUE, Long.MIN_VALUE
+    };
+
+    private final Random random;
+    private final Dictionary dictionary;
+
+    RandomExpressions(long seed) {
+        random = new Random(seed);
+        VectorBuilder entries = new VectorBuilder(DataType.TEXT);
+        STRINGS.forEach(entries::appendValue);
+        dictionary = new Dictionary((TextVector) entries.build(), STRINGS.size());
+    }
+
+    /** NULL rows keep arbitrary values, as they do after a scan or a join. */
+    Batch createBatch() {
+        int rowCount = choose(0, 1, 5, 40);
+        boolean hasLargeValues = random.nextInt(3) == 0;
+        Vector[] columns = new Vector[TYPES.size()];
+        for (int index = 0; index < columns.length; index++) {
+            VectorBuilder builder = new VectorBuilder(TYPES.get(index));
+            boolean[] nulls = new boolean[rowCount];
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                builder.appendValue(createValue(TYPES.get(index), hasLargeValues && random.nextInt(10) == 0));
+                nulls[rowIndex] = random.nextInt(4) == 0;
+            }
+            Vector column = builder.build();
+            if (column instanceof TextVector && random.nextBoolean()) {
+                column = new DictionaryVector(
+                        random.ints(rowCount, 0, STRINGS.size()).toArray(), dictionary, null);
+            }
+            columns[index] = column.withNulls(random.nextBoolean() ? nulls : null);
+        }
+        return new Batch(rowCount, columns);
+    }
+
+    Expression createExpression() {
+        return switch (random.nextInt(4)) {
+            case 0 -> createNumber(3);
+            case 1 -> createText(3);
+            default -> createCondition(3);
+        };
+    }
+
+    private Expression createCondition(int depth) {
+        String symbol = choose(ComparisonOperator.values()).getSymbol();
+        return switch (depth == 0 ? 0 : random.nextInt(12)) {
+            case 0 -> createLeaf(0);
+            case 1 -> new And(createOperands(this::createCondition, depth - 1));
+            case 2 -> new Or(createOperands(this::createCondition, depth - 1));
+            case 3 -> new Not(createCondition(depth - 1));
+            case 4 -> new IsNull(choose(createNumber(depth - 1), createText(depth - 1), createCondition(depth - 1)));
+            case 5 -> FunctionRegistry.resolveOperator(symbol, createNumber(depth - 1), createNumber(depth - 1));
+            case 6 -> FunctionRegistry.resolveOperator(symbol, createText(depth - 1), createText(depth - 1));
+            case 7 -> SpecialForms.createInList(createNumber(depth - 1), createOperands(this::createNumber, 0));
+            case 8 -> SpecialForms.createInList(createText(depth - 1), createOperands(this::createText, 0));
+            case 9 ->
+                FunctionRegistry.resolveOperator(
+                        "~~", createText(depth - 1), new Constant(choose("a%", "%ab%", "_", "%0"), DataType.TEXT));
+            case 10 ->
+                FunctionRegistry.resolveOperator(
+                        symbol,
+                        createLeaf(7),
+                        new Constant(random.nextLong(-6, 6) * 12 * MICROS_PER_HOUR, DataType.TIMESTAMP));
+            default -> createConditional(this::createCondition, depth);
+        };
+    }
+
+    private Expression createNumber(int depth) {
+        return switch (depth == 0 ? 0 : random.nextInt(8)) {
+            case 0, 1 -> createLeaf(random.nextInt(1, 5));
+            case 2, 3 ->
+                FunctionRegistry.resolveOperator(
+                        choose("+", "-", "*", "*", "/", "%"), createNumber(depth - 1), createNumber(depth - 1));
+            case 4 ->
+                TypeCoercion.coerce(
+                        choose(createNumber(depth - 1), createNumber(0), createText(0)),
+                        TYPES.get(random.nextInt(1, 5)),
+                        CoercionContext.EXPLICIT);
+            case 5 -> FunctionRegistry.resolvePrefixOperator(choose("-", "@"), createNumber(depth - 1));
+            default -> createConditional(this::createNumber, depth);
+        };
+    }
+
+    private Expression createText(int depth) {
+        return switch (depth == 0 ? 0 : random.nextInt(5)) {
+            case 0, 1 -> createLeaf(choose(5, 5, 6));
+            case 2 -> FunctionRegistry.resolveOperator("||", createText(depth - 1), createText(depth - 1));
+            case 3 -> FunctionRegistry.resolveFunction("left", List.of(createText(depth - 1), createLeaf(1)));
+            default -> createConditional(this::createText, depth);
+        };
+    }
+
+    private Expression createConditional(IntFunction<Expression> generator, int depth) {
+        List<Expression> results = createOperands(generator, depth - 1);
+        return switch (random.nextInt(4)) {
+            case 0 -> SpecialForms.createCoalesce(results);
+            case 1 -> SpecialForms.createNullIf(results.get(0), results.get(1));
+            default ->
+                SpecialForms.createCase(
+                        results.stream()
+                                .skip(1)
+                                .map(result -> new Case.Branch(createCondition(depth - 1), result))
+                                .toList(),
+                        choose(results.getFirst(), null));
+        };
+    }
+
+    private List<Expression> createOperands(IntFunction<Expression> generator, int depth) {
+        return Stream.generate(() -> generator.apply(depth))
+                .limit(random.nextInt(2, 4))
+                .toList();
+    }
+
+    private Expression createLeaf(int columnIndex) {
+        DataType type = TYPES.get(columnIndex);
+        return random.nextBoolean()
+                ? new ColumnReference(columnIndex, type)
+                : new Constant(random.nextInt(8) == 0 ? null : createValue(type, false), type);
+    }
+
+    private Object createValue(DataType type, boolean isLarge) {
+        long number = isLarge ? LARGE_VALUES[random.nextInt(LARGE_VALUES.length)] : random.nextInt(-3, 4);
+        return switch (type.kind()) {
+            case BOOLEAN -> random.nextBoolean();
+            case TEXT -> STRINGS.get(random.nextInt(STRINGS.size()));
+            case INTEGER -> (long) (int) number;
+            case DATE -> number % 4;
+            case NUMERIC ->
+                BigDecimal.valueOf(type.precision() > 20 ? number : (int) number, type.scale())
+                        .multiply(BigDecimal.valueOf(choose(1, 50, 100)));
+            default -> number;
+        };
+    }
+
+    @SafeVarargs
+    private <T> T choose(T... choices) {
+        return choices[random.nextInt(choices.length)];
+    }
+}

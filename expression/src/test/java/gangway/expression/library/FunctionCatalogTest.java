@@ -1,0 +1,135 @@
+package gangway.expression.library;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterators;
+import gangway.columnar.DataType;
+import gangway.columnar.SqlException;
+import gangway.expression.EvaluationContext;
+import gangway.expression.Expression;
+import gangway.expression.Expression.Call;
+import gangway.expression.Expression.Constant;
+import gangway.expression.SessionValues;
+import gangway.expression.evaluation.Evaluator;
+import gangway.expression.text.TextCodec;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class FunctionCatalogTest {
+    private static final EvaluationContext CONTEXT =
+            () -> new SessionValues("America/New_York", 0, 0, "admin", "admin", List.of(), 0);
+    private static final ImmutableList<String> TEXTS = ImmutableList.of(
+            "",
+            "0",
+            "1",
+            "-1",
+            "2",
+            "0.5",
+            "1e300",
+            "-1e-300",
+            "NaN",
+            "-Infinity",
+            "32767",
+            "2147483647",
+            "-2147483648",
+            "9223372036854775807",
+            "-9223372036854775808",
+            "t",
+            "a😀\\",
+            "(a)|%_",
+            "year",
+            "epoch",
+            "week",
+            "millennium",
+            "UTC",
+            "hex",
+            "S9.9V",
+            "FM0.0EEEE",
+            "RN9th",
+            "YYYY DDD US J IW TZH",
+            "%1$*s%",
+            "4714-11-24 BC",
+            "5874897-12-31",
+            "294246-12-31 12:00",
+            "2024-03-10 02:30",
+            "24:00",
+            "2147483647 months",
+            "-2147483648 days",
+            "-9223372036854775808 us",
+            "{}",
+            "{1,NULL}",
+            "[1,{\"a\":2}]");
+
+    @Test
+    void everyFunctionReturnsItsDeclaredTypeOrSqlErrorForExtremeArguments() {
+        Random random = new Random(1);
+        Map<DataType, List<Expression>> samplesByType = new HashMap<>();
+        List<String> failures = new ArrayList<>();
+        for (FunctionDefinition definition : FunctionCatalog.getAllDefinitions()) {
+            FunctionSignature signature = definition.getSignature();
+            for (int iteration = 0; iteration < 60; iteration++) {
+                List<Expression> arguments = new ArrayList<>();
+                for (DeclaredType parameter : signature
+                        .parameters()
+                        .subList(
+                                0,
+                                random.nextInt(
+                                        signature.minArgumentCount(),
+                                        signature.parameters().size() + 1))) {
+                    List<Expression> samples = samplesByType.computeIfAbsent(
+                            instantiateType(parameter), FunctionCatalogTest::createSamples);
+                    arguments.add(samples.get(random.nextInt(samples.size())));
+                }
+                Throwable thrown = catchThrowable(() -> evaluateCall(definition, arguments));
+                if (thrown != null && !(thrown instanceof SqlException)) {
+                    failures.add("%s with %s: %s".formatted(signature.id(), getValues(arguments), thrown));
+                    break;
+                }
+            }
+        }
+        assertThat(String.join("\n", failures)).isEmpty();
+    }
+
+    private static void evaluateCall(FunctionDefinition definition, List<Expression> arguments) {
+        Expression call = definition.createCall(
+                arguments, instantiateType(definition.getSignature().result()));
+        Object value = definition.returnsSet()
+                ? Iterators.getNext(Evaluator.generateRows((Call) call, getValues(arguments), CONTEXT), null)
+                : Evaluator.evaluateConstant(call, CONTEXT);
+        if (value != null) {
+            assertThat(TextCodec.forType(call.type(), CONTEXT.getSession()).formatValue(value))
+                    .isNotNull();
+        }
+    }
+
+    private static List<Object> getValues(List<Expression> constants) {
+        return constants.stream().map(constant -> ((Constant) constant).value()).toList();
+    }
+
+    private static DataType instantiateType(DeclaredType declared) {
+        return switch (declared) {
+            case DeclaredType.Concrete concrete -> concrete.type();
+            case DeclaredType.Pseudo.ANYARRAY -> DataType.ofArray(DataType.BIGINT);
+            default -> DataType.BIGINT;
+        };
+    }
+
+    private static List<Expression> createSamples(DataType type) {
+        List<Expression> samples = new ArrayList<>(List.of(new Constant(null, type)));
+        for (String text : TEXTS) {
+            try {
+                samples.add(new Constant(
+                        TextCodec.forType(type, SessionValues.DEFAULT).parseValue(text), type));
+            } catch (SqlException _) {
+                // The text is a sample for other types.
+            }
+        }
+        return samples;
+    }
+}

@@ -1,0 +1,59 @@
+package gangway.expression.pattern;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.base.Utf8;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import java.util.Random;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+
+class PatternTest {
+    @Test
+    void likeAgreesWithEquivalentRegularExpression() {
+        Random random = new Random(1);
+        for (int iteration = 0; iteration < 50_000; iteration++) {
+            String pattern = createText(random, 7, "a", "b", "é", "😀", "%", "%", "_");
+            String text = createText(random, 12, "a", "b", "é", "😀");
+            // The bytes of the neighboring rows must not affect the result.
+            byte[] bytes = ("ab" + text + "abéabbaab😀").getBytes(UTF_8);
+
+            assertThat(new LikePattern(pattern).matches(bytes, 2, 2 + Utf8.encodedLength(text)))
+                    .as("%s LIKE %s", text, pattern)
+                    .isEqualTo(text.matches(pattern.replace("_", ".").replace("%", ".*")));
+        }
+    }
+
+    @Test
+    void finishesPatternsThatAreExponentialForBacktracking() {
+        String text = "a".repeat(20_000);
+
+        assertThat(new Regex("^(a+)+b", "", () -> {}).hasMatch(text)).isFalse();
+        assertThat(new LikePattern("%a".repeat(50) + "%b%").matches(text)).isFalse();
+    }
+
+    @Test
+    void cancelsSearchInLongText() {
+        SqlException cancellation = new SqlException(SqlState.QUERY_CANCELED, "canceled");
+        Regex regex = new Regex("(a|b)*c", "", () -> {
+            throw cancellation;
+        });
+
+        assertThatThrownBy(() -> regex.hasMatch("a".repeat(20_000))).isSameAs(cancellation);
+    }
+
+    @Test
+    void refusesBoundsThatExpandToHugeAutomaton() {
+        assertThatThrownBy(() -> new Regex("((a{255}){255}){255}", "", () -> {}))
+                .hasMessageContaining("too complex");
+    }
+
+    private static String createText(Random random, int maxLength, String... alphabet) {
+        return random.ints(random.nextInt(maxLength + 1), 0, alphabet.length)
+                .mapToObj(index -> alphabet[index])
+                .collect(Collectors.joining());
+    }
+}
