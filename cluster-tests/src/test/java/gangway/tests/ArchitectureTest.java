@@ -1,0 +1,74 @@
+package gangway.tests;
+
+import static com.tngtech.archunit.base.DescribedPredicate.not;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import gangway.worker.WorkerMain;
+import java.io.File;
+import java.util.jar.JarFile;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class ArchitectureTest {
+    private static final JavaClasses CLASSES = new ClassFileImporter().withImportOption(new ImportOption.DoNotIncludeTests()).importPackages("gangway");
+
+    @ParameterizedTest(name = "{0}")
+    @CsvSource(textBlock = """
+            columnar,    ''
+            transport,   ''
+            storage,     columnar
+            expression,  columnar
+            formats,     columnar expression
+            plan,        columnar expression
+            engine,      columnar expression plan
+            planner,     columnar expression plan
+            control,     columnar expression plan
+            rpc,         columnar expression plan control transport
+            manager,     control transport rpc
+            worker,      columnar expression plan control transport rpc engine storage
+            coordinator, columnar expression plan control transport rpc engine formats planner
+            """)
+    void moduleDependsOnlyOnLowerModules(String module, String lowerModules) {
+        String[] allowedPackages = Splitter.on(' ').omitEmptyStrings().splitToStream(module + " " + lowerModules)
+                .map(name -> "gangway." + name + "..").toArray(String[]::new);
+        noClasses().that().resideInAPackage("gangway." + module + "..")
+                .should().dependOnClassesThat(resideInAnyPackage("gangway..").and(not(resideInAnyPackage(allowedPackages))))
+                .check(CLASSES);
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @CsvSource({"org.apache.calcite.., gangway.planner..", "io.microraft.., gangway.manager.raft"})
+    void libraryHasOneUser(String libraryPackage, String userPackage) {
+        noClasses().that().resideOutsideOfPackage(userPackage).should().dependOnClassesThat().resideInAPackage(libraryPackage).check(CLASSES);
+    }
+
+    @Test
+    void stateMachinesUseNoClockThreadOrIo() {
+        noClasses().that().resideInAnyPackage("gangway.control..", "gangway.manager.raft")
+                .should().dependOnClassesThat().resideInAnyPackage("java.net..", "java.nio.channels..", "java.nio.file..")
+                .orShould().dependOnClassesThat().haveNameMatching("java.*\\.(Thread|ThreadLocalRandom|Executors)")
+                .orShould().callMethod(System.class, "nanoTime")
+                .orShould().callMethod(System.class, "currentTimeMillis")
+                .check(CLASSES);
+    }
+
+    @Test
+    void engineAndStorageUseNoSockets() {
+        noClasses().that().resideInAnyPackage("gangway.engine..", "gangway.storage..")
+                .should().dependOnClassesThat().haveNameMatching("java\\..*Socket.*").check(CLASSES);
+    }
+
+    @Test
+    void workerClassPathHasNoPlannerRaftOrWebLibrary() throws Exception {
+        try (JarFile jar = new JarFile(new File(WorkerMain.class.getProtectionDomain().getCodeSource().getLocation().toURI()))) {
+            assertThat(jar.getManifest().getMainAttributes().getValue("Class-Path")).contains("gangway-engine").doesNotContain("calcite", "microraft", "jackson", "gangway-coordinator");
+        }
+    }
+}
