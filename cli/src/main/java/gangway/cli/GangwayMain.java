@@ -16,7 +16,7 @@ import picocli.CommandLine.ScopeType;
         versionProvider = GangwayMain.class,
         scope = ScopeType.INHERIT,
         sortOptions = false,
-        subcommands = {DemoCommand.class, ClusterCommand.class, RecoverCommand.class})
+        subcommands = {DemoCommand.class, ClusterCommand.class, CredentialsCommand.class, RecoverCommand.class})
 public final class GangwayMain implements IVersionProvider {
     public static void main(String[] arguments) {
         CommandLine commandLine = NodeCommand.configureCommandLine(new CommandLine(new GangwayMain()));

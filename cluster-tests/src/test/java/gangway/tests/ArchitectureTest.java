@@ -17,7 +17,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 final class ArchitectureTest {
-    private static final JavaClasses CLASSES = new ClassFileImporter().withImportOption(new ImportOption.DoNotIncludeTests()).importPackages("gangway");
+    private static final JavaClasses CLASSES = new ClassFileImporter()
+            .withImportOption(new ImportOption.DoNotIncludeTests())
+            .importPackages("gangway");
 
     @ParameterizedTest(name = "{0}")
     @CsvSource(textBlock = """
@@ -36,39 +38,70 @@ final class ArchitectureTest {
             coordinator, columnar expression plan control transport rpc engine formats planner
             """)
     void moduleDependsOnlyOnLowerModules(String module, String lowerModules) {
-        String[] allowedPackages = Splitter.on(' ').omitEmptyStrings().splitToStream(module + " " + lowerModules)
-                .map(name -> "gangway." + name + "..").toArray(String[]::new);
-        noClasses().that().resideInAPackage("gangway." + module + "..")
-                .should().dependOnClassesThat(resideInAnyPackage("gangway..").and(not(resideInAnyPackage(allowedPackages))))
+        String[] allowedPackages = Splitter.on(' ')
+                .omitEmptyStrings()
+                .splitToStream(module + " " + lowerModules)
+                .map(name -> "gangway." + name + "..")
+                .toArray(String[]::new);
+        noClasses()
+                .that()
+                .resideInAPackage("gangway." + module + "..")
+                .should()
+                .dependOnClassesThat(resideInAnyPackage("gangway..").and(not(resideInAnyPackage(allowedPackages))))
                 .check(CLASSES);
     }
 
     @ParameterizedTest(name = "{0}")
     @CsvSource({"org.apache.calcite.., gangway.planner..", "io.microraft.., gangway.manager.raft"})
     void libraryHasOneUser(String libraryPackage, String userPackage) {
-        noClasses().that().resideOutsideOfPackage(userPackage).should().dependOnClassesThat().resideInAPackage(libraryPackage).check(CLASSES);
+        noClasses()
+                .that()
+                .resideOutsideOfPackage(userPackage)
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage(libraryPackage)
+                .check(CLASSES);
     }
 
     @Test
     void stateMachinesUseNoClockThreadOrIo() {
-        noClasses().that().resideInAnyPackage("gangway.control..", "gangway.manager.raft")
-                .should().dependOnClassesThat().resideInAnyPackage("java.net..", "java.nio.channels..", "java.nio.file..")
-                .orShould().dependOnClassesThat().haveNameMatching("java.*\\.(Thread|ThreadLocalRandom|Executors)")
-                .orShould().callMethod(System.class, "nanoTime")
-                .orShould().callMethod(System.class, "currentTimeMillis")
+        noClasses()
+                .that()
+                .resideInAnyPackage("gangway.control..", "gangway.manager.raft")
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage("java.net..", "java.nio.channels..", "java.nio.file..")
+                .orShould()
+                .dependOnClassesThat()
+                .haveNameMatching("java.*\\.(Thread|ThreadLocalRandom|Executors)")
+                .orShould()
+                .callMethod(System.class, "nanoTime")
+                .orShould()
+                .callMethod(System.class, "currentTimeMillis")
                 .check(CLASSES);
     }
 
     @Test
     void engineAndStorageUseNoSockets() {
-        noClasses().that().resideInAnyPackage("gangway.engine..", "gangway.storage..")
-                .should().dependOnClassesThat().haveNameMatching("java\\..*Socket.*").check(CLASSES);
+        noClasses()
+                .that()
+                .resideInAnyPackage("gangway.engine..", "gangway.storage..")
+                .should()
+                .dependOnClassesThat()
+                .haveNameMatching("java\\..*Socket.*")
+                .check(CLASSES);
     }
 
     @Test
     void workerClassPathHasNoPlannerRaftOrWebLibrary() throws Exception {
-        try (JarFile jar = new JarFile(new File(WorkerMain.class.getProtectionDomain().getCodeSource().getLocation().toURI()))) {
-            assertThat(jar.getManifest().getMainAttributes().getValue("Class-Path")).contains("gangway-engine").doesNotContain("calcite", "microraft", "jackson", "gangway-coordinator");
+        try (JarFile jar = new JarFile(new File(WorkerMain.class
+                .getProtectionDomain()
+                .getCodeSource()
+                .getLocation()
+                .toURI()))) {
+            assertThat(jar.getManifest().getMainAttributes().getValue("Class-Path"))
+                    .contains("gangway-engine")
+                    .doesNotContain("calcite", "microraft", "jackson", "gangway-coordinator");
         }
     }
 }

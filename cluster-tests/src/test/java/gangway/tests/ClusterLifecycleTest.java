@@ -33,7 +33,10 @@ final class ClusterLifecycleTest {
                 String body = "{\"sql\": \"SELECT count(*) FROM parcels WHERE id > %s\"}".formatted(index);
                 HttpResponse<String> response = cluster.sendHttp(index % 2, "finance", "POST", "/v1/queries", body);
                 assertThat(response.statusCode()).as(response.body()).isEqualTo(202);
-                ticketIds.add(JsonMapper.shared().readTree(response.body()).get("ticket_id").asString());
+                ticketIds.add(JsonMapper.shared()
+                        .readTree(response.body())
+                        .get("ticket_id")
+                        .asString());
             }
 
             cluster.pauseNode("worker-1");
@@ -41,15 +44,23 @@ final class ClusterLifecycleTest {
             assertThat(cluster.runClusterCommand("status")).contains("stopped").doesNotContain("running");
             cluster.startCluster();
 
-            assertThat(cluster.queryRows("SELECT count(*), sum(id) FROM parcels")).containsExactly("1000|500500");
-            assertThat(cluster.queryRows("SELECT thread_limit FROM gangway.teams WHERE team = 'finance'")).containsExactly("7");
-            assertThat(cluster.queryRows("SELECT ticket_id FROM gangway.tickets WHERE state = 'queued' ORDER BY sequence")).isEqualTo(ticketIds);
+            assertThat(cluster.queryRows("SELECT count(*), sum(id) FROM parcels"))
+                    .containsExactly("1000|500500");
+            assertThat(cluster.queryRows("SELECT thread_limit FROM gangway.teams WHERE team = 'finance'"))
+                    .containsExactly("7");
+            assertThat(cluster.queryRows(
+                            "SELECT ticket_id FROM gangway.tickets WHERE state = 'queued' ORDER BY sequence"))
+                    .isEqualTo(ticketIds);
             cluster.executeSql("ALTER TEAM finance RESUME");
             for (int index = 0; index < TICKET_COUNT; index++) {
                 String path = "/v1/queries/" + ticketIds.get(index) + "/result";
-                waitUntilAsserted(() -> assertThat(cluster.sendHttp(0, "finance", "GET", path, "").statusCode()).isNotEqualTo(409));
+                waitUntilAsserted(() -> assertThat(
+                                cluster.sendHttp(0, "finance", "GET", path, "").statusCode())
+                        .isNotEqualTo(409));
                 String result = cluster.sendHttp(0, "finance", "GET", path, "").body();
-                assertThat(JsonMapper.shared().readTree(result).at("/rows/0/0").asInt(-1)).as(result).isEqualTo(1000 - index);
+                assertThat(JsonMapper.shared().readTree(result).at("/rows/0/0").asInt(-1))
+                        .as(result)
+                        .isEqualTo(1000 - index);
             }
 
             cluster.killNode("coordinator-0");
@@ -64,12 +75,41 @@ final class ClusterLifecycleTest {
                 ServerSocket usedSocket = new ServerSocket(ports.getBasePort(), 0, InetAddress.getLoopbackAddress())) {
             int port = usedSocket.getLocalPort();
             String address = "127.0.0.1:" + port;
-            assertError("cannot listen on port " + port, "cluster", "start", "--directory", directory, "--base-port", port);
+            assertError(
+                    "cannot listen on port " + port, "cluster", "start", "--directory", directory, "--base-port", port);
             assertError("--workers must be at least 1", "cluster", "start", "--directory", directory, "--workers", 0);
             assertError("cluster.json does not exist", "cluster", "status", "--directory", directory);
-            assertError("cannot listen on 127.0.0.1 port " + port, "manager", "--data-directory", directory, "--managers", address, "--port", port);
-            assertError("does not contain this manager's", "manager", "--data-directory", directory, "--managers", address, "--port", port + 1);
-            assertError("--credentials is required", "worker", "--data-directory", directory, "--managers", address, "--listen", "0.0.0.0", "--advertise", "localhost", "--port", port);
+            assertError(
+                    "cannot listen on 127.0.0.1 port " + port,
+                    "manager",
+                    "--data-directory",
+                    directory,
+                    "--managers",
+                    address,
+                    "--port",
+                    port);
+            assertError(
+                    "does not contain this manager's",
+                    "manager",
+                    "--data-directory",
+                    directory,
+                    "--managers",
+                    address,
+                    "--port",
+                    port + 1);
+            assertError(
+                    "--credentials is required",
+                    "worker",
+                    "--data-directory",
+                    directory,
+                    "--managers",
+                    address,
+                    "--listen",
+                    "0.0.0.0",
+                    "--advertise",
+                    "localhost",
+                    "--port",
+                    port);
         }
     }
 

@@ -34,13 +34,17 @@ final class GangReservationTest {
             assertThat(firstResults.get()).hasSize(ROUND_COUNT).containsOnly("1000000|2000000");
             assertThat(secondResults.get()).hasSize(ROUND_COUNT).containsOnly("1000000|2000000");
 
-            String ticketSummary = "SELECT state, worker_count, count(*) FROM gangway.tickets WHERE team = 'finance' GROUP BY 1, 2";
-            waitUntilAsserted(() -> assertThat(cluster.queryRows("SELECT * FROM gangway.reservations")).isEmpty());
-            assertThat(cluster.queryRows(ticketSummary)).containsExactly("succeeded|" + WORKER_COUNT + "|" + 2 * ROUND_COUNT);
+            String ticketSummary =
+                    "SELECT state, worker_count, count(*) FROM gangway.tickets WHERE team = 'finance' GROUP BY 1, 2";
+            waitUntilAsserted(() -> assertThat(cluster.queryRows("SELECT * FROM gangway.reservations"))
+                    .isEmpty());
+            assertThat(cluster.queryRows(ticketSummary))
+                    .containsExactly("succeeded|" + WORKER_COUNT + "|" + 2 * ROUND_COUNT);
         }
     }
 
-    private static List<String> runRounds(TestCluster cluster, int coordinatorIndex, CyclicBarrier barrier) throws Exception {
+    private static List<String> runRounds(TestCluster cluster, int coordinatorIndex, CyclicBarrier barrier)
+            throws Exception {
         List<String> results = new ArrayList<>();
         try (Connection connection = cluster.openConnection(coordinatorIndex, "finance")) {
             for (int round = 0; round < ROUND_COUNT; round++) {

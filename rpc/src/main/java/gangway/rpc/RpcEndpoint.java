@@ -93,7 +93,8 @@ public final class RpcEndpoint implements AutoCloseable {
                 new InetSocketAddress(config.listenAddress(), config.port()),
                 config.advertisedHost(),
                 Math.clamp(coreCount / CORES_PER_IO_THREAD, 1, MAX_IO_THREADS),
-                LIVENESS_TIMEOUT));
+                LIVENESS_TIMEOUT,
+                config.credentials() == null ? null : config.credentials().sslContext()));
     }
 
     /** Starts to accept connections. */

@@ -8,10 +8,13 @@ import java.net.ProtocolException;
 import java.net.SocketTimeoutException;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
+import java.nio.channels.ByteChannel;
 import java.nio.channels.CancelledKeyException;
+import java.nio.channels.Channel;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
 import java.util.concurrent.atomic.AtomicBoolean;
+import javax.net.ssl.SSLException;
 import jdk.net.ExtendedSocketOptions;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,13 +44,14 @@ final class Connection implements FrameDecoder.Sink {
     private final AtomicBoolean hasWriter = new AtomicBoolean(true);
 
     private volatile @Nullable SelectionKey key;
+    private volatile @Nullable ByteChannel stream;
     private volatile @Nullable NodeAddress peer;
     private volatile @Nullable Handshake peerHandshake;
     private volatile boolean isAwaitingInput = true;
     private volatile boolean isClosed;
     private int silentTickCount;
 
-    /** Creates a connection that queues frames until {@link #attachChannel}. {@code peer} is null if it is inbound. */
+    /** Creates a connection that queues frames until {@link #attachSocket}. {@code peer} is null if it is inbound. */
     Connection(Transport transport, EventLoop loop, Frame handshake, @Nullable NodeAddress peer) {
         this.transport = transport;
         this.loop = loop;
@@ -55,7 +59,9 @@ final class Connection implements FrameDecoder.Sink {
         outbound.addFrame(handshake);
     }
 
-    void attachChannel(SocketChannel channel) {
+    /** Starts I/O. {@code stream} is {@code channel} itself or its TLS layer. */
+    void attachSocket(SocketChannel channel, ByteChannel stream) {
+        this.stream = stream;
         loop.submitTask(() -> {
             try {
                 channel.configureBlocking(false);
@@ -68,8 +74,10 @@ final class Connection implements FrameDecoder.Sink {
                     channel.close();
                 } else {
                     flushQueue();
+                    // Frames that arrived with the end of the TLS handshake cause no readiness event.
+                    readFrames();
                 }
-            } catch (IOException exception) {
+            } catch (IOException | RuntimeException exception) {
                 closeNow(exception);
             }
         });
@@ -101,7 +109,7 @@ final class Connection implements FrameDecoder.Sink {
         SelectionKey attachedKey = requireNonNull(key);
         try {
             do {
-                if (!outbound.writeTo((SocketChannel) attachedKey.channel())) {
+                if (!outbound.writeTo(requireNonNull(stream))) {
                     attachedKey.interestOpsOr(SelectionKey.OP_WRITE);
                     attachedKey.selector().wakeup();
                     break;
@@ -124,7 +132,7 @@ final class Connection implements FrameDecoder.Sink {
         notifyAll();
     }
 
-    void handleReadiness(SelectionKey readyKey, ByteBuffer readBuffer) {
+    void handleReadiness(SelectionKey readyKey) {
         try {
             if (readyKey.isWritable()) {
                 readyKey.interestOps(SelectionKey.OP_READ);
@@ -133,14 +141,19 @@ final class Connection implements FrameDecoder.Sink {
             if (readyKey.isReadable()) {
                 isAwaitingInput = false;
                 silentTickCount = 0;
-                if (((SocketChannel) readyKey.channel()).read(readBuffer.clear()) < 0) {
-                    throw new EOFException("closed by the peer");
-                }
-                decoder.decodeFrames(readBuffer.flip());
+                readFrames();
             }
         } catch (IOException | RuntimeException exception) {
             closeNow(exception);
         }
+    }
+
+    private void readFrames() throws IOException {
+        ByteBuffer buffer = loop.getReadBuffer().clear();
+        if (requireNonNull(stream).read(buffer) < 0) {
+            throw new EOFException("closed by the peer");
+        }
+        decoder.decodeFrames(buffer.flip());
     }
 
     @Override
@@ -192,11 +205,7 @@ final class Connection implements FrameDecoder.Sink {
         isClosed = true;
         SelectionKey attachedKey = key;
         if (attachedKey != null) {
-            try {
-                attachedKey.channel().close();
-            } catch (IOException exception) {
-                cause.addSuppressed(exception);
-            }
+            closeSocket(attachedKey.channel(), cause);
         }
         logClosure(cause);
         notifySenders();
@@ -206,10 +215,19 @@ final class Connection implements FrameDecoder.Sink {
         }
     }
 
+    static void closeSocket(Channel socket, Exception cause) {
+        try {
+            socket.close();
+        } catch (IOException exception) {
+            cause.addSuppressed(exception);
+        }
+    }
+
     private void logClosure(Exception cause) {
         String message = "Closed the connection with " + (peer == null ? "an unidentified peer" : peer);
         switch (cause) {
-            case ProtocolException _, SocketTimeoutException _ -> LOG.warn("{}: {}", message, cause.getMessage());
+            case ProtocolException _, SSLException _, SocketTimeoutException _ ->
+                LOG.warn("{}: {}", message, cause.getMessage());
             case IOException _, CancelledKeyException _ -> LOG.debug(message, cause);
             default -> LOG.error(message, cause);
         }

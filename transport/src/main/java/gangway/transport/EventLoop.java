@@ -43,6 +43,11 @@ final class EventLoop implements AutoCloseable {
         return isAwake;
     }
 
+    /** Returns the buffer that this loop's connections share. */
+    ByteBuffer getReadBuffer() {
+        return readBuffer;
+    }
+
     void submitTask(Runnable task) {
         tasks.add(task);
         if (!isAwake) {
@@ -84,7 +89,7 @@ final class EventLoop implements AutoCloseable {
 
     private void handleReadyKey(SelectionKey key) {
         isAwake = true;
-        ((Connection) key.attachment()).handleReadiness(key, readBuffer);
+        ((Connection) key.attachment()).handleReadiness(key);
     }
 
     private List<Connection> listConnections() {

@@ -1,9 +1,12 @@
 package gangway.transport;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.BindException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
@@ -14,8 +17,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +30,8 @@ import org.slf4j.LoggerFactory;
 /** A node's listening socket and its connections to peers. Thread-safe. */
 public final class Transport implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Transport.class);
+    private static final ScheduledExecutorService TIMEOUT_EXECUTOR =
+            Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory());
     private static final int ACCEPT_BACKLOG = 4096;
     private static final Duration ACCEPT_RETRY_DELAY = Duration.ofMillis(200);
 
@@ -90,22 +99,35 @@ public final class Transport implements AutoCloseable {
 
     private Connection openConnection(NodeAddress peer) {
         Connection connection = createConnection(peer);
+        try {
+            establishConnection(connection, SocketChannel.open(), peer);
+        } catch (IOException exception) {
+            connection.closeLater(exception);
+        }
+        return connection;
+    }
+
+    /** Connects to {@code peer} unless it is null, and performs the TLS handshake, on a new virtual thread. */
+    private void establishConnection(Connection connection, SocketChannel socket, @Nullable NodeAddress peer) {
         Thread.startVirtualThread(() -> {
+            // An interrupt closes the socket and ends the blocking call.
+            Runnable interruption = Thread.currentThread()::interrupt;
+            Future<?> timeout = TIMEOUT_EXECUTOR.schedule(
+                    interruption, config.livenessTimeout().toNanos(), NANOSECONDS);
             try {
-                SocketChannel channel = SocketChannel.open();
-                try {
-                    int timeoutMillis = (int) config.livenessTimeout().toMillis();
-                    channel.socket().connect(new InetSocketAddress(peer.host(), peer.port()), timeoutMillis);
-                } catch (IOException exception) {
-                    channel.close();
-                    throw exception;
+                if (peer != null) {
+                    socket.connect(new InetSocketAddress(InetAddress.getByName(peer.host()), peer.port()));
                 }
-                connection.attachChannel(channel);
+                SSLContext context = config.sslContext();
+                connection.attachSocket(
+                        socket, context == null ? socket : TlsChannel.performHandshake(socket, context, peer != null));
             } catch (IOException exception) {
+                Connection.closeSocket(socket, exception);
                 connection.closeLater(exception);
+            } finally {
+                timeout.cancel(false);
             }
         });
-        return connection;
     }
 
     private Connection createConnection(@Nullable NodeAddress peer) {
@@ -117,7 +139,7 @@ public final class Transport implements AutoCloseable {
         while (true) {
             try {
                 SocketChannel channel = serverChannel.accept();
-                createConnection(null).attachChannel(channel);
+                establishConnection(createConnection(null), channel, null);
             } catch (ClosedChannelException _) {
                 return;
             } catch (IOException exception) {

@@ -2,6 +2,8 @@ package gangway.transport;
 
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The settings of a {@link Transport}.
@@ -9,6 +11,11 @@ import java.time.Duration;
  * @param listenAddress the local address; port 0 selects a free port
  * @param advertisedHost the host at which peers reach this node
  * @param livenessTimeout how long a peer may stay silent after a send, or take to accept a connection
+ * @param sslContext authenticates both sides of every connection; null for plain TCP
  */
 public record TransportConfig(
-        InetSocketAddress listenAddress, String advertisedHost, int ioThreadCount, Duration livenessTimeout) {}
+        InetSocketAddress listenAddress,
+        String advertisedHost,
+        int ioThreadCount,
+        Duration livenessTimeout,
+        @Nullable SSLContext sslContext) {}

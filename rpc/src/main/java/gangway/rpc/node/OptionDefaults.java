@@ -1,7 +1,7 @@
 package gangway.rpc.node;
 
 import java.io.IOException;
-import java.io.Reader;
+import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
@@ -20,6 +20,7 @@ import picocli.CommandLine.ParameterException;
  */
 final class OptionDefaults implements IDefaultValueProvider {
     static final String CONFIG_OPTION = "--config";
+    private static final String BYTE_ORDER_MARK = "\uFEFF";
 
     private final Map<String, String> environment;
     private @Nullable Properties fileValues;
@@ -55,8 +56,8 @@ final class OptionDefaults implements IDefaultValueProvider {
             return null;
         }
         Properties values = new Properties();
-        try (Reader reader = Files.newBufferedReader(Path.of(file))) {
-            values.load(reader);
+        try {
+            values.load(new StringReader(Files.readString(Path.of(file)).replace(BYTE_ORDER_MARK, "")));
         } catch (IOException exception) {
             throw new ParameterException(command.commandLine(), "cannot read --config: " + exception, exception);
         }

@@ -1,0 +1,64 @@
+package gangway.cli.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gangway.cli.cluster.NodeResources.Machine;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class ClusterLayoutTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void clusterFileUsesDocumentedNames() throws IOException {
+        ClusterFile cluster = ClusterFile.assignNodes(directory, ClusterSettings.DEFAULT, List.of())
+                .withPid("coordinator-0", 42);
+        cluster.write(directory);
+
+        assertThat(ClusterFile.read(directory)).isEqualTo(cluster);
+        assertThat(directory.resolve("cluster.json"))
+                .content()
+                .containsIgnoringWhitespaces(
+                        "\"role\":\"coordinator\",\"pid\":42",
+                        "\"sql_port\":5430,\"http_port\":5431",
+                        "\"data_directory\"",
+                        "\"log_file\"");
+    }
+
+    @Test
+    void growthKeepsExistingNodesAndAssignsUnusedPorts() {
+        ClusterFile original = ClusterFile.assignNodes(directory, createSettings(2, 4), List.of());
+        ClusterFile grown = ClusterFile.assignNodes(directory, createSettings(3, 6), original.nodes());
+
+        assertThat(grown.nodes()).hasSize(12).containsAll(original.nodes());
+        assertThat(grown.nodes().stream()
+                        .flatMap(node -> Stream.of(node.port(), node.sqlPort(), node.httpPort()))
+                        .filter(Objects::nonNull))
+                .doesNotHaveDuplicates()
+                .allMatch(port -> port >= 5430);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 24, 2, 4", "2, 24, 8, 64", "16, 64, 2, 4", "16, 64, 50, 400"})
+    void maximumHeapsFitInMemory(int coreCount, long memoryGibibytes, int coordinatorCount, int workerCount) {
+        Machine machine = new Machine(coreCount, memoryGibibytes << 30);
+        ClusterSettings settings = createSettings(coordinatorCount, workerCount);
+        long totalHeapBytes = Stream.of(NodeRole.values())
+                .mapToLong(role -> settings.getNodeCount(role)
+                        * NodeResources.compute(role, settings, machine).heapBytes())
+                .sum();
+        assertThat(totalHeapBytes).isLessThan(machine.memoryBytes());
+    }
+
+    private static ClusterSettings createSettings(int coordinatorCount, int workerCount) {
+        return new ClusterSettings(3, coordinatorCount, workerCount, 5430, 256, null, false);
+    }
+}

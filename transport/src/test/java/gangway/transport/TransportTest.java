@@ -1,0 +1,115 @@
+package gangway.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
+import java.time.Duration;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+final class TransportTest {
+    private static final Duration LONG_TIMEOUT = Duration.ofMinutes(10);
+    private static final Frame SMALL_FRAME = Frame.copyOf(new byte[] {7});
+
+    private static final class Node implements FrameListener, AutoCloseable {
+        final BlockingQueue<ByteBuffer> payloads = new LinkedBlockingQueue<>();
+        final BlockingQueue<NodeAddress> lostPeers = new LinkedBlockingQueue<>();
+        final Transport transport;
+        final NodeAddress address;
+
+        Node(int port, Duration livenessTimeout) throws IOException {
+            transport = new Transport(
+                    new TransportConfig(toSocketAddress(port), "127.0.0.1", 2, livenessTimeout, null), this);
+            transport.startAccepting();
+            address = transport.getLocalAddress();
+        }
+
+        @Override
+        public void onFrame(NodeAddress sender, ByteBuffer payload) {
+            payloads.add(ByteBuffer.allocate(payload.remaining()).put(payload).flip());
+        }
+
+        @Override
+        public void onConnectionLost(NodeAddress peer) {
+            lostPeers.add(peer);
+        }
+
+        @Override
+        public void close() {
+            transport.close();
+        }
+    }
+
+    @Test
+    void deliversEachThreadsFramesInOrder() throws Exception {
+        int threadCount = 4;
+        int frameCount = 5000;
+        try (Node sender = new Node(0, LONG_TIMEOUT);
+                Node receiver = new Node(0, LONG_TIMEOUT)) {
+            IntStream.range(0, threadCount)
+                    .forEach(thread -> Thread.ofPlatform().start(() -> {
+                        for (int sequence = 0; sequence < frameCount; sequence++) {
+                            ByteBuffer payload =
+                                    ByteBuffer.allocate(sequence % 1000 == 0 ? 3_000_000 : 8 + sequence % 700);
+                            sender.transport.sendFrame(
+                                    receiver.address,
+                                    Frame.copyOf(payload.putInt(thread)
+                                            .putInt(sequence)
+                                            .array()));
+                        }
+                    }));
+
+            int[] expectedSequences = new int[threadCount];
+            for (int count = 0; count < threadCount * frameCount; count++) {
+                ByteBuffer payload = receiver.payloads.take();
+                assertThat(payload.getInt(4)).isEqualTo(expectedSequences[payload.getInt(0)]++);
+            }
+        }
+    }
+
+    @Test
+    void reportsSilentPeerAndReconnectsOnNextSend() throws Exception {
+        try (Node sender = new Node(0, Duration.ofSeconds(2))) {
+            NodeAddress peer;
+            try (ServerSocket silentSocket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+                peer = new NodeAddress("127.0.0.1", silentSocket.getLocalPort());
+                sender.transport.sendFrame(peer, Frame.copyOf(new byte[32 << 20]));
+                sender.transport.awaitWritable(peer);
+                assertThat(sender.lostPeers.take()).isEqualTo(peer);
+            }
+            try (Node receiver = new Node(peer.port(), LONG_TIMEOUT)) {
+                sender.transport.sendFrame(peer, SMALL_FRAME);
+                assertThat(receiver.payloads.take().get()).isEqualTo((byte) 7);
+            }
+        }
+    }
+
+    @Test
+    void replacesHalfOpenConnectionWhenPeerRestarts() throws Exception {
+        try (Node node = new Node(0, LONG_TIMEOUT);
+                Node restartedPeer = new Node(0, LONG_TIMEOUT);
+                SocketChannel oldSocket = SocketChannel.open(toSocketAddress(node.address.port()))) {
+            oldSocket.write(new Handshake(restartedPeer.address, 1).toFrame().toBuffer());
+            oldSocket.write(SMALL_FRAME.toBuffer());
+            node.payloads.take();
+
+            restartedPeer.transport.sendFrame(node.address, SMALL_FRAME);
+            assertThat(node.lostPeers.take()).isEqualTo(restartedPeer.address);
+            node.transport.sendFrame(restartedPeer.address, SMALL_FRAME);
+            assertThat(restartedPeer.payloads.take().get()).isEqualTo((byte) 7);
+        }
+    }
+
+    private static InetSocketAddress toSocketAddress(int port) {
+        return new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
+    }
+}
