@@ -6,6 +6,7 @@ import com.google.common.collect.Lists;
 import gangway.columnar.DataType;
 import gangway.columnar.KeyHash;
 import gangway.expression.AggregateFunction;
+import gangway.expression.Expression;
 import gangway.plan.node.AggregateCall;
 import gangway.plan.node.PlanNode;
 import gangway.plan.node.SortKey;
@@ -132,6 +133,24 @@ class AggregationTest {
         assertThat(host.runPlan(createSingleStep(input, List.of(1), calls)))
                 .containsExactly(List.of(0.5, 50_000L, 24_999L));
         host.assertSpilledOnlyWithoutMemory();
+    }
+
+    @Test
+    void emitsOneRowForDistinctAndPlainCallsOverNoRows() {
+        TestHost host = new TestHost(TestHost.Mode.ONE_DRIVER);
+        PlanNode table = host.addTable(List.of(DataType.BOOLEAN), List.of(List.of(false)));
+        PlanNode input = new PlanNode.Filter(table, new Expression.ColumnReference(0, DataType.BOOLEAN));
+        AggregateCall countDistinct = new AggregateCall(
+                AggregateFunction.COUNT,
+                List.of(0),
+                List.of(DataType.BOOLEAN),
+                true,
+                AggregateCall.NO_FILTER,
+                List.of(),
+                DataType.BIGINT);
+
+        assertThat(host.runPlan(createSingleStep(input, List.of(), List.of(countDistinct, COUNT_ROWS))))
+                .containsExactly(List.of(0L, 0L));
     }
 
     @Test

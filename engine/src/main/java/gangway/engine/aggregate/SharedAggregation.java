@@ -101,7 +101,7 @@ public final class SharedAggregation {
     private void aggregatePartitions(PartitionedRows rows, Pipeline output, Driver driver) {
         rows.consumePartitions(partitionIndex -> {
             Partition partition = rows.getPartition(partitionIndex);
-            if (partition.getRowCount() > 0 && output.needsInput()) {
+            if ((partition.getRowCount() > 0 || partitionedKeyColumns.length == 0) && output.needsInput()) {
                 PartitionedRows overflow =
                         aggregatePartition(partition.openReader(driver), rows.getLevel(), output, driver);
                 if (overflow != null) {
