@@ -267,7 +267,7 @@ final class Decorrelator {
     }
 
     private Result createDomain() {
-        outer = RepeatableQueries.breakTies(outer, List.copyOf(outerColumns));
+        outer = RepeatableQueries.breakTies(outer, outerColumns);
         Map<ColumnReference, ColumnReference> bindings = createBindings();
         List<Definition<Expression>> keys =
                 Definition.fromMap(new LinkedHashMap<Expression, ColumnReference>(bindings));

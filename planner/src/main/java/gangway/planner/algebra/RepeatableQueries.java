@@ -20,7 +20,7 @@ public final class RepeatableQueries {
     private RepeatableQueries() {}
 
     /** Extends each order that affects the result by all columns that {@code tree} or {@code outputs} use. */
-    public static QueryNode breakTies(QueryNode tree, List<Expression> outputs) {
+    public static QueryNode breakTies(QueryNode tree, List<? extends Expression> outputs) {
         RepeatableQueries rewriter = new RepeatableQueries();
         outputs.forEach(output -> rewriter.usedIds.or(Expressions.getColumnIndexes(output)));
         QueryNodes.listNodes(tree).forEach(node -> rewriter.usedIds.or(QueryNodes.getUsedIds(node)));

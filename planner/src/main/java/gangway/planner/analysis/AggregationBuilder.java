@@ -11,6 +11,7 @@ import gangway.expression.Expression.Coalesce;
 import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expression.Comparison;
 import gangway.expression.Expression.Constant;
+import gangway.expression.Expressions;
 import gangway.planner.algebra.Aggregation;
 import gangway.planner.algebra.Definition;
 import gangway.planner.algebra.OrderKey;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** Adds the aggregation of one {@code SELECT}. Several grouping sets share one pass over the input. */
 final class AggregationBuilder {
@@ -98,7 +100,7 @@ final class AggregationBuilder {
                             .toList(),
                     index));
             if (set.isEmpty()) {
-                emptySets.add(index);
+                emptySets.add(rows.getLast());
             }
         }
         Function<QueryNode, Aggregate> aggregate =
@@ -107,13 +109,18 @@ final class AggregationBuilder {
             builder.addOperator(aggregate::apply);
             return setColumn;
         }
-        // An empty grouping set has a row even if the input has none.
-        ColumnReference emptySet = context.allocator.createColumn(DataType.INTEGER);
-        Expression isSameSet = new Comparison(ComparisonOperator.EQUAL, setColumn, emptySet);
+        // An empty grouping set has a row even if the input has none. Joining on all keys keeps the groups distributed.
+        List<ColumnReference> emptyKeys = keys.stream()
+                .map(key -> context.allocator.createColumn(key.column().type()))
+                .toList();
+        Expression isSameGroup = Expressions.combineConjuncts(IntStream.range(0, keys.size())
+                .<Expression>mapToObj(index -> new Comparison(
+                        ComparisonOperator.NOT_DISTINCT, keys.get(index).column(), emptyKeys.get(index)))
+                .toList());
         builder.addOperator(input -> context.joins.joinGroups(
                 aggregate.apply(input),
-                groups -> new Join(Join.Kind.FULL, groups, new Rows(List.of(emptySet), emptySets), isSameSet)));
-        return new Coalesce(List.of(setColumn, emptySet), DataType.INTEGER);
+                groups -> new Join(Join.Kind.FULL, groups, new Rows(emptyKeys, emptySets), isSameGroup)));
+        return new Coalesce(List.of(setColumn, emptyKeys.getLast()), DataType.INTEGER);
     }
 
     private void addGroupingMasks(Expression setIndex) {

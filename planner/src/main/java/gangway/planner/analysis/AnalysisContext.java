@@ -13,6 +13,7 @@ import gangway.planner.algebra.DependentJoins;
 import gangway.planner.algebra.QueryNodes;
 import gangway.planner.algebra.Subquery;
 import gangway.planner.syntax.QueryBody;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -45,7 +46,8 @@ final class AnalysisContext {
     /** The fields of each column that stands for the composite result of a function. */
     final Map<Expression, List<Field>> compositeFields = new HashMap<>();
 
-    final CommonTables commonTables = new CommonTables();
+    final ColumnNames columnNames = new ColumnNames();
+    final CommonTables commonTables = new CommonTables(this);
 
     private int expressionCount;
     private int queryCount;
@@ -83,6 +85,17 @@ final class AnalysisContext {
         Definition<Expression> definition = allocator.defineColumn(value);
         subqueries.put(definition.column().index(), new Subquery.SharedValue(definition));
         return definition.column();
+    }
+
+    /** Returns the columns on which a column depends, directly or through subqueries. */
+    BitSet findUsedIds(int columnId) {
+        BitSet ids = new BitSet();
+        ids.set(columnId);
+        Subquery subquery = subqueries.get(columnId);
+        if (subquery != null) {
+            subquery.getFreeIds().stream().forEach(id -> ids.or(findUsedIds(id)));
+        }
+        return ids;
     }
 
     boolean containsSubquery(Expression expression) {

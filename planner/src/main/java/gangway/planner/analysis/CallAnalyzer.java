@@ -7,7 +7,6 @@ import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.expression.AggregateFunction;
 import gangway.expression.Expression;
-import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expressions;
 import gangway.expression.function.FunctionKind;
 import gangway.expression.function.FunctionRegistry;
@@ -223,16 +222,14 @@ final class CallAnalyzer {
 
     /** Returns the scope of the query that computes an aggregate: the innermost one whose columns it uses. */
     private Scope findAggregatingScope(List<Expression> operands) {
-        Scope found = scope.findScope(candidate -> operands.stream()
-                .anyMatch(operand -> context.containsSubquery(operand)
-                        || Expressions.containsNode(
-                                operand,
-                                node -> node instanceof ColumnReference
-                                        && candidate.namespace().findColumnName(node) != null)));
+        BitSet usedIds = new BitSet();
+        operands.forEach(operand ->
+                Expressions.getColumnIndexes(operand).stream().forEach(id -> usedIds.or(context.findUsedIds(id))));
+        Scope found = scope.findScope(candidate -> candidate.namespace().findColumnName(usedIds) != null);
         Scope owner = found == null ? scope : found;
         for (Expression operand : operands) {
-            scope.calls().rejectCalls(operand, "aggregate function calls", FunctionKind.values());
-            owner.calls().rejectCalls(operand, "aggregate function calls", FunctionKind.values());
+            scope.calls().rejectCalls(operand, Clause.AGGREGATE_ARGUMENTS, FunctionKind.values());
+            owner.calls().rejectCalls(operand, Clause.AGGREGATE_ARGUMENTS, FunctionKind.values());
         }
         owner.clause().checkAllowed(FunctionKind.AGGREGATE);
         return owner;

@@ -19,6 +19,8 @@ enum Clause {
     UPDATE("UPDATE"),
     DEFAULT("DEFAULT expressions");
 
+    static final String AGGREGATE_ARGUMENTS = "aggregate function calls";
+
     private final String description;
 
     Clause(String description) {
@@ -37,7 +39,9 @@ enum Clause {
             case AGGREGATE ->
                 new SqlException(SqlState.GROUPING_ERROR, "aggregate functions are not allowed in " + location);
             case WINDOW ->
-                new SqlException(SqlState.WINDOWING_ERROR, "window functions are not allowed in " + location);
+                new SqlException(
+                        location.equals(AGGREGATE_ARGUMENTS) ? SqlState.GROUPING_ERROR : SqlState.WINDOWING_ERROR,
+                        "window functions are not allowed in " + location);
             case SET_RETURNING ->
                 new SqlException(
                         SqlState.FEATURE_NOT_SUPPORTED, "set-returning functions are not allowed in " + location);

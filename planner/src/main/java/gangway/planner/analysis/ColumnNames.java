@@ -13,17 +13,24 @@ import gangway.planner.syntax.SqlExpression.FieldSelection;
 import gangway.planner.syntax.SqlExpression.FunctionCall;
 import gangway.planner.syntax.SqlExpression.QualifiedInterval;
 import gangway.planner.syntax.SqlExpression.ScalarSubquery;
+import gangway.planner.syntax.SqlExpression.Slice;
 import gangway.planner.syntax.SqlExpression.Subscript;
 import gangway.planner.syntax.SqlExpression.TypeCast;
+import java.util.IdentityHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** PostgreSQL's names for result columns that have no alias. */
 final class ColumnNames {
     private static final String UNNAMED = "?column?";
 
-    private ColumnNames() {}
+    private final IdentityHashMap<Query, String> subqueryNames = new IdentityHashMap<>();
 
-    static String deriveName(QueryBody.SelectItem item) {
+    void recordSubqueryName(Query subquery, String columnName) {
+        subqueryNames.put(subquery, columnName);
+    }
+
+    /** Call it after the item is analyzed. */
+    String deriveName(QueryBody.SelectItem item) {
         if (item.alias() != null) {
             return item.alias();
         }
@@ -32,7 +39,7 @@ final class ColumnNames {
     }
 
     /** Returns a name that also survives an enclosing cast or {@code CASE}, or null. */
-    private static @Nullable String findName(SqlExpression expression) {
+    private @Nullable String findName(SqlExpression expression) {
         return switch (expression) {
             case ColumnName column -> column.parts().getLast();
             case FunctionCall call -> call.name().getName();
@@ -41,7 +48,8 @@ final class ColumnNames {
             case TypeCast cast -> findName(cast.operand());
             case Collate collate -> findName(collate.operand());
             case CaseExpression choice -> choice.elseResult() == null ? null : findName(choice.elseResult());
-            case ScalarSubquery subquery -> getFirstColumnName(subquery.query());
+            case ScalarSubquery subquery -> subqueryNames.get(subquery.query());
+            case Slice slice -> findName(slice.array());
             case Exists _ -> "exists";
             case ArraySubquery _, ArrayValue _ -> "array";
             default -> null;
@@ -56,16 +64,6 @@ final class ColumnNames {
             case Collate collate -> getFallbackName(collate.operand());
             case Subscript subscript -> getFallbackName(subscript.array());
             default -> UNNAMED;
-        };
-    }
-
-    private static String getFirstColumnName(QueryBody body) {
-        return switch (body) {
-            case Query query -> getFirstColumnName(query.body());
-            case QueryBody.SetOperation operation ->
-                getFirstColumnName(operation.inputs().getFirst());
-            case QueryBody.ValuesList _ -> "column1";
-            case QueryBody.Select select -> deriveName(select.items().getFirst());
         };
     }
 }

@@ -28,6 +28,12 @@ final class CommonTables {
 
     private final IdentityHashMap<CommonTable, Usage> usages = new IdentityHashMap<>();
 
+    private final AnalysisContext context;
+
+    CommonTables(AnalysisContext context) {
+        this.context = context;
+    }
+
     /** Runs {@code analysis} in a scope that has {@code tables}. It may run twice. */
     <T> T analyzeWith(List<CommonTable> tables, Scope outerScope, Function<Scope, T> analysis) {
         Scope scope = outerScope;
@@ -51,12 +57,20 @@ final class CommonTables {
                 mustRepeat = true;
             }
         }
-        return mustRepeat ? analyzeWith(tables, outerScope, analysis) : result;
+        if (mustRepeat) {
+            return analyzeWith(tables, outerScope, analysis);
+        }
+        for (CommonTable table : tables.reversed()) {
+            if (getUsage(table).referenceCount == 0) {
+                expandReference(table.name(), scope); // Reports the errors of an unused item.
+            }
+        }
+        return result;
     }
 
     /** Returns the query of the visible item called {@code name}, or null if there is none. */
     @Nullable
-    QueryResult expandReference(AnalysisContext context, String name, Scope scope) {
+    QueryResult expandReference(String name, Scope scope) {
         Scope owner = scope.findScope(candidate -> candidate.commonTable() != null
                 && candidate.commonTable().name().equals(name));
         if (owner == null) {

@@ -50,6 +50,7 @@ import gangway.planner.syntax.SqlExpression.QuantifiedArray;
 import gangway.planner.syntax.SqlExpression.QuantifiedSubquery;
 import gangway.planner.syntax.SqlExpression.RowValue;
 import gangway.planner.syntax.SqlExpression.ScalarSubquery;
+import gangway.planner.syntax.SqlExpression.Slice;
 import gangway.planner.syntax.SqlExpression.Star;
 import gangway.planner.syntax.SqlExpression.Subscript;
 import gangway.planner.syntax.SqlExpression.TypeCast;
@@ -145,12 +146,8 @@ final class ExpressionAnalyzer {
             case Subscript subscript ->
                 FunctionRegistry.resolveFunction(
                         "array_subscript",
-                        List.of(
-                                analyzeExpression(subscript.array()),
-                                TypeCoercion.coerce(
-                                        analyzeExpression(subscript.index()),
-                                        DataType.INTEGER,
-                                        CoercionContext.ASSIGNMENT)));
+                        List.of(analyzeExpression(subscript.array()), analyzeIndex(subscript.index())));
+            case Slice slice -> resolveSlice(slice);
             case FieldSelection selection -> resolveFieldSelection(selection);
             case TypeCast cast -> new CastAnalyzer(this).analyzeCast(cast);
             case Collate collate -> resolveCollate(collate);
@@ -243,6 +240,16 @@ final class ExpressionAnalyzer {
                 .map(value -> RowComparisons.compareRows("=", operand, analyzeRow(value)))
                 .toList();
         return disjuncts.size() == 1 ? disjuncts.getFirst() : new Or(disjuncts);
+    }
+
+    private Expression resolveSlice(Slice slice) {
+        Expression start = slice.start() == null ? Literals.createInteger(1) : analyzeIndex(slice.start());
+        Expression end = slice.end() == null ? Literals.createInteger(Integer.MAX_VALUE) : analyzeIndex(slice.end());
+        return FunctionRegistry.resolveFunction("array_slice", List.of(analyzeExpression(slice.array()), start, end));
+    }
+
+    private Expression analyzeIndex(SqlExpression index) {
+        return TypeCoercion.coerce(analyzeExpression(index), DataType.INTEGER, CoercionContext.ASSIGNMENT);
     }
 
     private Expression resolveFieldSelection(FieldSelection selection) {

@@ -33,7 +33,7 @@ record GroupedColumns(Map<Expression, ColumnReference> keys, BitSet inputIds, Na
             throw new SqlException(
                     SqlState.GROUPING_ERROR,
                     "column \"%s\" must appear in the GROUP BY clause or be used in an aggregate function"
-                            .formatted(namespace.findColumnName(expression)));
+                            .formatted(namespace.findColumnName(Expressions.getColumnIndexes(expression))));
         }
         return Expressions.mapChildren(expression, this::rewriteOuterReferences);
     }

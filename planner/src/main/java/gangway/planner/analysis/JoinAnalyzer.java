@@ -4,6 +4,7 @@ import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.expression.Expression;
+import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expression.Constant;
 import gangway.expression.Expressions;
 import gangway.expression.function.CoercionContext;
@@ -13,8 +14,9 @@ import gangway.expression.function.TypeCoercion;
 import gangway.planner.algebra.DependentJoins;
 import gangway.planner.algebra.QueryNode;
 import gangway.planner.algebra.QueryNode.Join;
+import gangway.planner.algebra.QueryNode.Union;
 import gangway.planner.algebra.QueryNodes;
-import gangway.planner.algebra.Subquery;
+import gangway.planner.algebra.RepeatableQueries;
 import gangway.planner.analysis.FromAnalyzer.Source;
 import gangway.planner.syntax.FromItem.JoinKind;
 import gangway.planner.syntax.FromItem.JoinedTable;
@@ -117,11 +119,11 @@ final class JoinAnalyzer {
         for (int id : Expressions.getColumnIndexes(condition).stream()
                 .filter(context.subqueries::containsKey)
                 .toArray()) {
-            BitSet usedIds = findUsedIds(id);
+            BitSet usedIds = context.findUsedIds(id);
             boolean usesPreserved = usedIds.intersects(QueryNodes.getOutputIds(preserved));
             if (usesPreserved && usedIds.intersects(QueryNodes.getOutputIds(padded))) {
                 if (kind == Join.Kind.FULL) {
-                    throw SqlException.createUnsupported("a FULL JOIN condition with a subquery that uses both inputs");
+                    return splitFullJoin(preserved, padded, condition);
                 }
                 return context.joins.createJoin(kind, preserved, addFilter(padded, condition), Constant.TRUE);
             }
@@ -134,15 +136,26 @@ final class JoinAnalyzer {
                 condition);
     }
 
-    /** Returns the columns on which a column depends, directly or through subqueries. */
-    private BitSet findUsedIds(int columnId) {
-        BitSet ids = new BitSet();
-        ids.set(columnId);
-        Subquery subquery = context.subqueries.get(columnId);
-        if (subquery != null) {
-            subquery.getFreeIds().stream().forEach(id -> ids.or(findUsedIds(id)));
+    /** Computes a full join as a left join, followed by the right rows without a match. */
+    private QueryNode splitFullJoin(QueryNode leftInput, QueryNode rightInput, Expression condition) {
+        if (QueryNodes.isVolatile(
+                new Join(Join.Kind.FULL, leftInput, addFilter(rightInput, condition), Constant.TRUE))) {
+            throw SqlException.createUnsupported("a volatile function in a FULL JOIN whose subquery uses both inputs");
         }
-        return ids;
+        QueryNode left = RepeatableQueries.breakTies(leftInput, QueryNodes.getOutputColumns(leftInput));
+        QueryNode right = RepeatableQueries.breakTies(rightInput, QueryNodes.getOutputColumns(rightInput));
+        List<ColumnReference> columns =
+                QueryNodes.concatenate(QueryNodes.getOutputColumns(left), QueryNodes.getOutputColumns(right));
+        BitSet leftIds = QueryNodes.getOutputIds(left);
+        List<Expression> paddedRow = columns.stream()
+                .<Expression>map(column -> leftIds.get(column.index()) ? new Constant(null, column.type()) : column)
+                .toList();
+        return new Union(
+                List.of(
+                        context.joins.createJoin(Join.Kind.LEFT, left, addFilter(right, condition), Constant.TRUE),
+                        context.joins.createJoin(Join.Kind.ANTI, right, addFilter(left, condition), Constant.TRUE)),
+                columns,
+                List.of(List.copyOf(columns), paddedRow));
     }
 
     private QueryNode attachSubqueries(QueryNode input, BitSet columnIds) {

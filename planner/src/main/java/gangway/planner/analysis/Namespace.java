@@ -5,6 +5,7 @@ import gangway.columnar.SqlState;
 import gangway.expression.Expression;
 import gangway.planner.algebra.QueryNodes;
 import gangway.planner.syntax.FromItem;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -49,14 +50,15 @@ record Namespace(List<Table> tables, List<Field> fields) {
                 QueryNodes.concatenate(tables, other.tables), QueryNodes.concatenate(fields, other.fields));
     }
 
-    /** Returns the qualified name of the column, or null if it is not visible here. */
+    /** Returns the qualified name of one of the columns, or null if none is visible here. */
     @Nullable
-    String findColumnName(Expression column) {
+    String findColumnName(BitSet columnIds) {
         Stream<Field> qualified = tables.stream()
                 .flatMap(table ->
                         table.fields.stream().map(field -> new Field(table.name + "." + field.name(), field.value())));
         return Stream.concat(qualified, fields.stream())
-                .filter(field -> field.value().equals(column))
+                .filter(field ->
+                        field.value() instanceof Expression.ColumnReference column && columnIds.get(column.index()))
                 .map(Field::name)
                 .findFirst()
                 .orElse(null);

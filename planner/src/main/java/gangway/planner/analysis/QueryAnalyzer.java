@@ -7,6 +7,7 @@ import gangway.expression.Expression;
 import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expression.Constant;
 import gangway.expression.Expressions;
+import gangway.planner.algebra.Definition;
 import gangway.planner.algebra.OrderKey;
 import gangway.planner.algebra.QueryNode;
 import gangway.planner.algebra.QueryNode.Rows;
@@ -20,7 +21,9 @@ import gangway.planner.syntax.SortItem;
 import gangway.planner.syntax.SqlExpression;
 import gangway.planner.syntax.SqlText;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -77,7 +80,18 @@ final class QueryAnalyzer {
         NodeBuilder builder = new NodeBuilder(context, result.node());
         List<Field> fields = Field.mapValues(result.fields(), Literals::resolveUnknown);
         UnaryOperator<Expression> columns = builder.computeColumns(Field.getValues(fields));
-        return new QueryResult(builder.getNode(), Field.mapValues(fields, columns), result.ordering());
+        // Fields with equal values are still distinct columns: a grouping set may contain one and not the other.
+        Set<Expression> usedColumns = new HashSet<>();
+        List<Definition<Expression>> copies = new ArrayList<>();
+        List<Field> distinctFields = Field.mapValues(fields, value -> {
+            Expression column = columns.apply(value);
+            if (usedColumns.add(column)) {
+                return column;
+            }
+            copies.add(context.allocator.defineColumn(column));
+            return copies.getLast().column();
+        });
+        return new QueryResult(QueryNodes.addColumns(builder.getNode(), copies), distinctFields, result.ordering());
     }
 
     /** Resolves an {@code ORDER BY} that can refer only to result columns. */

@@ -21,6 +21,7 @@ import gangway.planner.syntax.SqlExpression;
 import gangway.planner.syntax.SqlExpression.ColumnName;
 import gangway.planner.syntax.SqlExpression.Star;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,6 +35,7 @@ final class SelectAnalyzer {
     private final Scope scope;
     private final ExpressionAnalyzer expressions;
     private final NodeBuilder builder;
+    private final IdentityHashMap<SqlExpression, Expression> itemValues = new IdentityHashMap<>();
 
     private SelectAnalyzer(
             AnalysisContext context, QueryBody.Select select, FromAnalyzer.Source source, Scope outerScope) {
@@ -100,8 +102,9 @@ final class SelectAnalyzer {
                 // Equal expressions are computed once, but each random() of a select list has its own value.
                 boolean isRepeated =
                         fields.stream().anyMatch(field -> field.value().equals(value));
-                fields.add(
-                        new Field(ColumnNames.deriveName(item), isRepeated ? context.shareIfVolatile(value) : value));
+                itemValues.put(item.expression(), value);
+                fields.add(new Field(
+                        context.columnNames.deriveName(item), isRepeated ? context.shareIfVolatile(value) : value));
             }
             SelectList.checkColumnCount(fields.size());
         }
@@ -125,8 +128,10 @@ final class SelectAnalyzer {
                 && !Field.selectByName(
                                 source.namespace().fields(), column.parts().getLast())
                         .isEmpty();
-        Expression key =
-                isInputColumn ? analyzer.analyzeExpression(item) : selectList.resolveItem("GROUP BY", item, analyzer);
+        Expression key = itemValues.get(item);
+        if (key == null) {
+            key = isInputColumn ? analyzer.analyzeExpression(item) : selectList.resolveItem("GROUP BY", item, analyzer);
+        }
         scope.calls().rejectCalls(key, "GROUP BY", FunctionKind.values());
         return Literals.resolveUnknown(key);
     }

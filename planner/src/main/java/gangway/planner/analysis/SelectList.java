@@ -8,6 +8,7 @@ import gangway.planner.syntax.SortItem;
 import gangway.planner.syntax.SqlExpression;
 import gangway.planner.syntax.SqlExpression.ColumnName;
 import gangway.planner.syntax.SqlExpression.Literal;
+import gangway.planner.syntax.SqlExpression.OperatorCall;
 import gangway.planner.syntax.SqlText;
 import java.util.List;
 import java.util.Set;
@@ -27,6 +28,12 @@ record SelectList(List<Field> fields) {
     Expression resolveItem(String clause, SqlExpression item, ExpressionAnalyzer expressions) {
         if (item instanceof Literal literal) {
             return resolveOrdinal(clause, literal);
+        }
+        if (item instanceof OperatorCall call
+                && call.symbol().equals("-")
+                && call.operands().size() == 1
+                && call.operands().getFirst() instanceof Literal literal) {
+            return resolveOrdinal(clause, new Literal(literal.kind(), "-" + literal.text(), call.position()));
         }
         if (item instanceof ColumnName column && column.parts().size() == 1) {
             String name = column.parts().getFirst();

@@ -56,6 +56,7 @@ final class SubqueryAnalyzer {
     /** Returns the values of the only row, which are NULL if there is none. */
     List<Expression> analyzeSingleRow(Query query, int columnCount) {
         QueryResult result = analyzeQuery(query, columnCount);
+        context.columnNames.recordSubqueryName(query, result.fields().getFirst().name());
         List<Expression> values = Field.getValues(result.fields());
         if (DependentJoins.hasOneRow(result.node())) {
             return registerSingleRow(result.node(), values);

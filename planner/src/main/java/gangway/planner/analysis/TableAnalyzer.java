@@ -34,9 +34,8 @@ final class TableAnalyzer {
 
     Source analyzeReference(FromItem.TableReference reference) {
         String name = reference.name().getName();
-        QueryResult commonTable = reference.name().getQualifier() == null
-                ? context.commonTables.expandReference(context, name, scope)
-                : null;
+        QueryResult commonTable =
+                reference.name().getQualifier() == null ? context.commonTables.expandReference(name, scope) : null;
         if (commonTable != null) {
             return Source.ofQuery(commonTable, null, name, reference.alias());
         }

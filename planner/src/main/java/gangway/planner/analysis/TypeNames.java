@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
 /** Resolves type names. */
 public final class TypeNames {
     private static final int MAX_NUMERIC_PRECISION = 1000;
+    private static final int MAX_TIME_PRECISION = 6;
     private static final int MAX_STRING_LENGTH = 10_485_760;
     private static final Map<String, TypeKind> KINDS_BY_NAME = Arrays.stream(TypeKind.values())
             .filter(kind -> kind != TypeKind.ARRAY && kind != TypeKind.UNKNOWN && kind != TypeKind.VOID)
@@ -79,10 +80,12 @@ public final class TypeNames {
                 new DataType(
                         kind, checkModifier("string length", first, MAX_STRING_LENGTH), DataType.UNSPECIFIED, null);
             case TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL -> {
-                if (first < 6) {
+                if (first < 0 || (first < MAX_TIME_PRECISION && kind == TypeKind.INTERVAL)) {
                     throw SqlException.createUnsupported("precision " + first + " for type " + name);
                 }
-                yield DataType.of(kind);
+                yield first < MAX_TIME_PRECISION
+                        ? new DataType(kind, first, DataType.UNSPECIFIED, null)
+                        : DataType.of(kind);
             }
             default ->
                 throw new SqlException(SqlState.SYNTAX_ERROR, "type modifier is not allowed for type \"" + name + "\"");

@@ -81,6 +81,11 @@ final class CallParser {
             return List.of(expressions.parseOperand(), substring);
         }
         List<SqlExpression> arguments = tokens.parseList(this::parseArgument);
+        if (arguments.size() == 1 && functionName.equals("substring") && tokens.accept("similar")) {
+            SqlExpression pattern = expressions.parseExpression();
+            tokens.expect("escape");
+            return List.of(arguments.getFirst(), pattern, expressions.parseExpression());
+        }
         if (arguments.size() == 1 && functionName.equals("substring") && tokens.isAtAny("from", "for")) {
             return parseStartAndLength(arguments);
         }

@@ -124,6 +124,7 @@ final class ExpressionParser {
             case "=", "<>", "<", "<=", ">", ">=" -> Precedence.COMPARISON;
             case "not" ->
                 PREDICATE_KEYWORDS.contains(tokens.peek(1).getSyntax()) ? Precedence.PREDICATE : Precedence.NONE;
+            case "similar" -> tokens.peek(1).matches("to") ? Precedence.PREDICATE : Precedence.NONE;
             case "operator" -> tokens.peek(1).matches("(") ? Precedence.OTHER_OPERATOR : Precedence.NONE;
             case "+", "-" -> Precedence.ADDITION;
             case "*", "/", "%" -> Precedence.MULTIPLICATION;

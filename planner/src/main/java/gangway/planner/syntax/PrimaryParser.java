@@ -1,5 +1,7 @@
 package gangway.planner.syntax;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
@@ -18,6 +20,7 @@ import gangway.planner.syntax.SqlExpression.ParameterReference;
 import gangway.planner.syntax.SqlExpression.QualifiedInterval;
 import gangway.planner.syntax.SqlExpression.RowValue;
 import gangway.planner.syntax.SqlExpression.ScalarSubquery;
+import gangway.planner.syntax.SqlExpression.Slice;
 import gangway.planner.syntax.SqlExpression.Star;
 import gangway.planner.syntax.SqlExpression.Subscript;
 import gangway.planner.syntax.SqlExpression.TypeCast;
@@ -89,11 +92,11 @@ final class PrimaryParser {
             case "case" -> parseCase(position);
             case "cast" -> parseCast(position);
             case "array" -> parseArray(position);
+            case "current_timestamp" -> parseCurrentTime("timestamptz", position);
+            case "localtimestamp" -> parseCurrentTime("timestamp", position);
+            case "localtime" -> parseCurrentTime("time", position);
             case "current_date",
                     "current_time",
-                    "current_timestamp",
-                    "localtime",
-                    "localtimestamp",
                     "current_user",
                     "current_role",
                     "session_user",
@@ -152,18 +155,25 @@ final class PrimaryParser {
                 result = new FieldSelection(result, tokens.parseLabel(), operand.position());
                 continue;
             }
-            rejectSlice();
-            result = new Subscript(result, expressions.parseExpression(), operand.position());
-            rejectSlice();
+            SqlExpression start = tokens.isAt(":") ? null : expressions.parseExpression();
+            result = tokens.accept(":")
+                    ? new Slice(
+                            result, start, tokens.isAt("]") ? null : expressions.parseExpression(), operand.position())
+                    : new Subscript(result, requireNonNull(start), operand.position());
             tokens.expect("]");
         }
         return result;
     }
 
-    private void rejectSlice() {
-        if (tokens.isAt(":")) {
-            throw tokens.createUnsupported("an array slice");
-        }
+    private SqlExpression parseCurrentTime(String typeName, int position) {
+        SqlExpression call = FunctionCall.of(tokens.next().value(), List.of(), position);
+        return tokens.isAt("(")
+                ? new TypeCast(
+                        call,
+                        new TypeName(
+                                typeName, List.of(tokens.parseParenthesized(types::parseModifier)), false, position),
+                        position)
+                : call;
     }
 
     private SqlExpression parseCase(int position) {

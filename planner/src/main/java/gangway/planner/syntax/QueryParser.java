@@ -2,10 +2,6 @@ package gangway.planner.syntax;
 
 import com.google.common.collect.ImmutableMap;
 import gangway.columnar.SqlState;
-import gangway.planner.syntax.GroupingElement.Cube;
-import gangway.planner.syntax.GroupingElement.GroupingSets;
-import gangway.planner.syntax.GroupingElement.Keys;
-import gangway.planner.syntax.GroupingElement.Rollup;
 import gangway.planner.syntax.Query.CommonTable;
 import gangway.planner.syntax.QueryBody.Select;
 import gangway.planner.syntax.QueryBody.SelectItem;
@@ -14,7 +10,6 @@ import gangway.planner.syntax.QueryBody.SetOperator;
 import gangway.planner.syntax.QueryBody.ValuesList;
 import gangway.planner.syntax.SqlExpression.Literal;
 import gangway.planner.syntax.SqlExpression.LiteralKind;
-import gangway.planner.syntax.SqlExpression.RowValue;
 import gangway.planner.syntax.SqlExpression.Star;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -195,7 +190,8 @@ final class QueryParser {
                 tokens.accept("distinct", "on") ? tokens.parseParenthesized(expressions::parseExpressions) : List.of();
         boolean isDistinct = distinctOn.isEmpty() && !tokens.accept("all") && tokens.accept("distinct");
         boolean hasItems = isDistinct || !(tokens.isAtAny("from", "where", ")") || tokens.isAtStatementEnd());
-        List<SelectItem> items = hasItems ? tokens.parseList(this::parseSelectItem) : List.of();
+        GroupByParser groupByParser = new GroupByParser(tokens, expressions);
+        List<SelectItem> items = hasItems ? tokens.parseList(() -> parseSelectItem(groupByParser)) : List.of();
         if (tokens.isAt("into")) {
             throw tokens.createUnsupported("SELECT INTO");
         }
@@ -206,44 +202,23 @@ final class QueryParser {
         if (tokens.accept("group")) {
             tokens.expect("by");
             isGroupByDistinct = !tokens.accept("all") && tokens.accept("distinct");
-            groupBy = tokens.parseList(this::parseGroupingElement);
+            groupBy = tokens.parseList(groupByParser::parseGroupingElement);
         }
         SqlExpression having = expressions.parseOptionalClause("having");
         return new Select(
                 isDistinct, distinctOn, items, from, where, groupBy, isGroupByDistinct, having, parseOptionalWindows());
     }
 
-    private SelectItem parseSelectItem() {
+    private SelectItem parseSelectItem(GroupByParser groupByParser) {
         if (tokens.isAt("*")) {
             return new SelectItem(new Star(List.of(), tokens.next().position()), null);
         }
-        SqlExpression expression = expressions.parseExpression();
+        SqlExpression expression = groupByParser.parseSelectedExpression();
         boolean hasAlias = tokens.accept("as")
                 || (tokens.peek().isLabel()
                         && !tokens.isAtDistribution()
                         && Keywords.isAllowedAsBareLabel(tokens.peek().getSyntax()));
         return new SelectItem(expression, hasAlias ? tokens.parseLabel() : null);
-    }
-
-    private GroupingElement parseGroupingElement() {
-        if (tokens.accept("grouping", "sets")) {
-            return new GroupingSets(
-                    tokens.parseNested(() -> tokens.parseParenthesizedList(this::parseGroupingElement)));
-        }
-        if (tokens.isAtAny("rollup", "cube") && tokens.peek(1).matches("(")) {
-            boolean isRollup = tokens.next().matches("rollup");
-            List<Keys> elements = tokens.parseParenthesizedList(this::parseGroupingKeys);
-            return isRollup ? new Rollup(elements) : new Cube(elements);
-        }
-        return parseGroupingKeys();
-    }
-
-    private Keys parseGroupingKeys() {
-        if (tokens.accept("(", ")")) {
-            return new Keys(List.of());
-        }
-        SqlExpression expression = expressions.parseExpression();
-        return new Keys(expression instanceof RowValue row ? row.fields() : List.of(expression));
     }
 
     private Map<String, WindowSpecification> parseOptionalWindows() {

@@ -68,6 +68,12 @@ public sealed interface SqlExpression {
 
     record Subscript(SqlExpression array, SqlExpression index, int position) implements SqlExpression {}
 
+    record Slice(
+            SqlExpression array,
+            @Nullable SqlExpression start,
+            @Nullable SqlExpression end,
+            int position) implements SqlExpression {}
+
     record FieldSelection(SqlExpression operand, String fieldName, int position) implements SqlExpression {}
 
     record TypeCast(SqlExpression operand, TypeName type, int position) implements SqlExpression {}

@@ -233,6 +233,14 @@ final class TokenCursor {
         return new NestedStatement(statement, getTextFrom(first), first.position() - 1);
     }
 
+    int getIndex() {
+        return index;
+    }
+
+    List<Token> getTokensFrom(int startIndex) {
+        return tokens.subList(startIndex, index);
+    }
+
     private String getTextFrom(Token first) {
         return sql.substring(first.start(), peek(-1).end());
     }

@@ -79,7 +79,7 @@ final class TypeParser {
         };
     }
 
-    private int parseModifier() {
+    int parseModifier() {
         int sign = tokens.accept("-") ? -1 : 1;
         return sign * Ints.saturatedCast(tokens.parseUnsignedInteger());
     }
