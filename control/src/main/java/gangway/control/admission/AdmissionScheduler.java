@@ -57,6 +57,7 @@ public final class AdmissionScheduler {
 
     private @Nullable AdmissionRequest earmarkHolder;
     private ResourceVector earmarkedVector = ResourceVector.EMPTY;
+    private int queuedCount;
     private long agedTicketId;
     private long nextAgingAtMillis;
     private long nextPassAtMillis = Long.MAX_VALUE;
@@ -82,7 +83,8 @@ public final class AdmissionScheduler {
 
     /** Inserts a withdrawn request into its team's queue by its sequence, without a vector. */
     public void requeueRequest(AdmissionRequest request) {
-        request.isQueued = true;
+        queuedCount++;
+ request.isQueued = true;
         request.setVector(null);
         request.team.requestsBySequence.put(request.sequence, request);
     }
@@ -90,7 +92,8 @@ public final class AdmissionScheduler {
     /** Removes the request from its queue, or frees its threads. */
     public void withdrawRequest(AdmissionRequest request) {
         if (request.isQueued) {
-            request.isQueued = false;
+            queuedCount--;
+ request.isQueued = false;
             request.headSinceMillis = AdmissionRequest.NOT_HEAD;
             request.team.requestsBySequence.remove(request.sequence);
         } else if (request.grantIndex != 0) {
@@ -142,6 +145,10 @@ public final class AdmissionScheduler {
     /** Returns the time at which aging alone can change the result of a pass, or {@code Long.MAX_VALUE}. */
     public long getNextPassAtMillis() {
         return nextPassAtMillis;
+    }
+
+    public boolean hasQueuedRequests() {
+        return queuedCount > 0;
     }
 
     public ReadResult.TeamStatus getTeamStatus(String teamName) {

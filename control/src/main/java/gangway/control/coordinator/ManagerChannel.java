@@ -104,7 +104,7 @@ final class ManagerChannel {
     }
 
     void onTick(long nowMillis) {
-        if (nowMillis >= nextRenewalAtMillis || coordinatorId == 0) {
+        if (nowMillis >= nextRenewalAtMillis) {
             sendRenewal(nowMillis);
         }
         // The timeout starts at the first tick after the latest acknowledgement, so that no other call needs a clock.
@@ -129,7 +129,8 @@ final class ManagerChannel {
     }
 
     private void sendRenewal(long nowMillis) {
-        nextRenewalAtMillis = nowMillis + Timeouts.RENEWAL_INTERVAL_MILLIS;
+        // A renewal before the registration only requests it, so the next tick sends another.
+nextRenewalAtMillis = nowMillis + (coordinatorId == 0 ? 0 : Timeouts.RENEWAL_INTERVAL_MILLIS);
         var renewal = new ManagerMessage.Renewal(identity, clusterId, coordinatorId, receivedEventNumber, hasEventGap);
         for (String address : managerAddresses) {
             effects.accept(new CoordinatorEffect.SendToManager(address, renewal));

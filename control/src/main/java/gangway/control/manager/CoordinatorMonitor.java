@@ -21,7 +21,7 @@ final class CoordinatorMonitor {
      * How long a lease that is new to this manager lasts without a renewal. It is shorter than a lease, because this
      * manager may have restarted long after the coordinator died.
      */
-    private static final long FIRST_RENEWAL_TIMEOUT_MILLIS = 5 * Timeouts.RENEWAL_INTERVAL_MILLIS;
+    private static final long FIRST_RENEWAL_TIMEOUT_MILLIS = 3 * Timeouts.RENEWAL_INTERVAL_MILLIS;
 
     /** One coordinator's progress. Times are on the {@link SilenceClock}. */
     private static final class Progress {

@@ -1,10 +1,12 @@
 package gangway.control.manager;
 
+import gangway.control.protocol.Command;
 import gangway.control.protocol.CommandBatch;
 import gangway.control.protocol.CoordinatorMessage;
 import gangway.control.protocol.LogEntry;
 import gangway.control.protocol.LogRecord;
 import gangway.control.protocol.ManagerMessage;
+import gangway.control.protocol.Outcome;
 import gangway.control.state.ClusterSnapshot;
 import gangway.control.state.ClusterStateMachine;
 import gangway.control.state.CoordinatorRecord;
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class ManagerController {
     private static final long LIVENESS_CHECK_INTERVAL_MILLIS = 200;
     private static final int RECORD_BYTES = 64;
+    private static final int MAX_DEFERRED_RECORD_COUNT = 32;
 
     private final CoordinatorMessage.RenewalReply renewalReply;
     private final ManagerContext context = new ManagerContext();
@@ -89,7 +92,7 @@ public final class ManagerController {
             workerMonitor.checkWorkers(timeMillis);
         }
         isTimerEntryDue =
-                context.isLeader() && nowMillis + clusterTimeOffsetMillis >= context.state.getNextEntryAtMillis();
+                context.isLeader() && (!context.proposals.isEmpty() || nowMillis + clusterTimeOffsetMillis >= context.state.getNextEntryAtMillis());
     }
 
     /**
@@ -97,7 +100,7 @@ public final class ManagerController {
      * current term: an expiry that a deposed leader decided must not be committed by its successor. It may drop one.
      */
     public @Nullable LogEntry pollEntry(long nowMillis, long wallTimeMillis) {
-        if (!context.isLeader() || (context.proposals.isEmpty() && !isTimerEntryDue)) {
+        if (!context.isLeader() || !(isTimerEntryDue || hasUrgentProposal())) {
             return null;
         }
         isTimerEntryDue = false;
@@ -132,6 +135,25 @@ public final class ManagerController {
 
     public void restoreSnapshot(ClusterSnapshot snapshot) {
         context.state = new ClusterStateMachine(snapshot);
+    }
+
+    /**
+     * A release for which nothing waits is deferred until the next tick or the next other proposal. A client's next
+     * submission then shares its commit, instead of waiting for it. Reads start with a proposal, so none sees the delay.
+     */
+    private boolean hasUrgentProposal() {
+        for (LogRecord proposal : context.proposals) {
+            if (context.state.isAwaitingReleases()
+                    || context.proposals.size() > MAX_DEFERRED_RECORD_COUNT
+                    || !(proposal instanceof CommandBatch batch && batch.commands().stream().allMatch(ManagerController::isConfirmedSuccess))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean isConfirmedSuccess(Command command) {
+        return command instanceof Command.ReleaseGrant release && release.outcome() instanceof Outcome.Succeeded && release.unconfirmedWorkers().isEmpty();
     }
 
     private void synchronizeClusterTime(long nowMillis) {

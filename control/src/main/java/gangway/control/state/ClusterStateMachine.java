@@ -115,6 +115,11 @@ public final class ClusterStateMachine {
                 : Math.min(dueMillis, position.clusterTimeMillis + TIME_CHECKPOINT_INTERVAL_MILLIS);
     }
 
+    /** Returns whether a release could admit a ticket or complete a request. */
+    public boolean isAwaitingReleases() {
+        return scheduler.hasQueuedRequests() || !deferredReplies.isEmpty();
+    }
+
     public Catalog getCatalog() {
         return catalog;
     }

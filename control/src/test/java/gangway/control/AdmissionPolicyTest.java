@@ -1,0 +1,145 @@
+package gangway.control;
+
+import static gangway.control.ControlFixture.createLimit;
+import static gangway.control.ticket.TicketState.QUEUED;
+import static gangway.control.ticket.TicketState.RUNNING;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gangway.columnar.SqlState;
+import gangway.control.admission.AdmissionScheduler;
+import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.TeamOptions;
+import gangway.control.catalog.TeamSettings;
+import gangway.control.catalog.WorkerIdentity;
+import gangway.control.coordinator.CoordinatorEffect;
+import gangway.control.protocol.ReadRequest;
+import gangway.control.protocol.ReadResult;
+import gangway.control.protocol.WorkerMessage;
+import gangway.control.ticket.QueueStatus;
+import gangway.control.ticket.Ticket;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+final class AdmissionPolicyTest {
+    private final ControlFixture cluster = new ControlFixture(2, 8);
+    private final ControlFixture.Coordinator coordinator = cluster.startCoordinator("coordinator-0");
+
+    @BeforeEach
+    void createTeams() {
+        List.of("a", "b", "c").forEach(team -> coordinator.createTeam(team, createLimit(6)));
+    }
+
+    @Test
+    void reservesNothingForVectorThatFitsOnlyOnSomeWorkers() {
+        long holder = coordinator.submitRead("a", 0, 6);
+        long wide = coordinator.submitRead("a", 6, 6);
+
+        assertThat(((ReadResult.Reservations) coordinator.readState(new ReadRequest.ListReservations())).reservations()).extracting(ReadResult.Reservation::ticketId).containsExactly(holder);
+        assertThat(cluster.getTicket(wide).queueStatus())
+                .isEqualTo(new QueueStatus(1, "thread_limit: needs 6 threads on worker \"worker-1\", where team \"a\" has reserved 6 of 6", holder))
+                .isEqualTo(coordinator.getLast(CoordinatorEffect.TicketQueued.class).status());
+
+        coordinator.releaseTicket(holder);
+        assertThat(cluster.getState(wide)).isEqualTo(RUNNING);
+    }
+
+    @Test
+    void blocksOnlyOwnTeamWhileHeadWaitsForTeamLimit() {
+        coordinator.submitRead("a", 1, 0);
+        long head = coordinator.submitRead("a", 6, 6);
+        long sameTeam = coordinator.submitRead("a", 0, 1);
+        long otherTeam = coordinator.submitRead("b", 6, 6);
+
+        assertThat(cluster.getTicket(sameTeam).queueStatus()).extracting(QueueStatus::position, QueueStatus::blockedByTicketId).containsExactly(2, head);
+        assertThat(cluster.getState(otherTeam)).isEqualTo(RUNNING);
+    }
+
+    @Test
+    void admitsOnlyWhatLeavesRoomForEarmark() {
+        coordinator.submitRead("a", 6, 0);
+        long wide = coordinator.submitRead("b", 6, 6);
+        long fitsBeside = coordinator.submitRead("c", 0, 2);
+        long intrudes = coordinator.submitRead("c", 0, 1);
+
+        assertThat(cluster.getTicket(wide).queueStatus().blockedReason()).startsWith("worker capacity:");
+        assertThat(cluster.getState(fitsBeside)).isEqualTo(RUNNING);
+        assertThat(cluster.getTicket(intrudes).queueStatus().blockedReason()).startsWith("earmark:").endsWith("ticket " + wide);
+    }
+
+    @Test
+    void prefersTeamWithSmallerWeightedShare() {
+        coordinator.commitChange(new CatalogChange.AlterTeam("b", new TeamOptions(null, 4.0, null, null, null)));
+        coordinator.submitRead("a", 0, 1);
+        coordinator.submitRead("b", 0, 3);
+        long holder = coordinator.submitRead("c", 6, 0);
+        long earlier = coordinator.submitRead("a", 6, 0);
+        long weighted = coordinator.submitRead("b", 6, 0);
+
+        coordinator.releaseTicket(holder);
+
+        assertThat(Stream.of(earlier, weighted).map(cluster::getState)).containsExactly(QUEUED, RUNNING);
+    }
+
+    @Test
+    void admitsAgedHeadBeforeSmallerShareWithoutAnyCommand() {
+        coordinator.submitRead("a", 0, 6);
+        long holder = coordinator.submitRead("c", 6, 0);
+        long aged = coordinator.submitRead("a", 6, 0);
+        cluster.advanceTime(1_000);
+        coordinator.submitRead("b", 6, 6);
+        coordinator.releaseTicket(holder);
+
+        cluster.advanceTime(AdmissionScheduler.AGING_THRESHOLD_MILLIS - 1_100);
+        assertThat(cluster.getState(aged)).isEqualTo(QUEUED);
+        cluster.advanceTime(100);
+        assertThat(cluster.getState(aged)).isEqualTo(RUNNING);
+    }
+
+    @Test
+    void backfillsOnlyThreadsThatHeadDoesNotNeed() {
+        coordinator.commitChange(new CatalogChange.AlterTeam("a", new TeamOptions(null, null, null, null, TeamSettings.QueueOrder.BACKFILL)));
+        long holder = coordinator.submitRead("a", 3, 3);
+        long head = coordinator.submitRead("a", 4, 4);
+        long overtaker = coordinator.submitRead("a", 2, 0);
+        long excess = coordinator.submitRead("a", 1, 0);
+        assertThat(Stream.of(head, overtaker, excess).map(cluster::getState)).containsExactly(QUEUED, RUNNING, QUEUED);
+
+        coordinator.releaseTicket(holder);
+        assertThat(cluster.getState(head)).isEqualTo(RUNNING);
+    }
+
+    @Test
+    void keepsTicketsInOrderWhileTeamIsPaused() {
+        coordinator.commitChange(new CatalogChange.SetTeamPaused("a", true));
+        List<Long> tickets = List.of(coordinator.submitRead("a", 1), coordinator.submitRead("a", 1));
+        assertThat(tickets).map(cluster::getState).containsOnly(QUEUED);
+
+        coordinator.commitChange(new CatalogChange.SetTeamPaused("a", false));
+        assertThat(tickets).map(ticketId -> cluster.getTicket(ticketId).admissionIndex()).containsExactly(1L, 2L);
+    }
+
+    @Test
+    void answersLoweredLimitWhenReservationsAreWithinIt() {
+        long holder = coordinator.submitRead("a", 6);
+        long queued = coordinator.submitRead("a", 6);
+        long requestId = coordinator.commitChange(new CatalogChange.AlterTeam("a", createLimit(2)));
+        coordinator.updatePlans(2);
+        assertThat(coordinator.getLast(CoordinatorEffect.RequestCompleted.class).requestId()).isNotEqualTo(requestId);
+
+        coordinator.releaseTicket(holder);
+        assertThat(coordinator.getLast(CoordinatorEffect.RequestCompleted.class).requestId()).isEqualTo(requestId);
+        assertThat(cluster.getTicket(queued)).extracting(Ticket::state, Ticket::reservedThreads).containsExactly(RUNNING, 2L);
+    }
+
+    @Test
+    void refusesLimitAboveCapacityAndCapacityBelowLimit() {
+        coordinator.commitChange(new CatalogChange.AlterTeam("a", createLimit(9)));
+        assertThat(coordinator.getLast(CoordinatorEffect.RequestCompleted.class).error().state()).isEqualTo(SqlState.INVALID_PARAMETER_VALUE);
+
+        cluster.workers.add(new WorkerIdentity("small", 9, "small", "host", 5, 1));
+        cluster.advanceTime(100);
+        assertThat(cluster.workerMessages).contains(new WorkerMessage.RegistrationRefusal(9, "the worker has 5 threads, but thread_limit is 6 for team \"a\""));
+    }
+}

@@ -1,0 +1,199 @@
+package gangway.control;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import gangway.columnar.SqlError;
+import gangway.columnar.SqlState;
+import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.TeamOptions;
+import gangway.control.catalog.WorkerIdentity;
+import gangway.control.coordinator.CoordinatorController;
+import gangway.control.coordinator.CoordinatorEffect;
+import gangway.control.manager.ManagerController;
+import gangway.control.manager.OutboundMessage;
+import gangway.control.protocol.CoordinatorIdentity;
+import gangway.control.protocol.CoordinatorMessage;
+import gangway.control.protocol.LogEntry;
+import gangway.control.protocol.ManagerMessage;
+import gangway.control.protocol.Outcome;
+import gangway.control.protocol.ReadRequest;
+import gangway.control.protocol.ReadResult;
+import gangway.control.protocol.Timeouts;
+import gangway.control.protocol.WorkerMessage;
+import gangway.control.ticket.QueryRequest;
+import gangway.control.ticket.Ticket;
+import gangway.control.ticket.TicketState;
+import gangway.plan.ResourceVector;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** One manager and its coordinators, connected without delay or loss. Workers only send heartbeats. */
+final class ControlFixture {
+    static final SqlError CANCELLED = new SqlError(SqlState.QUERY_CANCELED, "cancelled");
+    static final SqlError WORKER_LOST = new SqlError(SqlState.SERIALIZATION_FAILURE, "worker lost");
+    private static final String MANAGER_ADDRESS = "manager";
+
+    final ManagerController manager = new ManagerController("manager-0");
+    /** The workers that send heartbeats. */
+    final List<WorkerIdentity> workers = new ArrayList<>();
+
+    final List<WorkerMessage> workerMessages = new ArrayList<>();
+    int entryCount;
+
+    private final Map<String, Coordinator> coordinators = new LinkedHashMap<>();
+    private long nowMillis;
+
+    ControlFixture(int workerCount, int threadCapacity) {
+        manager.onLeadershipGained(1, nowMillis);
+        for (int index = 0; index < workerCount; index++) {
+            workers.add(new WorkerIdentity("worker-" + index, index, "worker-" + index, "host", threadCapacity, 1));
+        }
+        advanceTime(Timeouts.TICK_INTERVAL_MILLIS);
+    }
+
+    static QueryRequest createRequest(String team, String requestId, boolean isWrite, boolean isDetached) {
+        return new QueryRequest(team, "ana", "", 1, requestId, "SELECT 1", List.of(), List.of(), Map.of(), isWrite, isDetached);
+    }
+
+    static TeamOptions createLimit(int threadLimit) {
+        return new TeamOptions(threadLimit, null, null, null, null);
+    }
+
+    Coordinator startCoordinator(String name) {
+        Coordinator coordinator = new Coordinator(name);
+        coordinators.put(name, coordinator);
+        advanceTime(Timeouts.TICK_INTERVAL_MILLIS);
+        return coordinator;
+    }
+
+    void advanceTime(long durationMillis) {
+        for (long endMillis = nowMillis + durationMillis; nowMillis < endMillis; ) {
+            nowMillis += Timeouts.TICK_INTERVAL_MILLIS;
+            workerMessages.clear();
+            workers.forEach(worker -> sendToManager(worker.address(), new ManagerMessage.Heartbeat(worker, 0, Long.MAX_VALUE, false, false)));
+            coordinators.values().forEach(coordinator -> coordinator.performEffects(coordinator.controller.onTick(nowMillis)));
+            manager.onTick(nowMillis);
+            commitEntries();
+        }
+    }
+
+    Ticket getTicket(long ticketId) {
+        return ((ReadResult.Tickets) manager.getState().readState(new ReadRequest.GetTicket(ticketId))).tickets().getFirst();
+    }
+
+    TicketState getState(long ticketId) {
+        return getTicket(ticketId).state();
+    }
+
+    private void sendToManager(String sender, ManagerMessage message) {
+        deliverMessages(manager.onMessage(sender, message, nowMillis));
+        commitEntries();
+    }
+
+    private void commitEntries() {
+        for (LogEntry entry = manager.pollEntry(nowMillis, nowMillis); entry != null; entry = manager.pollEntry(nowMillis, nowMillis)) {
+            entryCount++;
+            deliverMessages(manager.applyEntry(entry, nowMillis));
+        }
+    }
+
+    private void deliverMessages(List<OutboundMessage> messages) {
+        for (OutboundMessage outbound : messages) {
+            switch (outbound) {
+                case OutboundMessage.ToWorker toWorker -> workerMessages.add(toWorker.message());
+                case OutboundMessage.ToCoordinator(String address, CoordinatorMessage message) -> {
+                    Coordinator coordinator = coordinators.get(address);
+                    if (coordinator.canReceive) {
+                        coordinator.performEffects(coordinator.controller.onMessage(MANAGER_ADDRESS, message, nowMillis));
+                    }
+                }
+            }
+        }
+    }
+
+    /** A coordinator that records its effects. */
+    final class Coordinator {
+        final CoordinatorController controller;
+        boolean canSend = true;
+        boolean canReceive = true;
+
+        private final String name;
+        private final List<CoordinatorEffect> effects = new ArrayList<>();
+
+        private Coordinator(String name) {
+            this.name = name;
+            controller = new CoordinatorController(new CoordinatorIdentity(name, nowMillis, name), List.of(MANAGER_ADDRESS));
+        }
+
+        void setConnected(boolean isConnected) {
+            canSend = isConnected;
+            canReceive = isConnected;
+        }
+
+        void createTeam(String team, TeamOptions options) {
+            commitChange(new CatalogChange.CreateTeam(team, options, false));
+        }
+
+        /** Returns the request id. */
+        long commitChange(CatalogChange change) {
+            long requestId = controller.allocateId();
+            performEffects(controller.commitTransaction(requestId, List.of(change), List.of()));
+            return requestId;
+        }
+
+        /** Submits a read of a connected client, and returns its ticket id. */
+        long submitRead(String team, int... threadsByWorker) {
+            return submitTicket(createRequest(team, null, false, false), threadsByWorker);
+        }
+
+        long submitTicket(QueryRequest request, int... threadsByWorker) {
+            submitQuery(request, threadsByWorker);
+            return getLast(CoordinatorEffect.TicketAccepted.class).ticketId();
+        }
+
+        void submitQuery(QueryRequest request, int... threadsByWorker) {
+            performEffects(controller.submitQuery(controller.allocateId(), request, ResourceVector.of(threadsByWorker)));
+        }
+
+        void releaseTicket(long ticketId) {
+            releaseTicket(ticketId, List.of(), new Outcome.Succeeded());
+        }
+
+        void releaseTicket(long ticketId, List<Integer> unconfirmedWorkers, Outcome outcome) {
+            var granted = Iterables.find(Iterables.filter(effects.reversed(), CoordinatorEffect.TicketGranted.class), effect -> effect.grant().ticketId() == ticketId);
+            performEffects(controller.releaseGrant(granted.queryId(), granted.grant().grantIndex(), unconfirmedWorkers, 0, outcome));
+        }
+
+        /** Answers every outstanding request for a plan. */
+        void updatePlans(int... threadsByWorker) {
+            List<CoordinatorEffect.PlanRequired> requests = listEffects(CoordinatorEffect.PlanRequired.class);
+            effects.removeAll(requests);
+            requests.forEach(request -> performEffects(controller.updatePlan(request.queryId(), ResourceVector.of(threadsByWorker))));
+        }
+
+        ReadResult readState(ReadRequest request) {
+            performEffects(controller.readState(controller.allocateId(), request));
+            return getLast(CoordinatorEffect.ReadCompleted.class).result();
+        }
+
+        <T extends CoordinatorEffect> List<T> listEffects(Class<T> type) {
+            return ImmutableList.copyOf(Iterables.filter(effects, type));
+        }
+
+        <T extends CoordinatorEffect> T getLast(Class<T> type) {
+            return Iterables.filter(effects.reversed(), type).iterator().next();
+        }
+
+        void performEffects(List<CoordinatorEffect> newEffects) {
+            for (CoordinatorEffect effect : newEffects) {
+                if (!(effect instanceof CoordinatorEffect.SendToManager send)) {
+                    effects.add(effect);
+                } else if (canSend) {
+                    sendToManager(name, send.message());
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,229 @@
+package gangway.control;
+
+import static gangway.control.ControlFixture.createLimit;
+import static gangway.control.ControlFixture.createRequest;
+import static gangway.control.ticket.TicketState.CANCELLED;
+import static gangway.control.ticket.TicketState.FAILED;
+import static gangway.control.ticket.TicketState.QUEUED;
+import static gangway.control.ticket.TicketState.RUNNING;
+import static gangway.control.ticket.TicketState.SUCCEEDED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gangway.columnar.SqlState;
+import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.TeamOptions;
+import gangway.control.coordinator.CoordinatorEffect;
+import gangway.control.protocol.Outcome;
+import gangway.control.protocol.ReadRequest;
+import gangway.control.protocol.ReadResult;
+import gangway.control.protocol.Timeouts;
+import gangway.control.state.TicketHistory;
+import gangway.control.state.TicketRegistry;
+import gangway.control.ticket.Grant;
+import gangway.control.ticket.QueryRequest;
+import gangway.plan.ResourceVector;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class TicketLifeCycleTest {
+    private static final long EXPIRY_MILLIS = Timeouts.LEASE_DURATION_MILLIS + 1_000;
+
+    private final ControlFixture cluster = new ControlFixture(2, 8);
+    private final ControlFixture.Coordinator first = cluster.startCoordinator("first");
+    private final ControlFixture.Coordinator second = cluster.startCoordinator("second");
+
+    @BeforeEach
+    void createTeam() {
+        first.createTeam("a", createLimit(4));
+    }
+
+    @Test
+    void createsOneTicketWhenReplyIsLostAndSubmissionIsResent() {
+        first.canReceive = false;
+        first.submitQuery(createRequest("a", null, false, false), 1);
+        cluster.advanceTime(3 * Timeouts.RESEND_TIMEOUT_MILLIS);
+        first.canReceive = true;
+        cluster.advanceTime(1_000);
+
+        assertThat(first.listEffects(CoordinatorEffect.TicketGranted.class)).hasSize(1);
+        assertThat(((ReadResult.Tickets) first.readState(new ReadRequest.ListUnfinishedTickets())).tickets()).hasSize(1);
+    }
+
+    @Test
+    void joinsTicketWithSameRequestIdAfterSnapshot() {
+        QueryRequest request = createRequest("a", "close-a", false, true);
+        long ticketId = first.submitTicket(request, 1);
+        first.releaseTicket(ticketId);
+        cluster.advanceTime(100);
+        cluster.manager.restoreSnapshot(cluster.manager.createSnapshot());
+
+        second.submitQuery(request, 1);
+        assertThat(second.getLast(CoordinatorEffect.TicketJoined.class).ticketId()).isEqualTo(ticketId);
+    }
+
+    @Test
+    void refusesSubmissionToFullQueue() {
+        first.commitChange(new CatalogChange.AlterTeam("a", new TeamOptions(null, null, null, 1, null)));
+        first.submitRead("a", 4);
+        first.submitRead("a", 4);
+        first.submitQuery(createRequest("a", null, false, false), 4);
+
+        assertThat(first.getLast(CoordinatorEffect.QueryEnded.class).error().state()).isEqualTo(SqlState.INSUFFICIENT_RESOURCES);
+    }
+
+    @Test
+    void retriesAheadOfLaterTicketsUntilAttemptsAreExhausted() {
+        long retried = first.submitRead("a", 4, 4);
+        long later = first.submitRead("a", 4, 4);
+        Outcome retry = new Outcome.Retry(ResourceVector.of(4, 4), ControlFixture.WORKER_LOST);
+        Grant firstGrant = first.getLast(CoordinatorEffect.TicketGranted.class).grant();
+
+        first.releaseTicket(retried, List.of(1), retry);
+        Grant secondGrant = first.getLast(CoordinatorEffect.TicketGranted.class).grant();
+        assertThat(secondGrant.ticketId()).isEqualTo(retried);
+        assertThat(secondGrant.fences()[0]).isEqualTo(firstGrant.fences()[0]);
+        assertThat(secondGrant.fences()[1]).isStrictlyBetween(firstGrant.grantIndex(), secondGrant.grantIndex());
+
+        for (int attempt = 2; attempt <= TicketRegistry.MAX_ATTEMPT_COUNT; attempt++) {
+            first.releaseTicket(retried, List.of(), retry);
+        }
+        assertThat(first.getLast(CoordinatorEffect.QueryEnded.class).error()).isEqualTo(ControlFixture.WORKER_LOST);
+        assertThat(Stream.of(retried, later).map(cluster::getState)).containsExactly(FAILED, RUNNING);
+    }
+
+    @Test
+    void handsSurvivingTicketsToAnotherCoordinatorAtExpiry() {
+        long runningAttached = first.submitRead("a", 2);
+        long runningDetached = first.submitTicket(createRequest("a", null, false, true), 2);
+        long queuedWrite = first.submitTicket(createRequest("a", null, true, false), 4);
+        long queuedRead = first.submitRead("a", 4);
+
+        first.setConnected(false);
+        cluster.advanceTime(EXPIRY_MILLIS);
+        second.updatePlans(4);
+
+        assertThat(Stream.of(runningAttached, runningDetached, queuedWrite, queuedRead).map(cluster::getState)).containsExactly(FAILED, RUNNING, CANCELLED, QUEUED);
+        assertThat(cluster.getTicket(queuedRead).coordinator()).isEqualTo("second");
+    }
+
+    @Test
+    void returnsQueuedTicketsAndJoinsStartedOnesWhenCoordinatorComesBack() {
+        first.submitRead("a", 4);
+        long started = first.submitRead("a", 4);
+        long queued = first.submitRead("a", 4);
+        first.setConnected(false);
+        cluster.advanceTime(EXPIRY_MILLIS);
+        second.updatePlans(4);
+
+        first.setConnected(true);
+        cluster.advanceTime(2_000);
+        first.updatePlans(4);
+        second.releaseTicket(started);
+
+        assertThat(first.getLast(CoordinatorEffect.TicketJoined.class).ticketId()).isEqualTo(started);
+        assertThat(first.getLast(CoordinatorEffect.TicketGranted.class).grant().ticketId()).isEqualTo(queued);
+    }
+
+    @Test
+    void reclaimsGrantOfCoordinatorThatRenewsButReceivesNothing() {
+        first.canReceive = false;
+        first.submitQuery(createRequest("a", null, false, false), 4);
+        long waiting = second.submitRead("a", 4);
+        assertThat(cluster.getState(waiting)).isEqualTo(QUEUED);
+
+        cluster.advanceTime(EXPIRY_MILLIS);
+        assertThat(cluster.getState(waiting)).isEqualTo(RUNNING);
+    }
+
+    @Test
+    void expiresLeaseOnTimeDespiteElections() {
+        long ticketId = first.submitRead("a", 4);
+        first.setConnected(false);
+        cluster.advanceTime(4_000);
+        cluster.manager.onLeadershipLost();
+        cluster.advanceTime(1_000);
+        cluster.manager.onLeadershipGained(2, 5_300);
+        assertThat(cluster.getState(ticketId)).isEqualTo(RUNNING);
+
+        cluster.advanceTime(1_200);
+        assertThat(cluster.getState(ticketId)).isEqualTo(FAILED);
+    }
+
+    @Test
+    void revokesGrantAtMaxRunTime() {
+        first.commitChange(new CatalogChange.AlterTeam("a", new TeamOptions(null, null, 2_000L, null, null)));
+        long ticketId = first.submitRead("a", 4);
+        cluster.advanceTime(1_900);
+        assertThat(cluster.getState(ticketId)).isEqualTo(RUNNING);
+
+        cluster.advanceTime(100);
+        assertThat(first.getLast(CoordinatorEffect.QueryEnded.class).error().message()).contains("max_run_time");
+    }
+
+    @Test
+    void failsHeadWithoutReplicaByDeadline() {
+        long holder = first.submitRead("a", 4, 4);
+        long head = first.submitRead("a", 0, 4);
+        long next = first.submitRead("a", 4, 0);
+        cluster.workers.removeLast();
+        cluster.advanceTime(Timeouts.WORKER_TIMEOUT_MILLIS + 200);
+        first.releaseTicket(holder);
+        assertThat(cluster.getTicket(head).queueStatus().blockedReason()).startsWith("planning:");
+
+        cluster.advanceTime(Timeouts.PLAN_TIMEOUT_MILLIS);
+        assertThat(cluster.getTicket(head).error().state()).isEqualTo(SqlState.IO_ERROR);
+        assertThat(cluster.getState(next)).isEqualTo(RUNNING);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void commitsWriteOnlyWhileItsIntentIsOpen(boolean isCancelled) {
+        long ticketId = first.submitTicket(createRequest("a", null, true, false), 1);
+        long writeId = first.getLast(CoordinatorEffect.TicketGranted.class).grant().grantIndex();
+        first.releaseTicket(ticketId);
+        if (isCancelled) {
+            second.performEffects(second.controller.cancelTicket(second.controller.allocateId(), ticketId, ControlFixture.CANCELLED));
+        }
+
+        first.performEffects(first.controller.commitTransaction(first.controller.allocateId(), List.of(new CatalogChange.CreateSchema("ledger", "a")), List.of(writeId)));
+
+        assertThat(cluster.getState(ticketId)).isEqualTo(isCancelled ? CANCELLED : SUCCEEDED);
+        assertThat(second.controller.getCatalog().hasSchema("ledger")).isEqualTo(!isCancelled);
+    }
+
+    @Test
+    void usesOneEntryPerSequentialQueryAndNoneWhenIdle() {
+        cluster.entryCount = 0;
+        for (int index = 0; index < 10; index++) {
+            first.releaseTicket(first.submitRead("a", 4));
+        }
+        assertThat(cluster.entryCount).isEqualTo(10);
+        assertThat(((ReadResult.Tickets) second.readState(new ReadRequest.ListUnfinishedTickets())).tickets()).isEmpty();
+
+        cluster.advanceTime(1_000);
+        cluster.entryCount = 0;
+        cluster.advanceTime(60_000);
+        assertThat(cluster.entryCount).isZero();
+    }
+
+    @Test
+    void retainsLatestFinishedTickets() {
+        for (int index = 0; index < TicketHistory.RETAINED_TICKET_COUNT + 5; index++) {
+            first.releaseTicket(first.submitRead("a", 1));
+        }
+
+        List<Long> ticketIds = new ArrayList<>();
+        var page = (ReadResult.Tickets) first.readState(new ReadRequest.ListUnfinishedTickets());
+        while (page.nextCursor() != 0) {
+            page = (ReadResult.Tickets) first.readState(new ReadRequest.ListFinishedTickets(page.nextCursor()));
+            page.tickets().forEach(ticket -> ticketIds.add(ticket.ticketId()));
+        }
+        assertThat(ticketIds.reversed()).isEqualTo(LongStream.range(6, 6 + TicketHistory.RETAINED_TICKET_COUNT).boxed().toList());
+    }
+}

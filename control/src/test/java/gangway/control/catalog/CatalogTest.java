@@ -1,0 +1,219 @@
+package gangway.control.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import gangway.columnar.DataType;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.plan.catalog.ColumnDefinition;
+import gangway.plan.catalog.Distribution;
+import gangway.plan.catalog.QualifiedName;
+import gangway.plan.catalog.TableDefinition;
+import gangway.plan.catalog.ViewDefinition;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class CatalogTest {
+    private static final long TABLE_ID = 1;
+
+    private Catalog catalog = Catalog.INITIAL;
+    private long lastWriteId = 100;
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4, 16, 64, 400, 1000})
+    void placesShardsEvenlyOnDistinctHosts(int workerCount) {
+        addWorkers(workerCount, 4);
+        createTable(TABLE_ID, 400);
+
+        List<Shard> shards = catalog.getTable(TABLE_ID).shards();
+        assertThat(shards.stream().map(shard -> shard.getAssignedWorkers().getFirst()).distinct()).hasSize(Math.min(400, workerCount));
+        assertThat(shards).allSatisfy(shard -> assertThat(shard.getAssignedWorkers().stream().map(index -> catalog.getWorker(index).identity().host()).distinct()).hasSize(3));
+        assertThat(RepairPlanner.planRepairs(catalog, new BitSet(), true)).isEmpty();
+    }
+
+    @Test
+    void dropsLaggardFromInSyncSetButNeverBelowTwo() {
+        addWorkers(3, 1);
+        createTable(TABLE_ID, 1);
+        long writeId = insertRows(5, List.of(0, 1));
+        assertThat(catalog.getReadableReplicas(TABLE_ID, 0)).containsExactly(0, 1);
+        assertFails(SqlState.SERIALIZATION_FAILURE, () -> insertRows(1, List.of(0, 2)));
+
+        applyChange(new CatalogChange.ReportFiles(2, catalog.version(), List.of(new FileId(TABLE_ID, 0, writeId)), List.of()));
+        insertRows(1, List.of(0, 2));
+        assertThat(catalog.getReadableReplicas(TABLE_ID, 0)).containsExactly(0, 2);
+        assertThat(catalog.getRowCount(TABLE_ID)).isEqualTo(6);
+    }
+
+    @Test
+    void requiresTwoHostsAndIgnoresFsyncOfEarlierBoot() {
+        addWorkers(3, 2);
+        createTable(TABLE_ID, 1);
+        assertFails(SqlState.SERIALIZATION_FAILURE, () -> insertRows(1, List.of(0, 2)));
+        insertRows(1, List.of(0, 1));
+
+        applyChange(new CatalogChange.RegisterWorker(new Worker(1, catalog.getWorker(1).identity(), 1_000, true, Worker.Membership.ACTIVE)));
+        assertFails(SqlState.SERIALIZATION_FAILURE, () -> insertRows(1, List.of(0, 1)));
+    }
+
+    @Test
+    void ignoresReportOfStoredFileThatPredatesItsLoss() {
+        addWorkers(3, 1);
+        createTable(TABLE_ID, 1);
+        List<FileId> files = List.of(new FileId(TABLE_ID, 0, insertRows(1, List.of(0, 1))));
+        CatalogChange stored = new CatalogChange.ReportFiles(2, catalog.version(), files, List.of());
+        applyChange(stored);
+        applyChange(new CatalogChange.ReportFiles(2, catalog.version(), List.of(), files));
+        applyChange(stored);
+
+        assertThat(catalog.getReadableReplicas(TABLE_ID, 0)).containsExactly(0, 1);
+    }
+
+    @Test
+    void detectsConflictsBetweenDeletionsAndCompactions() {
+        addWorkers(1, 1);
+        createTable(TABLE_ID, 1);
+        List<Long> readWriteIds = List.of(insertRows(5, List.of(0)), insertRows(5, List.of(0)));
+        insertRows(1, List.of(0));
+
+        appendFile(false, new ShardWrite(0, 0, 2, 1, List.of(0), readWriteIds));
+        assertFails(SqlState.SERIALIZATION_FAILURE, () -> appendFile(false, new ShardWrite(0, 0, 1, 1, List.of(0), readWriteIds)));
+        assertFails(SqlState.SERIALIZATION_FAILURE, () -> appendFile(true, new ShardWrite(0, 10, 0, 1, List.of(0), readWriteIds)));
+
+        List<Long> allWriteIds = List.copyOf(catalog.getShard(TABLE_ID, 0).getWriteIdSet());
+        long concurrentInsert = insertRows(3, List.of(0));
+        long compaction = appendFile(true, new ShardWrite(0, 9, 0, 1, List.of(0), allWriteIds));
+        assertFails(SqlState.SERIALIZATION_FAILURE, () -> appendFile(false, new ShardWrite(0, 0, 1, 1, List.of(0), allWriteIds)));
+        assertFails(SqlState.SERIALIZATION_FAILURE, () -> applyChange(new CatalogChange.RequireWrites(TABLE_ID, Set.of(compaction))));
+        assertThat(catalog.getShard(TABLE_ID, 0).getWriteIds()).containsExactly(compaction, concurrentInsert);
+        assertThat(catalog.getRowCount(TABLE_ID)).isEqualTo(12);
+    }
+
+    @Test
+    void boundsSegmentCountAndRewritesOfSingleRowInserts() {
+        addWorkers(1, 1);
+        createTable(TABLE_ID, 1);
+        long rewrittenRowCount = 0;
+        for (int index = 0; index < 10_000; index++) {
+            insertRows(1, List.of(0));
+            Shard shard = catalog.getShard(TABLE_ID, 0);
+            assertThat(shard.segments()).hasSizeLessThan(40);
+            List<Long> selected = CompactionPolicy.selectWrites(shard);
+            long rowCount = shard.segments().stream().filter(segment -> selected.contains(segment.writeId())).mapToLong(Segment::rowCount).sum();
+            if (rowCount > 0) {
+                appendFile(true, new ShardWrite(0, rowCount, 0, 1, List.of(0), selected));
+                rewrittenRowCount += rowCount;
+            }
+        }
+        assertThat(rewrittenRowCount).isLessThan(10 * 10_000);
+    }
+
+    @Test
+    void rebalancesCoLocatedTablesTogetherOntoNewWorkers() {
+        addWorkers(3, 1);
+        createTable(TABLE_ID, 16);
+        createTable(2, 16);
+        insertRows(1, List.of(0, 1, 2));
+        addWorkers(5, 1);
+
+        repairReplicas(new BitSet());
+
+        List<List<Integer>> placement = Lists.transform(catalog.getTable(TABLE_ID).shards(), Shard::getAssignedWorkers);
+        assertThat(placement).isEqualTo(Lists.transform(catalog.getTable(2).shards(), Shard::getAssignedWorkers));
+        assertThat(IntStream.range(0, 8).map(index -> Iterables.frequency(Iterables.concat(placement), index))).containsOnly(6);
+    }
+
+    @Test
+    void rebuildsReplicasOfLostWorker() {
+        addWorkers(4, 1);
+        createTable(TABLE_ID, 1);
+        insertRows(1, List.of(0, 1, 2));
+        applyChange(new CatalogChange.SetWorkerAlive(0, 1, false));
+
+        repairReplicas(BitSet.valueOf(new long[] {1}));
+
+        assertThat(catalog.getShard(TABLE_ID, 0).replicas()).map(Replica::workerIndex).containsExactly(1, 2, 3);
+    }
+
+    @Test
+    void dropsWorkerWithOnlyCopyOnlyAfterDrain() {
+        addWorkers(1, 1);
+        createTable(TABLE_ID, 1);
+        insertRows(1, List.of(0));
+        addWorkers(2, 1);
+        assertFails(SqlState.OBJECT_IN_USE, () -> applyChange(new CatalogChange.DropWorker("worker-0")));
+
+        applyChange(new CatalogChange.DrainWorker("worker-0"));
+        repairReplicas(new BitSet());
+        assertThat(catalog.getWorker(0).membership()).isEqualTo(Worker.Membership.DRAINED);
+        applyChange(new CatalogChange.DropWorker("worker-0"));
+        assertThat(catalog.getReadableReplicas(TABLE_ID, 0)).containsExactlyInAnyOrder(1, 2);
+    }
+
+    @Test
+    void refusesDuplicateNamesAndDropsWithDependents() {
+        addWorkers(1, 1);
+        TableDefinition table = createTable(TABLE_ID, 1);
+        applyChange(new CatalogChange.CreateView(new ViewDefinition(2, new QualifiedName("public", "report"), table.columns(), "", List.of(), List.of(table.name())), "a"));
+
+        assertFails(SqlState.DUPLICATE_TABLE, () -> createTable(TABLE_ID, 1));
+        assertFails(SqlState.DEPENDENT_OBJECTS_STILL_EXIST, () -> applyChange(new CatalogChange.DropRelation(TABLE_ID)));
+        assertFails(SqlState.DEPENDENT_OBJECTS_STILL_EXIST, () -> applyChange(new CatalogChange.DropSchema("public")));
+        Catalog dropped = catalog.applyChanges(List.of(new CatalogChange.DropRelation(2), new CatalogChange.DropRelation(TABLE_ID)));
+        assertThat(dropped.findRelation(table.name())).isNull();
+        assertThat(catalog.findRelation(table.name())).isEqualTo(table);
+    }
+
+    /** Alternates rounds of the planner with the workers' copies, until the planner proposes nothing. */
+    private void repairReplicas(BitSet lostWorkers) {
+        for (int round = 0; round < 100; round++) {
+            catalog = catalog.applyChanges(RepairPlanner.planRepairs(catalog, lostWorkers, true));
+            assertThat(catalog.getReadableReplicas(TABLE_ID, 0)).isNotEmpty();
+            for (Replica replica : catalog.getShard(TABLE_ID, 0).replicas()) {
+                List<FileId> files = replica.missingWriteIds().stream().map(writeId -> new FileId(TABLE_ID, 0, writeId)).toList();
+                applyChange(new CatalogChange.ReportFiles(replica.workerIndex(), catalog.version(), files, List.of()));
+            }
+        }
+        assertThat(RepairPlanner.planRepairs(catalog, lostWorkers, true)).isEmpty();
+    }
+
+    private void addWorkers(int workerCount, int hostCount) {
+        for (int count = 0; count < workerCount; count++) {
+            int index = catalog.workers().size();
+            WorkerIdentity identity = new WorkerIdentity("worker-" + index, index, "worker-" + index, "host-" + index % hostCount, 256, 1);
+            applyChange(new CatalogChange.RegisterWorker(new Worker(index, identity, 1, true, Worker.Membership.ACTIVE)));
+        }
+    }
+
+    private TableDefinition createTable(long tableId, int shardCount) {
+        TableDefinition table = new TableDefinition(tableId, new QualifiedName("public", "table_" + tableId), List.of(new ColumnDefinition(0, "id", DataType.BIGINT, false)), new Distribution.Hashed(List.of(0), shardCount));
+        applyChange(new CatalogChange.CreateTable(table, "a"));
+        return table;
+    }
+
+    private long insertRows(long rowCount, List<Integer> durableWorkers) {
+        return appendFile(false, new ShardWrite(0, rowCount, 0, 1, durableWorkers, List.of()));
+    }
+
+    private long appendFile(boolean isCompaction, ShardWrite file) {
+        applyChange(new CatalogChange.AppendWrite(TABLE_ID, 0, ++lastWriteId, isCompaction, List.of(file), Map.of()));
+        return lastWriteId;
+    }
+
+    private void applyChange(CatalogChange change) {
+        catalog = catalog.applyChanges(List.of(change));
+    }
+
+    private static void assertFails(SqlState expectedState, Runnable action) {
+        assertThatThrownBy(action::run).isInstanceOfSatisfying(SqlException.class, exception -> assertThat(exception.getState()).isEqualTo(expectedState));
+    }
+}

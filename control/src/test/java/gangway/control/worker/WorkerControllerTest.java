@@ -1,0 +1,77 @@
+package gangway.control.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gangway.control.catalog.WorkerIdentity;
+import gangway.control.protocol.LiveGrants;
+import gangway.control.protocol.WorkerMessage;
+import gangway.control.ticket.WorkerGrant;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+final class WorkerControllerTest {
+    private static final long BOOT_ID = 7;
+    private static final long REGISTRATION_INDEX = 10;
+
+    private final WorkerController worker = new WorkerController(new WorkerIdentity("worker-0", BOOT_ID, "worker-0", "host", 8, 1), 0, List.of("manager"));
+
+    @BeforeEach
+    void registerWorker() {
+        receiveLiveGrants(REGISTRATION_INDEX);
+    }
+
+    @Test
+    void startsFencedGrantOnlyAfterReleasedGrantHasExited() {
+        worker.requestStart(createGrant(11, 10), 0);
+        assertThat(worker.requestStart(createGrant(13, 12), 0)).hasExactlyElementsOfTypes(WorkerEffect.Send.class);
+        assertThat(receiveLiveGrants(13, 13)).hasExactlyElementsOfTypes(WorkerEffect.StopGrant.class);
+
+        assertThat(worker.onGrantExited(11)).containsExactly(new WorkerEffect.ConfirmGrant(11), new WorkerEffect.StartGrant(createGrant(13, 12)));
+    }
+
+    @Test
+    void rejectsCancelledGrantBeforeAndAfterItsTombstoneIsRemoved() {
+        assertThat(worker.cancelGrant(11)).containsExactly(new WorkerEffect.ConfirmGrant(11));
+        assertRejected(createGrant(11, 10));
+
+        receiveLiveGrants(12);
+        receiveLiveGrants(11, 11);
+        assertThat(worker.getTombstoneCount()).isZero();
+        assertRejected(createGrant(11, 10));
+    }
+
+    @Test
+    void rejectsLiveGrantOfEarlierBoot() {
+        receiveLiveGrants(12, 9);
+        assertRejected(createGrant(9, 1));
+    }
+
+    @Test
+    void stopsGrantOnlyWhenItsCoordinatorIsSilentForLease() {
+        worker.requestStart(createGrant(11, 10), 0);
+        worker.onMessage(new WorkerMessage.CoordinatorHeartbeat(1), 5_000);
+
+        assertThat(worker.onTick(10_000)).doesNotHaveAnyElementsOfTypes(WorkerEffect.StopGrant.class);
+        assertThat(worker.onTick(11_500)).hasAtLeastOneElementOfType(WorkerEffect.StopGrant.class);
+    }
+
+    @Test
+    void countsStartAboveTeamLimitAsViolation() {
+        worker.requestStart(createGrant(11, 10), 0);
+        assertRejected(createGrant(12, 10));
+        assertThat(worker.getViolationCount()).isOne();
+    }
+
+    private List<WorkerEffect> receiveLiveGrants(long stateIndex, long... grantIndexes) {
+        return worker.onMessage(new WorkerMessage.HeartbeatReply(BOOT_ID, 1, 0, REGISTRATION_INDEX, new LiveGrants(stateIndex, grantIndexes), null), 0);
+    }
+
+    private void assertRejected(WorkerGrant grant) {
+        assertThat(worker.requestStart(grant, 0)).hasExactlyElementsOfTypes(WorkerEffect.RejectGrant.class, WorkerEffect.ConfirmGrant.class);
+    }
+
+    private static WorkerGrant createGrant(long grantIndex, long fence) {
+        return new WorkerGrant(grantIndex, grantIndex, 1, "a", 4, 1, 0, 4, fence);
+    }
+}
