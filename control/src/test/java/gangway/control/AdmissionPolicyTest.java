@@ -36,10 +36,17 @@ final class AdmissionPolicyTest {
         long holder = coordinator.submitRead("a", 0, 6);
         long wide = coordinator.submitRead("a", 6, 6);
 
-        assertThat(((ReadResult.Reservations) coordinator.readState(new ReadRequest.ListReservations())).reservations()).extracting(ReadResult.Reservation::ticketId).containsExactly(holder);
+        assertThat(((ReadResult.Reservations) coordinator.readState(new ReadRequest.ListReservations())).reservations())
+                .extracting(ReadResult.Reservation::ticketId)
+                .containsExactly(holder);
         assertThat(cluster.getTicket(wide).queueStatus())
-                .isEqualTo(new QueueStatus(1, "thread_limit: needs 6 threads on worker \"worker-1\", where team \"a\" has reserved 6 of 6", holder))
-                .isEqualTo(coordinator.getLast(CoordinatorEffect.TicketQueued.class).status());
+                .isEqualTo(new QueueStatus(
+                        1,
+                        "thread_limit: needs 6 threads on worker \"worker-1\", where team \"a\" has reserved 6 of 6",
+                        holder))
+                .isEqualTo(coordinator
+                        .getLast(CoordinatorEffect.TicketQueued.class)
+                        .status());
 
         coordinator.releaseTicket(holder);
         assertThat(cluster.getState(wide)).isEqualTo(RUNNING);
@@ -52,7 +59,9 @@ final class AdmissionPolicyTest {
         long sameTeam = coordinator.submitRead("a", 0, 1);
         long otherTeam = coordinator.submitRead("b", 6, 6);
 
-        assertThat(cluster.getTicket(sameTeam).queueStatus()).extracting(QueueStatus::position, QueueStatus::blockedByTicketId).containsExactly(2, head);
+        assertThat(cluster.getTicket(sameTeam).queueStatus())
+                .extracting(QueueStatus::position, QueueStatus::blockedByTicketId)
+                .containsExactly(2, head);
         assertThat(cluster.getState(otherTeam)).isEqualTo(RUNNING);
     }
 
@@ -65,7 +74,9 @@ final class AdmissionPolicyTest {
 
         assertThat(cluster.getTicket(wide).queueStatus().blockedReason()).startsWith("worker capacity:");
         assertThat(cluster.getState(fitsBeside)).isEqualTo(RUNNING);
-        assertThat(cluster.getTicket(intrudes).queueStatus().blockedReason()).startsWith("earmark:").endsWith("ticket " + wide);
+        assertThat(cluster.getTicket(intrudes).queueStatus().blockedReason())
+                .startsWith("earmark:")
+                .endsWith("ticket " + wide);
     }
 
     @Test
@@ -99,7 +110,8 @@ final class AdmissionPolicyTest {
 
     @Test
     void backfillsOnlyThreadsThatHeadDoesNotNeed() {
-        coordinator.commitChange(new CatalogChange.AlterTeam("a", new TeamOptions(null, null, null, null, TeamSettings.QueueOrder.BACKFILL)));
+        coordinator.commitChange(new CatalogChange.AlterTeam(
+                "a", new TeamOptions(null, null, null, null, TeamSettings.QueueOrder.BACKFILL)));
         long holder = coordinator.submitRead("a", 3, 3);
         long head = coordinator.submitRead("a", 4, 4);
         long overtaker = coordinator.submitRead("a", 2, 0);
@@ -117,7 +129,9 @@ final class AdmissionPolicyTest {
         assertThat(tickets).map(cluster::getState).containsOnly(QUEUED);
 
         coordinator.commitChange(new CatalogChange.SetTeamPaused("a", false));
-        assertThat(tickets).map(ticketId -> cluster.getTicket(ticketId).admissionIndex()).containsExactly(1L, 2L);
+        assertThat(tickets)
+                .map(ticketId -> cluster.getTicket(ticketId).admissionIndex())
+                .containsExactly(1L, 2L);
     }
 
     @Test
@@ -126,20 +140,30 @@ final class AdmissionPolicyTest {
         long queued = coordinator.submitRead("a", 6);
         long requestId = coordinator.commitChange(new CatalogChange.AlterTeam("a", createLimit(2)));
         coordinator.updatePlans(2);
-        assertThat(coordinator.getLast(CoordinatorEffect.RequestCompleted.class).requestId()).isNotEqualTo(requestId);
+        assertThat(coordinator.getLast(CoordinatorEffect.RequestCompleted.class).requestId())
+                .isNotEqualTo(requestId);
 
         coordinator.releaseTicket(holder);
-        assertThat(coordinator.getLast(CoordinatorEffect.RequestCompleted.class).requestId()).isEqualTo(requestId);
-        assertThat(cluster.getTicket(queued)).extracting(Ticket::state, Ticket::reservedThreads).containsExactly(RUNNING, 2L);
+        assertThat(coordinator.getLast(CoordinatorEffect.RequestCompleted.class).requestId())
+                .isEqualTo(requestId);
+        assertThat(cluster.getTicket(queued))
+                .extracting(Ticket::state, Ticket::reservedThreads)
+                .containsExactly(RUNNING, 2L);
     }
 
     @Test
     void refusesLimitAboveCapacityAndCapacityBelowLimit() {
         coordinator.commitChange(new CatalogChange.AlterTeam("a", createLimit(9)));
-        assertThat(coordinator.getLast(CoordinatorEffect.RequestCompleted.class).error().state()).isEqualTo(SqlState.INVALID_PARAMETER_VALUE);
+        assertThat(coordinator
+                        .getLast(CoordinatorEffect.RequestCompleted.class)
+                        .error()
+                        .state())
+                .isEqualTo(SqlState.INVALID_PARAMETER_VALUE);
 
         cluster.workers.add(new WorkerIdentity("small", 9, "small", "host", 5, 1));
         cluster.advanceTime(100);
-        assertThat(cluster.workerMessages).contains(new WorkerMessage.RegistrationRefusal(9, "the worker has 5 threads, but thread_limit is 6 for team \"a\""));
+        assertThat(cluster.workerMessages)
+                .contains(new WorkerMessage.RegistrationRefusal(
+                        9, "the worker has 5 threads, but thread_limit is 6 for team \"a\""));
     }
 }

@@ -54,7 +54,8 @@ final class ControlFixture {
     }
 
     static QueryRequest createRequest(String team, String requestId, boolean isWrite, boolean isDetached) {
-        return new QueryRequest(team, "ana", "", 1, requestId, "SELECT 1", List.of(), List.of(), Map.of(), isWrite, isDetached);
+        return new QueryRequest(
+                team, "ana", "", 1, requestId, "SELECT 1", List.of(), List.of(), Map.of(), isWrite, isDetached);
     }
 
     static TeamOptions createLimit(int threadLimit) {
@@ -72,15 +73,20 @@ final class ControlFixture {
         for (long endMillis = nowMillis + durationMillis; nowMillis < endMillis; ) {
             nowMillis += Timeouts.TICK_INTERVAL_MILLIS;
             workerMessages.clear();
-            workers.forEach(worker -> sendToManager(worker.address(), new ManagerMessage.Heartbeat(worker, 0, Long.MAX_VALUE, false, false)));
-            coordinators.values().forEach(coordinator -> coordinator.performEffects(coordinator.controller.onTick(nowMillis)));
+            workers.forEach(worker -> sendToManager(
+                    worker.address(), new ManagerMessage.Heartbeat(worker, 0, Long.MAX_VALUE, false, false)));
+            coordinators
+                    .values()
+                    .forEach(coordinator -> coordinator.performEffects(coordinator.controller.onTick(nowMillis)));
             manager.onTick(nowMillis);
             commitEntries();
         }
     }
 
     Ticket getTicket(long ticketId) {
-        return ((ReadResult.Tickets) manager.getState().readState(new ReadRequest.GetTicket(ticketId))).tickets().getFirst();
+        return ((ReadResult.Tickets) manager.getState().readState(new ReadRequest.GetTicket(ticketId)))
+                .tickets()
+                .getFirst();
     }
 
     TicketState getState(long ticketId) {
@@ -93,7 +99,9 @@ final class ControlFixture {
     }
 
     private void commitEntries() {
-        for (LogEntry entry = manager.pollEntry(nowMillis, nowMillis); entry != null; entry = manager.pollEntry(nowMillis, nowMillis)) {
+        for (LogEntry entry = manager.pollEntry(nowMillis, nowMillis);
+                entry != null;
+                entry = manager.pollEntry(nowMillis, nowMillis)) {
             entryCount++;
             deliverMessages(manager.applyEntry(entry, nowMillis));
         }
@@ -106,7 +114,8 @@ final class ControlFixture {
                 case OutboundMessage.ToCoordinator(String address, CoordinatorMessage message) -> {
                     Coordinator coordinator = coordinators.get(address);
                     if (coordinator.canReceive) {
-                        coordinator.performEffects(coordinator.controller.onMessage(MANAGER_ADDRESS, message, nowMillis));
+                        coordinator.performEffects(
+                                coordinator.controller.onMessage(MANAGER_ADDRESS, message, nowMillis));
                     }
                 }
             }
@@ -124,7 +133,8 @@ final class ControlFixture {
 
         private Coordinator(String name) {
             this.name = name;
-            controller = new CoordinatorController(new CoordinatorIdentity(name, nowMillis, name), List.of(MANAGER_ADDRESS));
+            controller =
+                    new CoordinatorController(new CoordinatorIdentity(name, nowMillis, name), List.of(MANAGER_ADDRESS));
         }
 
         void setConnected(boolean isConnected) {
@@ -154,7 +164,8 @@ final class ControlFixture {
         }
 
         void submitQuery(QueryRequest request, int... threadsByWorker) {
-            performEffects(controller.submitQuery(controller.allocateId(), request, ResourceVector.of(threadsByWorker)));
+            performEffects(
+                    controller.submitQuery(controller.allocateId(), request, ResourceVector.of(threadsByWorker)));
         }
 
         void releaseTicket(long ticketId) {
@@ -162,15 +173,19 @@ final class ControlFixture {
         }
 
         void releaseTicket(long ticketId, List<Integer> unconfirmedWorkers, Outcome outcome) {
-            var granted = Iterables.find(Iterables.filter(effects.reversed(), CoordinatorEffect.TicketGranted.class), effect -> effect.grant().ticketId() == ticketId);
-            performEffects(controller.releaseGrant(granted.queryId(), granted.grant().grantIndex(), unconfirmedWorkers, 0, outcome));
+            var granted = Iterables.find(
+                    Iterables.filter(effects.reversed(), CoordinatorEffect.TicketGranted.class),
+                    effect -> effect.grant().ticketId() == ticketId);
+            performEffects(controller.releaseGrant(
+                    granted.queryId(), granted.grant().grantIndex(), unconfirmedWorkers, 0, outcome));
         }
 
         /** Answers every outstanding request for a plan. */
         void updatePlans(int... threadsByWorker) {
             List<CoordinatorEffect.PlanRequired> requests = listEffects(CoordinatorEffect.PlanRequired.class);
             effects.removeAll(requests);
-            requests.forEach(request -> performEffects(controller.updatePlan(request.queryId(), ResourceVector.of(threadsByWorker))));
+            requests.forEach(request ->
+                    performEffects(controller.updatePlan(request.queryId(), ResourceVector.of(threadsByWorker))));
         }
 
         ReadResult readState(ReadRequest request) {

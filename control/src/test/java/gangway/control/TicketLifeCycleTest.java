@@ -52,7 +52,8 @@ final class TicketLifeCycleTest {
         cluster.advanceTime(1_000);
 
         assertThat(first.listEffects(CoordinatorEffect.TicketGranted.class)).hasSize(1);
-        assertThat(((ReadResult.Tickets) first.readState(new ReadRequest.ListUnfinishedTickets())).tickets()).hasSize(1);
+        assertThat(((ReadResult.Tickets) first.readState(new ReadRequest.ListUnfinishedTickets())).tickets())
+                .hasSize(1);
     }
 
     @Test
@@ -64,7 +65,8 @@ final class TicketLifeCycleTest {
         cluster.manager.restoreSnapshot(cluster.manager.createSnapshot());
 
         second.submitQuery(request, 1);
-        assertThat(second.getLast(CoordinatorEffect.TicketJoined.class).ticketId()).isEqualTo(ticketId);
+        assertThat(second.getLast(CoordinatorEffect.TicketJoined.class).ticketId())
+                .isEqualTo(ticketId);
     }
 
     @Test
@@ -74,7 +76,8 @@ final class TicketLifeCycleTest {
         first.submitRead("a", 4);
         first.submitQuery(createRequest("a", null, false, false), 4);
 
-        assertThat(first.getLast(CoordinatorEffect.QueryEnded.class).error().state()).isEqualTo(SqlState.INSUFFICIENT_RESOURCES);
+        assertThat(first.getLast(CoordinatorEffect.QueryEnded.class).error().state())
+                .isEqualTo(SqlState.INSUFFICIENT_RESOURCES);
     }
 
     @Test
@@ -108,7 +111,9 @@ final class TicketLifeCycleTest {
         cluster.advanceTime(EXPIRY_MILLIS);
         second.updatePlans(4);
 
-        assertThat(Stream.of(runningAttached, runningDetached, queuedWrite, queuedRead).map(cluster::getState)).containsExactly(FAILED, RUNNING, CANCELLED, QUEUED);
+        assertThat(Stream.of(runningAttached, runningDetached, queuedWrite, queuedRead)
+                        .map(cluster::getState))
+                .containsExactly(FAILED, RUNNING, CANCELLED, QUEUED);
         assertThat(cluster.getTicket(queuedRead).coordinator()).isEqualTo("second");
     }
 
@@ -126,8 +131,10 @@ final class TicketLifeCycleTest {
         first.updatePlans(4);
         second.releaseTicket(started);
 
-        assertThat(first.getLast(CoordinatorEffect.TicketJoined.class).ticketId()).isEqualTo(started);
-        assertThat(first.getLast(CoordinatorEffect.TicketGranted.class).grant().ticketId()).isEqualTo(queued);
+        assertThat(first.getLast(CoordinatorEffect.TicketJoined.class).ticketId())
+                .isEqualTo(started);
+        assertThat(first.getLast(CoordinatorEffect.TicketGranted.class).grant().ticketId())
+                .isEqualTo(queued);
     }
 
     @Test
@@ -163,7 +170,8 @@ final class TicketLifeCycleTest {
         assertThat(cluster.getState(ticketId)).isEqualTo(RUNNING);
 
         cluster.advanceTime(100);
-        assertThat(first.getLast(CoordinatorEffect.QueryEnded.class).error().message()).contains("max_run_time");
+        assertThat(first.getLast(CoordinatorEffect.QueryEnded.class).error().message())
+                .contains("max_run_time");
     }
 
     @Test
@@ -185,13 +193,18 @@ final class TicketLifeCycleTest {
     @ValueSource(booleans = {false, true})
     void commitsWriteOnlyWhileItsIntentIsOpen(boolean isCancelled) {
         long ticketId = first.submitTicket(createRequest("a", null, true, false), 1);
-        long writeId = first.getLast(CoordinatorEffect.TicketGranted.class).grant().grantIndex();
+        long writeId =
+                first.getLast(CoordinatorEffect.TicketGranted.class).grant().grantIndex();
         first.releaseTicket(ticketId);
         if (isCancelled) {
-            second.performEffects(second.controller.cancelTicket(second.controller.allocateId(), ticketId, ControlFixture.CANCELLED));
+            second.performEffects(
+                    second.controller.cancelTicket(second.controller.allocateId(), ticketId, ControlFixture.CANCELLED));
         }
 
-        first.performEffects(first.controller.commitTransaction(first.controller.allocateId(), List.of(new CatalogChange.CreateSchema("ledger", "a")), List.of(writeId)));
+        first.performEffects(first.controller.commitTransaction(
+                first.controller.allocateId(),
+                List.of(new CatalogChange.CreateSchema("ledger", "a")),
+                List.of(writeId)));
 
         assertThat(cluster.getState(ticketId)).isEqualTo(isCancelled ? CANCELLED : SUCCEEDED);
         assertThat(second.controller.getCatalog().hasSchema("ledger")).isEqualTo(!isCancelled);
@@ -204,7 +217,8 @@ final class TicketLifeCycleTest {
             first.releaseTicket(first.submitRead("a", 4));
         }
         assertThat(cluster.entryCount).isEqualTo(10);
-        assertThat(((ReadResult.Tickets) second.readState(new ReadRequest.ListUnfinishedTickets())).tickets()).isEmpty();
+        assertThat(((ReadResult.Tickets) second.readState(new ReadRequest.ListUnfinishedTickets())).tickets())
+                .isEmpty();
 
         cluster.advanceTime(1_000);
         cluster.entryCount = 0;
@@ -224,6 +238,9 @@ final class TicketLifeCycleTest {
             page = (ReadResult.Tickets) first.readState(new ReadRequest.ListFinishedTickets(page.nextCursor()));
             page.tickets().forEach(ticket -> ticketIds.add(ticket.ticketId()));
         }
-        assertThat(ticketIds.reversed()).isEqualTo(LongStream.range(6, 6 + TicketHistory.RETAINED_TICKET_COUNT).boxed().toList());
+        assertThat(ticketIds.reversed())
+                .isEqualTo(LongStream.range(6, 6 + TicketHistory.RETAINED_TICKET_COUNT)
+                        .boxed()
+                        .toList());
     }
 }

@@ -84,7 +84,7 @@ public final class AdmissionScheduler {
     /** Inserts a withdrawn request into its team's queue by its sequence, without a vector. */
     public void requeueRequest(AdmissionRequest request) {
         queuedCount++;
- request.isQueued = true;
+        request.isQueued = true;
         request.setVector(null);
         request.team.requestsBySequence.put(request.sequence, request);
     }
@@ -93,7 +93,7 @@ public final class AdmissionScheduler {
     public void withdrawRequest(AdmissionRequest request) {
         if (request.isQueued) {
             queuedCount--;
- request.isQueued = false;
+            request.isQueued = false;
             request.headSinceMillis = AdmissionRequest.NOT_HEAD;
             request.team.requestsBySequence.remove(request.sequence);
         } else if (request.grantIndex != 0) {

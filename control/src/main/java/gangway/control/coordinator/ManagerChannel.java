@@ -130,7 +130,7 @@ final class ManagerChannel {
 
     private void sendRenewal(long nowMillis) {
         // A renewal before the registration only requests it, so the next tick sends another.
-nextRenewalAtMillis = nowMillis + (coordinatorId == 0 ? 0 : Timeouts.RENEWAL_INTERVAL_MILLIS);
+        nextRenewalAtMillis = nowMillis + (coordinatorId == 0 ? 0 : Timeouts.RENEWAL_INTERVAL_MILLIS);
         var renewal = new ManagerMessage.Renewal(identity, clusterId, coordinatorId, receivedEventNumber, hasEventGap);
         for (String address : managerAddresses) {
             effects.accept(new CoordinatorEffect.SendToManager(address, renewal));

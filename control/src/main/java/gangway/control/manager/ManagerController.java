@@ -91,8 +91,9 @@ public final class ManagerController {
             coordinatorMonitor.checkLeases(timeMillis);
             workerMonitor.checkWorkers(timeMillis);
         }
-        isTimerEntryDue =
-                context.isLeader() && (!context.proposals.isEmpty() || nowMillis + clusterTimeOffsetMillis >= context.state.getNextEntryAtMillis());
+        isTimerEntryDue = context.isLeader()
+                && (!context.proposals.isEmpty()
+                        || nowMillis + clusterTimeOffsetMillis >= context.state.getNextEntryAtMillis());
     }
 
     /**
@@ -145,7 +146,8 @@ public final class ManagerController {
         for (LogRecord proposal : context.proposals) {
             if (context.state.isAwaitingReleases()
                     || context.proposals.size() > MAX_DEFERRED_RECORD_COUNT
-                    || !(proposal instanceof CommandBatch batch && batch.commands().stream().allMatch(ManagerController::isConfirmedSuccess))) {
+                    || !(proposal instanceof CommandBatch batch
+                            && batch.commands().stream().allMatch(ManagerController::isConfirmedSuccess))) {
                 return true;
             }
         }
@@ -153,7 +155,9 @@ public final class ManagerController {
     }
 
     private static boolean isConfirmedSuccess(Command command) {
-        return command instanceof Command.ReleaseGrant release && release.outcome() instanceof Outcome.Succeeded && release.unconfirmedWorkers().isEmpty();
+        return command instanceof Command.ReleaseGrant release
+                && release.outcome() instanceof Outcome.Succeeded
+                && release.unconfirmedWorkers().isEmpty();
     }
 
     private void synchronizeClusterTime(long nowMillis) {

@@ -35,8 +35,16 @@ final class CatalogTest {
         createTable(TABLE_ID, 400);
 
         List<Shard> shards = catalog.getTable(TABLE_ID).shards();
-        assertThat(shards.stream().map(shard -> shard.getAssignedWorkers().getFirst()).distinct()).hasSize(Math.min(400, workerCount));
-        assertThat(shards).allSatisfy(shard -> assertThat(shard.getAssignedWorkers().stream().map(index -> catalog.getWorker(index).identity().host()).distinct()).hasSize(3));
+        assertThat(shards.stream()
+                        .map(shard -> shard.getAssignedWorkers().getFirst())
+                        .distinct())
+                .hasSize(Math.min(400, workerCount));
+        assertThat(shards)
+                .allSatisfy(shard -> assertThat(shard.getAssignedWorkers().stream()
+                                .map(index ->
+                                        catalog.getWorker(index).identity().host())
+                                .distinct())
+                        .hasSize(3));
         assertThat(RepairPlanner.planRepairs(catalog, new BitSet(), true)).isEmpty();
     }
 
@@ -48,7 +56,8 @@ final class CatalogTest {
         assertThat(catalog.getReadableReplicas(TABLE_ID, 0)).containsExactly(0, 1);
         assertFails(SqlState.SERIALIZATION_FAILURE, () -> insertRows(1, List.of(0, 2)));
 
-        applyChange(new CatalogChange.ReportFiles(2, catalog.version(), List.of(new FileId(TABLE_ID, 0, writeId)), List.of()));
+        applyChange(new CatalogChange.ReportFiles(
+                2, catalog.version(), List.of(new FileId(TABLE_ID, 0, writeId)), List.of()));
         insertRows(1, List.of(0, 2));
         assertThat(catalog.getReadableReplicas(TABLE_ID, 0)).containsExactly(0, 2);
         assertThat(catalog.getRowCount(TABLE_ID)).isEqualTo(6);
@@ -61,7 +70,8 @@ final class CatalogTest {
         assertFails(SqlState.SERIALIZATION_FAILURE, () -> insertRows(1, List.of(0, 2)));
         insertRows(1, List.of(0, 1));
 
-        applyChange(new CatalogChange.RegisterWorker(new Worker(1, catalog.getWorker(1).identity(), 1_000, true, Worker.Membership.ACTIVE)));
+        applyChange(new CatalogChange.RegisterWorker(
+                new Worker(1, catalog.getWorker(1).identity(), 1_000, true, Worker.Membership.ACTIVE)));
         assertFails(SqlState.SERIALIZATION_FAILURE, () -> insertRows(1, List.of(0, 1)));
     }
 
@@ -86,14 +96,22 @@ final class CatalogTest {
         insertRows(1, List.of(0));
 
         appendFile(false, new ShardWrite(0, 0, 2, 1, List.of(0), readWriteIds));
-        assertFails(SqlState.SERIALIZATION_FAILURE, () -> appendFile(false, new ShardWrite(0, 0, 1, 1, List.of(0), readWriteIds)));
-        assertFails(SqlState.SERIALIZATION_FAILURE, () -> appendFile(true, new ShardWrite(0, 10, 0, 1, List.of(0), readWriteIds)));
+        assertFails(
+                SqlState.SERIALIZATION_FAILURE,
+                () -> appendFile(false, new ShardWrite(0, 0, 1, 1, List.of(0), readWriteIds)));
+        assertFails(
+                SqlState.SERIALIZATION_FAILURE,
+                () -> appendFile(true, new ShardWrite(0, 10, 0, 1, List.of(0), readWriteIds)));
 
         List<Long> allWriteIds = List.copyOf(catalog.getShard(TABLE_ID, 0).getWriteIdSet());
         long concurrentInsert = insertRows(3, List.of(0));
         long compaction = appendFile(true, new ShardWrite(0, 9, 0, 1, List.of(0), allWriteIds));
-        assertFails(SqlState.SERIALIZATION_FAILURE, () -> appendFile(false, new ShardWrite(0, 0, 1, 1, List.of(0), allWriteIds)));
-        assertFails(SqlState.SERIALIZATION_FAILURE, () -> applyChange(new CatalogChange.RequireWrites(TABLE_ID, Set.of(compaction))));
+        assertFails(
+                SqlState.SERIALIZATION_FAILURE,
+                () -> appendFile(false, new ShardWrite(0, 0, 1, 1, List.of(0), allWriteIds)));
+        assertFails(
+                SqlState.SERIALIZATION_FAILURE,
+                () -> applyChange(new CatalogChange.RequireWrites(TABLE_ID, Set.of(compaction))));
         assertThat(catalog.getShard(TABLE_ID, 0).getWriteIds()).containsExactly(compaction, concurrentInsert);
         assertThat(catalog.getRowCount(TABLE_ID)).isEqualTo(12);
     }
@@ -108,7 +126,10 @@ final class CatalogTest {
             Shard shard = catalog.getShard(TABLE_ID, 0);
             assertThat(shard.segments()).hasSizeLessThan(40);
             List<Long> selected = CompactionPolicy.selectWrites(shard);
-            long rowCount = shard.segments().stream().filter(segment -> selected.contains(segment.writeId())).mapToLong(Segment::rowCount).sum();
+            long rowCount = shard.segments().stream()
+                    .filter(segment -> selected.contains(segment.writeId()))
+                    .mapToLong(Segment::rowCount)
+                    .sum();
             if (rowCount > 0) {
                 appendFile(true, new ShardWrite(0, rowCount, 0, 1, List.of(0), selected));
                 rewrittenRowCount += rowCount;
@@ -127,9 +148,11 @@ final class CatalogTest {
 
         repairReplicas(new BitSet());
 
-        List<List<Integer>> placement = Lists.transform(catalog.getTable(TABLE_ID).shards(), Shard::getAssignedWorkers);
+        List<List<Integer>> placement =
+                Lists.transform(catalog.getTable(TABLE_ID).shards(), Shard::getAssignedWorkers);
         assertThat(placement).isEqualTo(Lists.transform(catalog.getTable(2).shards(), Shard::getAssignedWorkers));
-        assertThat(IntStream.range(0, 8).map(index -> Iterables.frequency(Iterables.concat(placement), index))).containsOnly(6);
+        assertThat(IntStream.range(0, 8).map(index -> Iterables.frequency(Iterables.concat(placement), index)))
+                .containsOnly(6);
     }
 
     @Test
@@ -141,7 +164,9 @@ final class CatalogTest {
 
         repairReplicas(BitSet.valueOf(new long[] {1}));
 
-        assertThat(catalog.getShard(TABLE_ID, 0).replicas()).map(Replica::workerIndex).containsExactly(1, 2, 3);
+        assertThat(catalog.getShard(TABLE_ID, 0).replicas())
+                .map(Replica::workerIndex)
+                .containsExactly(1, 2, 3);
     }
 
     @Test
@@ -163,12 +188,22 @@ final class CatalogTest {
     void refusesDuplicateNamesAndDropsWithDependents() {
         addWorkers(1, 1);
         TableDefinition table = createTable(TABLE_ID, 1);
-        applyChange(new CatalogChange.CreateView(new ViewDefinition(2, new QualifiedName("public", "report"), table.columns(), "", List.of(), List.of(table.name())), "a"));
+        applyChange(new CatalogChange.CreateView(
+                new ViewDefinition(
+                        2,
+                        new QualifiedName("public", "report"),
+                        table.columns(),
+                        "",
+                        List.of(),
+                        List.of(table.name())),
+                "a"));
 
         assertFails(SqlState.DUPLICATE_TABLE, () -> createTable(TABLE_ID, 1));
-        assertFails(SqlState.DEPENDENT_OBJECTS_STILL_EXIST, () -> applyChange(new CatalogChange.DropRelation(TABLE_ID)));
+        assertFails(
+                SqlState.DEPENDENT_OBJECTS_STILL_EXIST, () -> applyChange(new CatalogChange.DropRelation(TABLE_ID)));
         assertFails(SqlState.DEPENDENT_OBJECTS_STILL_EXIST, () -> applyChange(new CatalogChange.DropSchema("public")));
-        Catalog dropped = catalog.applyChanges(List.of(new CatalogChange.DropRelation(2), new CatalogChange.DropRelation(TABLE_ID)));
+        Catalog dropped = catalog.applyChanges(
+                List.of(new CatalogChange.DropRelation(2), new CatalogChange.DropRelation(TABLE_ID)));
         assertThat(dropped.findRelation(table.name())).isNull();
         assertThat(catalog.findRelation(table.name())).isEqualTo(table);
     }
@@ -179,7 +214,9 @@ final class CatalogTest {
             catalog = catalog.applyChanges(RepairPlanner.planRepairs(catalog, lostWorkers, true));
             assertThat(catalog.getReadableReplicas(TABLE_ID, 0)).isNotEmpty();
             for (Replica replica : catalog.getShard(TABLE_ID, 0).replicas()) {
-                List<FileId> files = replica.missingWriteIds().stream().map(writeId -> new FileId(TABLE_ID, 0, writeId)).toList();
+                List<FileId> files = replica.missingWriteIds().stream()
+                        .map(writeId -> new FileId(TABLE_ID, 0, writeId))
+                        .toList();
                 applyChange(new CatalogChange.ReportFiles(replica.workerIndex(), catalog.version(), files, List.of()));
             }
         }
@@ -189,13 +226,19 @@ final class CatalogTest {
     private void addWorkers(int workerCount, int hostCount) {
         for (int count = 0; count < workerCount; count++) {
             int index = catalog.workers().size();
-            WorkerIdentity identity = new WorkerIdentity("worker-" + index, index, "worker-" + index, "host-" + index % hostCount, 256, 1);
-            applyChange(new CatalogChange.RegisterWorker(new Worker(index, identity, 1, true, Worker.Membership.ACTIVE)));
+            WorkerIdentity identity = new WorkerIdentity(
+                    "worker-" + index, index, "worker-" + index, "host-" + index % hostCount, 256, 1);
+            applyChange(
+                    new CatalogChange.RegisterWorker(new Worker(index, identity, 1, true, Worker.Membership.ACTIVE)));
         }
     }
 
     private TableDefinition createTable(long tableId, int shardCount) {
-        TableDefinition table = new TableDefinition(tableId, new QualifiedName("public", "table_" + tableId), List.of(new ColumnDefinition(0, "id", DataType.BIGINT, false)), new Distribution.Hashed(List.of(0), shardCount));
+        TableDefinition table = new TableDefinition(
+                tableId,
+                new QualifiedName("public", "table_" + tableId),
+                List.of(new ColumnDefinition(0, "id", DataType.BIGINT, false)),
+                new Distribution.Hashed(List.of(0), shardCount));
         applyChange(new CatalogChange.CreateTable(table, "a"));
         return table;
     }
@@ -214,6 +257,9 @@ final class CatalogTest {
     }
 
     private static void assertFails(SqlState expectedState, Runnable action) {
-        assertThatThrownBy(action::run).isInstanceOfSatisfying(SqlException.class, exception -> assertThat(exception.getState()).isEqualTo(expectedState));
+        assertThatThrownBy(action::run)
+                .isInstanceOfSatisfying(
+                        SqlException.class,
+                        exception -> assertThat(exception.getState()).isEqualTo(expectedState));
     }
 }

@@ -14,7 +14,8 @@ final class WorkerControllerTest {
     private static final long BOOT_ID = 7;
     private static final long REGISTRATION_INDEX = 10;
 
-    private final WorkerController worker = new WorkerController(new WorkerIdentity("worker-0", BOOT_ID, "worker-0", "host", 8, 1), 0, List.of("manager"));
+    private final WorkerController worker = new WorkerController(
+            new WorkerIdentity("worker-0", BOOT_ID, "worker-0", "host", 8, 1), 0, List.of("manager"));
 
     @BeforeEach
     void registerWorker() {
@@ -27,7 +28,8 @@ final class WorkerControllerTest {
         assertThat(worker.requestStart(createGrant(13, 12), 0)).hasExactlyElementsOfTypes(WorkerEffect.Send.class);
         assertThat(receiveLiveGrants(13, 13)).hasExactlyElementsOfTypes(WorkerEffect.StopGrant.class);
 
-        assertThat(worker.onGrantExited(11)).containsExactly(new WorkerEffect.ConfirmGrant(11), new WorkerEffect.StartGrant(createGrant(13, 12)));
+        assertThat(worker.onGrantExited(11))
+                .containsExactly(new WorkerEffect.ConfirmGrant(11), new WorkerEffect.StartGrant(createGrant(13, 12)));
     }
 
     @Test
@@ -64,11 +66,15 @@ final class WorkerControllerTest {
     }
 
     private List<WorkerEffect> receiveLiveGrants(long stateIndex, long... grantIndexes) {
-        return worker.onMessage(new WorkerMessage.HeartbeatReply(BOOT_ID, 1, 0, REGISTRATION_INDEX, new LiveGrants(stateIndex, grantIndexes), null), 0);
+        return worker.onMessage(
+                new WorkerMessage.HeartbeatReply(
+                        BOOT_ID, 1, 0, REGISTRATION_INDEX, new LiveGrants(stateIndex, grantIndexes), null),
+                0);
     }
 
     private void assertRejected(WorkerGrant grant) {
-        assertThat(worker.requestStart(grant, 0)).hasExactlyElementsOfTypes(WorkerEffect.RejectGrant.class, WorkerEffect.ConfirmGrant.class);
+        assertThat(worker.requestStart(grant, 0))
+                .hasExactlyElementsOfTypes(WorkerEffect.RejectGrant.class, WorkerEffect.ConfirmGrant.class);
     }
 
     private static WorkerGrant createGrant(long grantIndex, long fence) {

@@ -7,7 +7,8 @@ import java.util.Map;
 
 /** Delivers messages to whichever boot has the address on arrival. It loses, delays, duplicates and reorders them. */
 final class Network {
-    static final long MAX_DELAY_MILLIS = 12_000;
+    private static final long MAX_DELAY_MILLIS = 12_000;
+    private static final int START_FAULT_BIAS = 3;
 
     private final Simulation simulation;
     private final EventLoop loop;
@@ -44,8 +45,10 @@ final class Network {
             simulation.traceEvent(receiver.name, message);
             receiver.onMessage(sender, message);
         });
-        loop.scheduleTask(loop.drawBoolean(delayRate) ? loop.drawDuration(MAX_DELAY_MILLIS) : 1, delivery);
-        if (loop.drawBoolean(duplicationRate)) {
+        // A late start is what fences and tombstones defend against, so starts are delayed and duplicated more often.
+        int bias = message instanceof TaskMessage.Start ? START_FAULT_BIAS : 1;
+        loop.scheduleTask(loop.drawBoolean(bias * delayRate) ? loop.drawDuration(MAX_DELAY_MILLIS) : 1, delivery);
+        if (loop.drawBoolean(bias * duplicationRate)) {
             loop.scheduleTask(loop.drawDuration(MAX_DELAY_MILLIS), delivery);
         }
     }

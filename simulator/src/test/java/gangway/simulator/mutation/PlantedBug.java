@@ -1,0 +1,106 @@
+package gangway.simulator.mutation;
+
+import java.util.List;
+
+/** Defects that the simulator must detect, as edits of the source of the {@code control} module. */
+enum PlantedBug {
+    NO_FENCE,
+    NO_TOMBSTONE,
+    TOMBSTONES_TIME_OUT,
+    CONFIRMATION_BEFORE_EXIT,
+    ONE_INDEX,
+    OLDER_LIST_ACCEPTED,
+    RELEASE_BY_TICKET_ID,
+    REGISTRATION_BY_NAME,
+    NO_REGISTRATION_CHECK,
+    CHECK_AGAINST_CURRENT_LIMIT,
+    CHECK_AGAINST_OWN_LIMIT,
+    TEAM_LIMIT_OFF_BY_ONE,
+    LAST_IN_FIRST_OUT,
+    FENCES_MISSING_FROM_SNAPSHOT,
+    ELECTION_RESTARTS_LEASES,
+    NO_EARMARK,
+    UNRESTRICTED_BACKFILL,
+    COMMIT_WITHOUT_INTENT,
+    UNCOMMITTED_FILES_DELETED,
+    PINNED_FILES_DELETED;
+
+    private static final String LEDGER = "worker/WorkerLedger";
+
+    /** Replaces the only occurrence of {@code original} in the class at {@code path}. */
+    record Edit(String path, String original, String replacement) {}
+
+    List<Edit> listEdits() {
+        return switch (this) {
+            case NO_FENCE -> createEdit(LEDGER, "grant.fence() > startIndex", "false");
+            case NO_TOMBSTONE -> createEdit(LEDGER, "tombstones.add(grantIndex);", "");
+            case TOMBSTONES_TIME_OUT ->
+                createEdit(
+                        LEDGER,
+                        "SilentCoordinators(long nowMillis) {",
+                        "SilentCoordinators(long nowMillis) { if (nowMillis / 1000 % 10 == 0) tombstones.clear();");
+            case CONFIRMATION_BEFORE_EXIT ->
+                createEdit(LEDGER, "stopGrant(held, error);", "stopGrant(held, error); confirmGrant(grantIndex);");
+            case ONE_INDEX ->
+                createEdit(LEDGER, "grant.fence() > startIndex", "grant.fence() > liveGrants.stateIndex()");
+            case OLDER_LIST_ACCEPTED -> createEdit(LEDGER, "list.stateIndex() < liveGrants.stateIndex()", "false");
+            case RELEASE_BY_TICKET_ID ->
+                List.of(
+                        new Edit(
+                                "coordinator/QueryTracker",
+                                "sendCommand(release)",
+                                "sendCommand(new Command.ReleaseGrant(query.ticketId, release.unconfirmedWorkers(), 0, release.outcome()))"),
+                        new Edit(
+                                "state/TicketRegistry",
+                                "findGrantHolder(release.grantIndex())",
+                                "findGrantHolder(ticketsById.get(release.grantIndex()) instanceof LiveTicket named ? named.admission.getGrantIndex() : 0)"));
+            case REGISTRATION_BY_NAME -> createEdit("catalog/Worker", "identity.bootId() == bootId", "true");
+            case NO_REGISTRATION_CHECK -> createEdit(LEDGER, "grantIndex < registrationIndex", "false");
+            // No message carries the current limit to a worker, so this mutant shares it through a static field.
+            case CHECK_AGAINST_CURRENT_LIMIT ->
+                List.of(
+                        new Edit(
+                                "manager/ManagerController",
+                                "private boolean isTimerEntryDue;",
+                                "private boolean isTimerEntryDue; public static ClusterStateMachine leaderState;"),
+                        new Edit(
+                                "manager/ManagerController",
+                                "isTimerEntryDue = false;",
+                                "isTimerEntryDue = false; leaderState = context.state;"),
+                        new Edit(
+                                LEDGER,
+                                "newestGrant.threadLimit()",
+                                "gangway.control.manager.ManagerController.leaderState"
+                                        + ".getCatalog().teams().get(grant.team()).settings().threadLimit()"));
+            case CHECK_AGAINST_OWN_LIMIT -> createEdit(LEDGER, "newestGrant.threadLimit()", "grant.threadLimit()");
+            case TEAM_LIMIT_OFF_BY_ONE ->
+                createEdit("admission/TeamQueue", "> maxReservedThreads", "> maxReservedThreads + 1");
+            case LAST_IN_FIRST_OUT -> createEdit("admission/TeamQueue", "firstEntry()", "lastEntry()");
+            case FENCES_MISSING_FROM_SNAPSHOT ->
+                createEdit("state/ClusterStateMachine", "getFence(worker.index())", "0L");
+            case ELECTION_RESTARTS_LEASES ->
+                createEdit(
+                        "manager/CoordinatorMonitor",
+                        "progress.sentEventNumber = 0;",
+                        "progress.sentEventNumber = 0; progress.heardAtMillis = timeMillis;");
+            case NO_EARMARK -> createEdit("admission/AdmissionScheduler", "setEarmark(head);", "");
+            case UNRESTRICTED_BACKFILL ->
+                createEdit("admission/AdmissionScheduler", "head.requireVector().getThreads(workerIndex)", "0");
+            case COMMIT_WITHOUT_INTENT ->
+                createEdit("state/ClusterStateMachine", "tickets::canCommitWrite", "_ -> true");
+            case UNCOMMITTED_FILES_DELETED ->
+                createEdit("worker/StorageReconciler", "openWriteIds.contains(file.writeId())", "false");
+            case PINNED_FILES_DELETED ->
+                createEdit("worker/StorageReconciler", "manifest.oldestGrantIndex() > sinceIndex", "true");
+        };
+    }
+
+    /** Returns whether the bug only lengthens waits, which shows under sustained load and not under faults. */
+    boolean affectsOnlyWaits() {
+        return this == NO_EARMARK || this == UNRESTRICTED_BACKFILL;
+    }
+
+    private static List<Edit> createEdit(String path, String original, String replacement) {
+        return List.of(new Edit(path, original, replacement));
+    }
+}

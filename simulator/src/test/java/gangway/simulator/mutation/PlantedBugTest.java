@@ -1,0 +1,45 @@
+package gangway.simulator.mutation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import gangway.simulator.cluster.Simulation;
+import gangway.simulator.policy.WaitBoundCheck;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+final class PlantedBugTest {
+    private static final long MAX_SEED_COUNT = 20_000;
+
+    /** Runs one seed with faults. */
+    public static final class FaultCheck implements LongConsumer {
+        @Override
+        public void accept(long seed) {
+            new Simulation(seed, null).runScenario();
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void reportsViolatedPromise(PlantedBug bug, @TempDir Path outputDirectory) throws Exception {
+        Class<?> checkClass = bug.affectsOnlyWaits() ? WaitBoundCheck.class : FaultCheck.class;
+        LongConsumer check = (LongConsumer) new MutantClassLoader(bug, outputDirectory)
+                .loadClass(checkClass.getName())
+                .getConstructor()
+                .newInstance();
+
+        Optional<String> firstFailure = LongStream.range(0, MAX_SEED_COUNT)
+                .mapToObj(seed -> Optional.ofNullable(catchThrowable(() -> check.accept(seed)))
+                        .map(failure -> "seed " + seed + ", " + failure.getMessage()))
+                .flatMap(Optional::stream)
+                .findFirst();
+
+        System.out.println(bug + ": " + firstFailure.orElse("not detected"));
+        assertThat(firstFailure).get().asString().matches("seed \\d+, P[1-6]: .*");
+    }
+}
