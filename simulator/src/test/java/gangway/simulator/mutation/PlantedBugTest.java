@@ -37,9 +37,11 @@ final class PlantedBugTest {
                 .mapToObj(seed -> Optional.ofNullable(catchThrowable(() -> check.accept(seed)))
                         .map(failure -> "seed " + seed + ", " + failure.getMessage()))
                 .flatMap(Optional::stream)
+                // A bug may also stall a run. The search continues until it breaks one of the six promises.
+                .filter(failure -> !failure.contains(", progress: "))
                 .findFirst();
 
-        System.out.println(bug + ": " + firstFailure.orElse("not detected"));
+        System.out.printf("%s: %.80s%n", bug, firstFailure.orElse("not detected"));
         assertThat(firstFailure).get().asString().matches("seed \\d+, P[1-6]: .*");
     }
 }
