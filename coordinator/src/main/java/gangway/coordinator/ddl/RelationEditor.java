@@ -111,8 +111,7 @@ final class RelationEditor {
     private void renameRelation(CatalogView view, Relation relation, QualifiedName newName) {
         view.getAccess().requireSchemaPrivilege(newName.schema(), Privilege.CREATE);
         if (relation instanceof ViewDefinition old) {
-            transaction.addChange(new CatalogChange.AlterView(new ViewDefinition(
-                    old.id(), newName, old.columns(), old.querySql(), old.searchPath(), old.dependencies())));
+            transaction.addChange(new CatalogChange.AlterView(old.applyRename(old.name(), newName)));
         } else {
             TableDefinition old = requireTable(relation);
             transaction.addChange(new CatalogChange.AlterTable(new TableDefinition(

@@ -8,7 +8,6 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.concurrent.locks.ReentrantLock;
 import javax.net.ssl.SSLContext;
 
 /**
@@ -22,11 +21,12 @@ final class ClientSocket {
     private static final int MAX_READ_AHEAD_BYTES = 16 << 20;
 
     private final Socket tcpSocket;
-    private final ReentrantLock readLock = new ReentrantLock();
+
     private final Queue<ByteBuffer> readAheadChunks = new ArrayDeque<>(0);
     private InputStream input;
     private OutputStream output;
     private boolean isEncrypted;
+    private boolean isReading;
 
     ClientSocket(Socket tcpSocket) throws IOException {
         this.tcpSocket = tcpSocket;
@@ -53,45 +53,69 @@ final class ClientSocket {
 
     /** Blocks until at least one byte is available, and returns the number of bytes read. */
     int readBytes(byte[] target, int offset, int maxLength) {
-        readLock.lock();
         try {
-            ByteBuffer chunk = readAheadChunks.peek();
-            if (chunk == null) {
+            int length = takeReadAheadBytes(target, offset, maxLength);
+            if (length > 0) {
+                return length;
+            }
+            try {
                 return readFromSocket(target, offset, maxLength);
+            } finally {
+                endRead();
             }
-            int length = Math.min(maxLength, chunk.remaining());
-            chunk.get(target, offset, length);
-            if (!chunk.hasRemaining()) {
-                readAheadChunks.remove();
-            }
-            return length;
         } catch (IOException exception) {
             throw new ClientDisconnectedException(exception);
-        } finally {
-            readLock.unlock();
         }
     }
 
+    /** Returns the number of bytes copied, or 0 if there are none and the caller now has the right to read. */
+    private synchronized int takeReadAheadBytes(byte[] target, int offset, int maxLength) throws IOException {
+        while (isReading && readAheadChunks.isEmpty()) {
+            try {
+                wait();
+            } catch (InterruptedException exception) {
+                Thread.currentThread().interrupt();
+                throw new IOException(exception);
+            }
+        }
+        ByteBuffer chunk = readAheadChunks.peek();
+        if (chunk == null) {
+            isReading = true;
+            return 0;
+        }
+        int length = Math.min(maxLength, chunk.remaining());
+        chunk.get(target, offset, length);
+        if (!chunk.hasRemaining()) {
+            readAheadChunks.remove();
+        }
+        return length;
+    }
+
+    private synchronized void endRead() {
+        isReading = false;
+        notifyAll();
+    }
+
     /** Starts one read on a new thread, unless a read is in progress. It calls {@code onDisconnect} if it fails. */
-    void startReadAhead(Runnable onDisconnect) {
-        if (!readLock.isLocked()) {
+    synchronized void startReadAhead(Runnable onDisconnect) {
+        if (!isReading
+                && readAheadChunks.stream().mapToInt(ByteBuffer::capacity).sum() < MAX_READ_AHEAD_BYTES) {
+            isReading = true;
             Thread.startVirtualThread(() -> readAhead(onDisconnect));
         }
     }
 
     private void readAhead(Runnable onDisconnect) {
-        if (!readLock.tryLock()) {
-            return;
-        }
         try {
-            if (readAheadChunks.stream().mapToInt(ByteBuffer::capacity).sum() < MAX_READ_AHEAD_BYTES) {
-                byte[] chunk = new byte[Math.max(input.available(), MIN_READ_AHEAD_BYTES)];
-                readAheadChunks.add(ByteBuffer.wrap(chunk, 0, readFromSocket(chunk, 0, chunk.length)));
+            byte[] chunk = new byte[Math.max(input.available(), MIN_READ_AHEAD_BYTES)];
+            int length = readFromSocket(chunk, 0, chunk.length);
+            synchronized (this) {
+                readAheadChunks.add(ByteBuffer.wrap(chunk, 0, length));
             }
         } catch (IOException _) {
             onDisconnect.run();
         } finally {
-            readLock.unlock();
+            endRead();
         }
     }
 

@@ -1,13 +1,16 @@
 package gangway.plan.catalog;
 
 import java.util.List;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A view.
+ * A view. It reads the relations that its names had when it was created, whatever they are called now.
  *
  * @param querySql the text of its query, whose leading output columns are {@code columns}
  * @param searchPath the schemas in which the unqualified names of {@code querySql} are resolved
- * @param dependencies the relations that {@code querySql} names
+ * @param dependencies the current names of the relations that {@code querySql} reads
+ * @param originalNames for each of {@code dependencies}, its name when the view was created
  */
 public record ViewDefinition(
         long id,
@@ -15,5 +18,35 @@ public record ViewDefinition(
         List<ColumnDefinition> columns,
         String querySql,
         List<String> searchPath,
-        List<QualifiedName> dependencies)
-        implements Relation {}
+        List<QualifiedName> dependencies,
+        List<QualifiedName> originalNames)
+        implements Relation {
+    public ViewDefinition(
+            long id,
+            QualifiedName name,
+            List<ColumnDefinition> columns,
+            String querySql,
+            List<String> searchPath,
+            List<QualifiedName> dependencies) {
+        this(id, name, columns, querySql, searchPath, dependencies, dependencies);
+    }
+
+    /** Returns the current name of the relation that {@code querySql} calls {@code originalName}, or null if there is none. */
+    public @Nullable QualifiedName findDependency(QualifiedName originalName) {
+        int index = originalNames.indexOf(originalName);
+        return index < 0 ? null : dependencies.get(index);
+    }
+
+    /** Returns this view after a relation, which may be the view itself, is renamed. */
+    public ViewDefinition applyRename(QualifiedName oldName, QualifiedName newName) {
+        UnaryOperator<QualifiedName> rename = candidate -> candidate.equals(oldName) ? newName : candidate;
+        return new ViewDefinition(
+                id,
+                rename.apply(name),
+                columns,
+                querySql,
+                searchPath,
+                dependencies.stream().map(rename).toList(),
+                originalNames);
+    }
+}

@@ -1,0 +1,251 @@
+package gangway.tests.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+
+import gangway.rpc.node.Credentials;
+import gangway.tests.fixture.GangwayCommand;
+import gangway.tests.fixture.PortRange;
+import gangway.tests.fixture.TestCluster;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+
+/** Checks each guard of a cluster that has credentials, over SQL and HTTP. */
+class ClientSecurityTest {
+    private static final String PASSWORD = "s3cret-pässword";
+    private static final List<Process> processes = new ArrayList<>();
+
+    @TempDir
+    static Path directory;
+
+    private static PortRange ports;
+    private static Credentials credentials;
+    private static SqlClient admin;
+    private static SqlClient ana;
+    private static SqlClient sam;
+
+    @BeforeAll
+    static void startCluster() throws Exception {
+        ports = PortRange.reserve();
+        GangwayCommand.runGangway("credentials", "create", "--directory", directory.resolve("credentials"))
+                .requireSuccess();
+        credentials = Credentials.load(directory.resolve("credentials"));
+        startNode("manager", 2);
+        startNode("worker", 3);
+        startNode("coordinator", 4, "--sql-port", ports.getBasePort(), "--http-port", ports.getBasePort() + 1);
+        TestCluster.waitUntilAsserted(() -> assertThatNoException()
+                .isThrownBy(() -> admin = connect("admin", credentials.readInitialAdminPassword(), "verify-full")));
+        admin.waitForRows("SELECT state FROM gangway.nodes WHERE role = 'worker'", "live");
+        admin.execute(
+                "CREATE TEAM finance",
+                "CREATE TEAM sales",
+                "CREATE USER ana PASSWORD '" + PASSWORD + "' TEAM finance",
+                "CREATE USER sam PASSWORD '" + PASSWORD + "' TEAM sales",
+                "CREATE SCHEMA ledger AUTHORIZATION finance");
+        ana = connect("ana", PASSWORD, "verify-full");
+        sam = connect("sam", PASSWORD, "verify-full");
+        ana.execute("CREATE TABLE ledger.salaries AS SELECT 100 AS amount");
+        sam.execute("CREATE SCHEMA sales");
+    }
+
+    @AfterAll
+    static void stopCluster() throws IOException {
+        processes.forEach(process -> process.destroyForcibly().onExit().join());
+        ports.close();
+    }
+
+    @Test
+    void requiresTlsAndThePassword() throws Exception {
+        SqlClient.assertSqlState("28000", () -> connect("ana", PASSWORD, "disable"));
+        SqlClient.assertSqlState("28P01", () -> connect("ana", "wrong", "verify-full"));
+        SqlClient.assertSqlState("28P01", () -> connect("finance", PASSWORD, "verify-full"));
+        assertThat(sendHttp("ana", "wrong", "POST", "", "SELECT 1").statusCode())
+                .isEqualTo(401);
+        assertThat(sendHttp("admin", "", "POST", "", "SELECT 1").statusCode()).isEqualTo(401);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "TABLE ledger.salaries",
+                "EXPLAIN TABLE ledger.salaries",
+                "SELECT (SELECT count(*) FROM ledger.salaries)",
+                "COPY ledger.salaries TO STDOUT",
+                "COPY ledger.salaries FROM STDIN",
+                "INSERT INTO ledger.salaries VALUES (1)",
+                "UPDATE ledger.salaries SET amount = 0",
+                "DELETE FROM ledger.salaries",
+                "TRUNCATE ledger.salaries",
+                "DROP TABLE ledger.salaries",
+                "ALTER TABLE ledger.salaries OWNER TO sales",
+                "DROP SCHEMA ledger CASCADE",
+                "CREATE TABLE copied AS TABLE ledger.salaries",
+                "CREATE VIEW indirect AS TABLE ledger.salaries; TABLE indirect",
+                "CREATE TABLE ledger.other (a int)",
+                "CREATE TABLE public.other (a int)",
+                "CREATE SCHEMA finance",
+                "GRANT SELECT ON ledger.salaries TO sales",
+                "GRANT finance TO sam",
+                "SET ROLE finance",
+                "SELECT set_config('role', 'finance', false)",
+                "ALTER USER sam SUPERUSER",
+                "ALTER USER ana PASSWORD 'x'",
+                "CREATE USER other",
+                "ALTER TEAM sales SET (weight = 100)",
+                "ALTER TEAM finance PAUSE",
+                "ALTER NODE worker DRAIN"
+            })
+    void deniesAnotherTeam(String sql) {
+        sam.assertError("42501", sql);
+    }
+
+    @Test
+    void appliesGrantsAndRevocationsToOpenSessionsAndViews() throws SQLException {
+        admin.execute(
+                "CREATE SCHEMA rates",
+                "CREATE TABLE rates.fuel AS SELECT 7 AS price",
+                "GRANT SELECT ON ALL TABLES IN SCHEMA rates TO sales");
+        sam.execute("CREATE VIEW fuel_view AS TABLE rates.fuel");
+        sam.assertRows("TABLE fuel_view", "7");
+        sam.assertError("42501", "DELETE FROM rates.fuel");
+
+        admin.execute("REVOKE SELECT ON rates.fuel FROM sales");
+        sam.assertError("42501", "TABLE rates.fuel");
+        sam.assertError("42501", "TABLE fuel_view");
+    }
+
+    @Test
+    void chargesTheTeamOfTheCurrentRole() throws SQLException {
+        admin.execute("CREATE USER dashboard PASSWORD '" + PASSWORD + "' TEAM sales, finance");
+        try (SqlClient dashboard = connect("dashboard", PASSWORD, "verify-full")) {
+            dashboard.assertError("42501", "TABLE ledger.salaries");
+            dashboard.execute("SET ROLE finance");
+            dashboard.assertRows("TABLE ledger.salaries", "100");
+            admin.assertRows("SELECT team FROM gangway.tickets WHERE user_name = 'dashboard'", "finance");
+
+            admin.execute("REVOKE finance FROM dashboard");
+            dashboard.assertError("42501", "TABLE ledger.salaries");
+            admin.execute("DROP USER dashboard");
+            dashboard.assertError("28000", "SELECT 1");
+        }
+    }
+
+    @Test
+    void hidesAndProtectsTheQueriesOfAnotherTeam() throws Exception {
+        CompletableFuture<String> sleeping = ana.startStatement("SELECT pg_sleep(600) FROM ledger.salaries");
+        admin.waitForRows(
+                "SELECT team FROM gangway.tickets WHERE state = 'running' AND sql LIKE '%pg_sleep%'", "finance");
+        String ticketId =
+                admin.queryRows("SELECT max(ticket_id) FROM gangway.tickets").getFirst();
+        int processId = ana.connection().unwrap(PGConnection.class).getBackendPID();
+
+        sam.assertRows("SELECT sql FROM gangway.tickets WHERE team = 'finance'");
+        sam.assertRows("SELECT DISTINCT usename FROM pg_stat_activity", "sam");
+        sam.assertError("42501", "CANCEL TICKET " + ticketId);
+        sam.assertError("42501", "SELECT pg_cancel_backend(" + processId + ")");
+        sam.assertError("42501", "SELECT pg_terminate_backend(" + processId + ")");
+        sam.execute("CANCEL TICKETS WHERE true");
+        assertThat(sendHttp("sam", PASSWORD, "GET", "/" + ticketId, "").statusCode())
+                .isEqualTo(404);
+        assertThat(sendHttp("sam", PASSWORD, "DELETE", "/" + ticketId, "").statusCode())
+                .isEqualTo(404);
+        admin.assertRows("SELECT state FROM gangway.tickets WHERE ticket_id = " + ticketId, "running");
+
+        sendHttp("ana", PASSWORD, "DELETE", "/" + ticketId, "");
+        assertThat(sleeping.join()).isEqualTo("57014");
+    }
+
+    @Test
+    void servesAnHttpResultOnlyToItsTeam() throws Exception {
+        String sql = "SELECT amount + 23 FROM ledger.salaries";
+        assertThat(sendHttp("sam", PASSWORD, "POST", "", sql).body()).contains("42501");
+        assertThat(sendHttp("ana", PASSWORD, "POST", "", sql).statusCode()).isEqualTo(202);
+        admin.waitForRows("SELECT state FROM gangway.tickets WHERE sql = '" + sql + "'", "succeeded");
+        String resultPath = "/"
+                + admin.queryRows("SELECT max(ticket_id) FROM gangway.tickets").getFirst() + "/result";
+
+        assertThat(sendHttp("ana", PASSWORD, "GET", resultPath, "").body()).contains("123");
+        assertThat(sendHttp("sam", PASSWORD, "GET", resultPath, "").statusCode())
+                .isEqualTo(404);
+    }
+
+    @Test
+    void writesNoPasswordToAFileTicketOrActivityRow() throws Exception {
+        String sql = "ALTER USER ana PASSWORD '" + PASSWORD + "'";
+        assertThat(sendHttp("ana", PASSWORD, "POST", "", sql).body()).contains("0A000");
+        ana.assertError("42601", sql + " 'again'");
+        ana.execute(sql);
+
+        admin.assertRows("SELECT query FROM pg_stat_activity WHERE usename = 'ana'", "ALTER USER \"ana\" ...");
+        assertThat(admin.queryRows("TABLE gangway.tickets")).isNotEmpty().noneMatch(row -> row.contains(PASSWORD));
+        try (Stream<Path> paths = Files.walk(directory)) {
+            for (Path file : paths.filter(Files::isRegularFile).toList()) {
+                assertThat(new String(Files.readAllBytes(file), UTF_8).contains(PASSWORD))
+                        .as("%s contains the password", file)
+                        .isFalse();
+            }
+        }
+    }
+
+    private static void startNode(String role, int portOffset, Object... options) throws IOException {
+        List<Object> arguments = new ArrayList<>(List.of(
+                role,
+                "--name",
+                role,
+                "--data-directory",
+                directory.resolve(role),
+                "--credentials",
+                credentials.directory(),
+                "--managers",
+                "127.0.0.1:" + (ports.getBasePort() + 2),
+                "--port",
+                ports.getBasePort() + portOffset));
+        arguments.addAll(List.of(options));
+        processes.add(GangwayCommand.prepareGangway(arguments.toArray())
+                .redirectErrorStream(true)
+                .redirectOutput(directory.resolve(role + ".log").toFile())
+                .start());
+    }
+
+    private static SqlClient connect(String user, String password, String sslMode) throws SQLException {
+        String url = "jdbc:postgresql://127.0.0.1:%s/gangway?socketTimeout=120&sslmode=%s&sslrootcert=%s"
+                .formatted(ports.getBasePort(), sslMode, credentials.directory().resolve(Credentials.AUTHORITY_FILE));
+        return new SqlClient(DriverManager.getConnection(url, user, password));
+    }
+
+    private static HttpResponse<String> sendHttp(
+            String user, String password, String method, String pathSuffix, String sql) throws Exception {
+        HttpRequest request = HttpRequest.newBuilder(
+                        URI.create("https://127.0.0.1:" + (ports.getBasePort() + 1) + "/v1/queries" + pathSuffix))
+                .header(
+                        "Authorization",
+                        "Basic " + Base64.getEncoder().encodeToString((user + ":" + password).getBytes(UTF_8)))
+                .header("Content-Type", "application/json")
+                .method(method, HttpRequest.BodyPublishers.ofString(sql.isEmpty() ? "" : "{\"sql\": \"" + sql + "\"}"))
+                .build();
+        try (HttpClient httpClient =
+                HttpClient.newBuilder().sslContext(credentials.sslContext()).build()) {
+            return httpClient.send(request, HttpResponse.BodyHandlers.ofString());
+        }
+    }
+}

@@ -1,0 +1,115 @@
+package gangway.tests.client;
+
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+
+class TransactionTest extends ClientTestBase {
+    @Test
+    void commitsSchemaChangesAndWritesTogether() throws SQLException {
+        client.execute(
+                "BEGIN",
+                "CREATE TABLE atomic (a int)",
+                "INSERT INTO atomic VALUES (1), (2), (3)",
+                "UPDATE atomic SET a = a * 10 WHERE a > 1",
+                "DELETE FROM atomic WHERE a = 30");
+        client.assertRows("SELECT a FROM atomic ORDER BY a", "1", "20");
+        otherClient.assertError("42P01", "TABLE atomic");
+        otherClient.execute("CREATE TABLE unrelated AS SELECT 1");
+
+        client.execute("COMMIT");
+        otherClient.assertRows("SELECT a FROM atomic ORDER BY a", "1", "20");
+
+        client.execute("BEGIN", "TRUNCATE atomic", "INSERT INTO atomic VALUES (4)", "DROP TABLE atomic", "ROLLBACK");
+        otherClient.assertRows("SELECT a FROM atomic ORDER BY a", "1", "20");
+    }
+
+    @Test
+    void recoversFromAnErrorAtASavepoint() throws SQLException {
+        client.execute(
+                "CREATE TABLE saved (a int NOT NULL)",
+                "BEGIN",
+                "INSERT INTO saved VALUES (1)",
+                "SAVEPOINT s",
+                "INSERT INTO saved SELECT a + 1 FROM saved",
+                "INSERT INTO saved VALUES (3)");
+        client.assertError("23502", "INSERT INTO saved VALUES (NULL)");
+        client.assertError("25P02", "SELECT 1");
+        client.assertError("3B001", "ROLLBACK TO other");
+        client.execute("ROLLBACK TO s", "INSERT INTO saved VALUES (4)", "RELEASE s", "COMMIT");
+
+        otherClient.assertRows("SELECT a FROM saved ORDER BY a", "1", "4");
+        otherClient.waitForRows("SELECT sql FROM gangway.tickets WHERE state = 'running'");
+    }
+
+    @Test
+    void refusesTheSecondOfTwoConflictingUpdates() throws SQLException {
+        client.execute("CREATE TABLE counter AS SELECT 0 AS n", "BEGIN", "UPDATE counter SET n = n + 1");
+        otherClient.execute("UPDATE counter SET n = n + 10");
+        client.assertError("40001", "COMMIT");
+        client.assertRows("TABLE counter", "10");
+    }
+
+    @Test
+    void refusesANotNullConstraintThatAConcurrentInsertViolates() throws SQLException {
+        client.execute("CREATE TABLE guarded AS SELECT 1 AS n", "BEGIN", "ALTER TABLE guarded ALTER n SET NOT NULL");
+        otherClient.execute("INSERT INTO guarded VALUES (NULL)");
+        client.assertError("40001", "COMMIT");
+    }
+
+    @Test
+    void restoresSettingsWithTheTransaction() throws SQLException {
+        client.execute("SET statement_timeout = 120000", "BEGIN", "SET statement_timeout = '1h'", "ROLLBACK");
+        client.assertRows("SHOW statement_timeout", "2min");
+        client.execute("BEGIN", "SET LOCAL statement_timeout = 0", "SET app.period = '2027-01'");
+        client.assertRows("SHOW statement_timeout", "0");
+        client.execute("COMMIT");
+        client.assertRows("SELECT current_setting('statement_timeout'), current_setting('app.period')", "2min|2027-01");
+        client.assertError("42704", "SET gangway.max_threads = 1");
+        client.assertError("22023", "SET statement_timeout = 'soon'");
+    }
+
+    @Test
+    void readsACursorAsOfItsDeclaration() throws SQLException {
+        client.execute(
+                "CREATE TABLE paged AS SELECT generate_series(1, 5) AS n",
+                "BEGIN",
+                "DECLARE plain CURSOR FOR SELECT n FROM paged ORDER BY n",
+                "DECLARE held CURSOR WITH HOLD FOR SELECT max(n) FROM paged",
+                "DELETE FROM paged");
+        client.assertRows("FETCH 2 FROM plain", "1", "2");
+        client.execute("MOVE 1 IN plain");
+        client.assertRows("FETCH ALL FROM plain", "4", "5");
+        client.execute("COMMIT");
+        client.assertError("34000", "FETCH plain");
+        client.assertRows("FETCH held", "5");
+    }
+
+    @Test
+    void executesAStatementPreparedInSql() throws SQLException {
+        client.execute("PREPARE doubled (int) AS SELECT $1 * 2");
+        client.assertRows("EXECUTE doubled (20 + 1)", "42");
+        client.execute("DEALLOCATE doubled");
+        client.assertError("26000", "EXECUTE doubled (1)");
+    }
+
+    @Test
+    void keepsTemporaryTablesPrivateAndDropsThemWithTheSession() throws SQLException {
+        client.execute("CREATE TABLE scratch AS SELECT 'permanent' AS kind");
+        try (SqlClient owner = connect(0, "admin")) {
+            owner.execute("CREATE TEMPORARY TABLE scratch AS SELECT 'temporary' AS kind");
+            owner.assertRows("TABLE scratch", "temporary");
+            owner.assertRows("TABLE pg_temp.scratch", "temporary");
+            client.assertRows("TABLE scratch", "permanent");
+        }
+        client.waitForRows("SELECT relpersistence FROM pg_class WHERE relname = 'scratch'", "p");
+    }
+
+    @Test
+    void dropsTheTemporaryTablesOfACrashedCoordinatorWhenItRestarts() throws SQLException {
+        otherClient.execute("CREATE TEMPORARY TABLE orphan (a int)");
+        client.assertRows("SELECT count(*) FROM pg_class WHERE relname = 'orphan'", "1");
+        cluster.killNode("coordinator-1");
+        cluster.startNode("coordinator-1");
+        client.waitForRows("SELECT count(*) FROM pg_class WHERE relname = 'orphan'", "0");
+    }
+}

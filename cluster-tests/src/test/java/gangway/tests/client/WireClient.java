@@ -1,0 +1,122 @@
+package gangway.tests.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.BufferedInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** A client that sends protocol messages byte by byte, including those that no driver would send. */
+final class WireClient implements AutoCloseable {
+    static final int PROTOCOL_VERSION = 3 << 16;
+
+    private static final int TIMEOUT_MILLIS = 60_000;
+    private static final Pattern ERROR_STATE = Pattern.compile("\0C(\\w{5})\0");
+
+    private final Socket socket;
+    private final DataInputStream input;
+    private byte[] backendKey;
+
+    WireClient(int port) throws IOException {
+        socket = new Socket(InetAddress.getLoopbackAddress(), port);
+        socket.setSoTimeout(TIMEOUT_MILLIS);
+        socket.setTcpNoDelay(true);
+        input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
+    }
+
+    static WireClient openSession(int port, String user) throws IOException {
+        WireClient client = new WireClient(port);
+        client.sendStartup(PROTOCOL_VERSION, "user", user, "");
+        assertThat(client.readReplies()).endsWith("Z:I");
+        return client;
+    }
+
+    /** Returns the process id and the secret key. */
+    byte[] getBackendKey() {
+        return backendKey;
+    }
+
+    void sendStartup(Object... fields) throws IOException {
+        byte[] body = encodeFields(fields);
+        sendFields(body.length + Integer.BYTES, body);
+    }
+
+    void sendMessage(char type, Object... fields) throws IOException {
+        sendFields(encodeMessage(type, fields));
+    }
+
+    void sendFields(Object... fields) throws IOException {
+        socket.getOutputStream().write(encodeFields(fields));
+    }
+
+    void closeOutput() throws IOException {
+        socket.shutdownOutput();
+    }
+
+    static byte[] encodeMessage(char type, Object... fields) throws IOException {
+        byte[] body = encodeFields(fields);
+        return encodeFields(type, body.length + Integer.BYTES, body);
+    }
+
+    static byte[] encodeFields(Object... fields) throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        DataOutputStream output = new DataOutputStream(bytes);
+        for (Object field : fields) {
+            switch (field) {
+                case String text -> output.write((text + "\0").getBytes(UTF_8));
+                case Integer number -> output.writeInt(number);
+                case Short number -> output.writeShort(number);
+                case Character character -> output.writeByte(character);
+                default -> output.write((byte[]) field);
+            }
+        }
+        return bytes.toByteArray();
+    }
+
+    /** Reads until the server awaits input or disconnects. A reply is its type, then its SQLSTATE, tag or status. */
+    List<String> readReplies() throws IOException {
+        List<String> replies = new ArrayList<>();
+        for (int type = input.read(); type >= 0; type = input.read()) {
+            byte[] body = input.readNBytes(input.readInt() - Integer.BYTES);
+            String text = new String(body, UTF_8);
+            if (type == 'K') {
+                backendKey = body;
+            }
+            replies.add((char) type
+                    + switch (type) {
+                        case 'E' ->
+                            ":"
+                                    + ERROR_STATE
+                                            .matcher(text)
+                                            .results()
+                                            .findFirst()
+                                            .orElseThrow()
+                                            .group(1);
+                        case 'C', 'Z' -> ":" + text.trim();
+                        default -> "";
+                    });
+            if (type == 'Z' || type == 'G') {
+                break;
+            }
+        }
+        return replies;
+    }
+
+    List<String> runQuery(String sql) throws IOException {
+        sendMessage('Q', sql);
+        return readReplies();
+    }
+
+    @Override
+    public void close() throws IOException {
+        socket.close();
+    }
+}
