@@ -2,6 +2,7 @@ package gangway.cli;
 
 import gangway.cli.cluster.ClusterCommand;
 import gangway.cli.demo.DemoCommand;
+import gangway.cli.load.LoadCommand;
 import gangway.rpc.node.NodeCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -16,7 +17,13 @@ import picocli.CommandLine.ScopeType;
         versionProvider = GangwayMain.class,
         scope = ScopeType.INHERIT,
         sortOptions = false,
-        subcommands = {DemoCommand.class, ClusterCommand.class, CredentialsCommand.class, RecoverCommand.class})
+        subcommands = {
+            DemoCommand.class,
+            ClusterCommand.class,
+            LoadCommand.class,
+            CredentialsCommand.class,
+            RecoverCommand.class
+        })
 public final class GangwayMain implements IVersionProvider {
     public static void main(String[] arguments) {
         CommandLine commandLine = NodeCommand.configureCommandLine(new CommandLine(new GangwayMain()));
@@ -24,6 +31,7 @@ public final class GangwayMain implements IVersionProvider {
                 .getCommandSpec()
                 .usageMessage()
                 .footer("%nTo run one node: gangway manager|coordinator|worker --help");
+        commandLine.setCaseInsensitiveEnumValuesAllowed(true);
         System.exit(commandLine.execute(arguments));
     }
 

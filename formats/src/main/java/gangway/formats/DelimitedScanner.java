@@ -15,6 +15,8 @@ final class DelimitedScanner extends RecordScanner {
 
     private final CopyOptions options;
     private final boolean isCsv;
+    /** Whether quoting may start in the middle of a field, as it may in PostgreSQL. */
+    private final boolean allowsPartialQuoting;
     /** The bytes at which the scan stops. */
     private final boolean[] isSpecial = new boolean[256];
 
@@ -29,7 +31,8 @@ final class DelimitedScanner extends RecordScanner {
     private boolean isInQuotes;
     private boolean needsDecoding;
 
-    DelimitedScanner(CopyOptions options) {
+    DelimitedScanner(CopyOptions options, boolean allowsPartialQuoting) {
+        this.allowsPartialQuoting = allowsPartialQuoting;
         this.options = options;
         isCsv = options.format == CopyOptions.Format.CSV;
         Arrays.fill(isSpecial, 128, 256, true);
@@ -62,7 +65,7 @@ final class DelimitedScanner extends RecordScanner {
                 return true;
             }
             needsDecoding = true;
-            isInQuotes = isCsv && value == options.quote;
+            isInQuotes = isCsv && value == options.quote && honorsQuotes(recordStart + fieldStart, position + 1);
             position++;
             if (!isCsv && value == '\\' && hasNext) {
                 embeddedLineCount += buffer[position++] == '\n' ? 1 : 0;
@@ -151,6 +154,9 @@ final class DelimitedScanner extends RecordScanner {
 
     /** Returns the new end of the field. */
     private int removeQuotes(int start, int end) {
+        if (!honorsQuotes(start, end)) {
+            return end;
+        }
         int target = start;
         int source = start;
         boolean isQuoted = false;
@@ -165,6 +171,12 @@ final class DelimitedScanner extends RecordScanner {
             source++;
         }
         return target;
+    }
+
+    /** Returns whether quotes have a meaning in the field. One space may precede its opening quote. */
+    private boolean honorsQuotes(int start, int end) {
+        int first = start < end && buffer[start] == ' ' ? start + 1 : start;
+        return allowsPartialQuoting || (first < end && buffer[first] == options.quote);
     }
 
     private boolean isCsvEscape(int offset, int end) {

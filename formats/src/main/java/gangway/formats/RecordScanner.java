@@ -4,6 +4,8 @@ import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 
 /**
  * Splits a stream of chunks into records of byte ranges. Scanning resumes where the last chunk ended, so its time is
@@ -36,8 +38,16 @@ public abstract sealed class RecordScanner permits DelimitedScanner, BinaryScann
     RecordScanner() {}
 
     /** Creates a scanner of UTF-8 or binary input. */
-    public static RecordScanner create(CopyOptions options) {
-        return options.isBinary() ? new BinaryScanner() : new DelimitedScanner(options);
+    static RecordScanner create(CopyOptions options) {
+        return options.isBinary() ? new BinaryScanner() : new DelimitedScanner(options, true);
+    }
+
+    /** Creates a scanner of CSV as spreadsheets read it: a quote inside an unquoted field, as in 5" pipe, is data. */
+    public static RecordScanner createForSpreadsheet(char delimiter) {
+        return new DelimitedScanner(
+                CopyOptions.parse(
+                        Map.of("format", List.of("csv"), "delimiter", List.of(String.valueOf(delimiter))), true),
+                false);
     }
 
     /** Adds input. Call it only when {@link #scanRecord} has no record. */

@@ -224,7 +224,7 @@ public final class DateTimeReader {
     /** Returns the year closest to 2020 that ends in the digits of {@code partialYear}. */
     private static long completeYear(long partialYear) {
         if (partialYear < 100) {
-            return partialYear + (partialYear < 70 ? 2000 : 1900);
+            return DateTimes.completeTwoDigitYear((int) partialYear);
         }
         return partialYear + (partialYear < 520 ? 2000 : 1000);
     }

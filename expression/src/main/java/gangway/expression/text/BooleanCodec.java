@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
 import gangway.columnar.DataType;
+import gangway.columnar.LongVector;
 import gangway.columnar.TypeKind;
+import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
 import gangway.expression.value.Texts;
 import gangway.expression.value.ValueErrors;
@@ -42,6 +44,11 @@ final class BooleanCodec extends TextCodec {
     @Override
     public String formatValue(Object value) {
         return (Boolean) value ? "t" : "f";
+    }
+
+    @Override
+    public void formatRow(Vector vector, int rowIndex, OutputBuffer output) {
+        output.writeByte(((LongVector) vector).values()[rowIndex] != 0 ? 't' : 'f');
     }
 
     private static boolean isPrefix(byte[] bytes, int start, int end, byte[] word) {

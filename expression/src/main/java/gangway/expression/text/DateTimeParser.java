@@ -237,7 +237,7 @@ final class DateTimeParser {
     private int parseYear(String digits) {
         int year = Integer.parseInt(digits);
         if (digits.length() <= 2 && !isBeforeChrist) {
-            return year + (year < 70 ? 2000 : 1900);
+            return DateTimes.completeTwoDigitYear(year);
         }
         requireRange(year > 0);
         return isBeforeChrist ? 1 - year : year;

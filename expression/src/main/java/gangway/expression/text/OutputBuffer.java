@@ -2,8 +2,10 @@ package gangway.expression.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.math.LongMath;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.math.RoundingMode;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 
@@ -72,15 +74,13 @@ public final class OutputBuffer {
     public void writeDigits(long value, int minDigitCount) {
         // The negative range includes the magnitude of Long.MIN_VALUE.
         long remaining = value > 0 ? -value : value;
-        int digitCount = 1;
-        for (long bound = -10; digitCount < 19 && remaining <= bound; bound *= 10) {
-            digitCount++;
-        }
-        digitCount = Math.max(digitCount, minDigitCount);
+        int digitCount = Math.max(
+                LongMath.log10(-Math.clamp(remaining, -Long.MAX_VALUE, -1L), RoundingMode.FLOOR) + 1, minDigitCount);
         reserveBytes(digitCount);
         for (int offset = length + digitCount - 1; offset >= length; offset--) {
-            bytes[offset] = (byte) ('0' - remaining % 10);
-            remaining /= 10;
+            long quotient = remaining / 10;
+            bytes[offset] = (byte) ('0' + quotient * 10 - remaining);
+            remaining = quotient;
         }
         length += digitCount;
     }

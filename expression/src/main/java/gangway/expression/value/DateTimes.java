@@ -67,6 +67,11 @@ public final class DateTimes {
         return Math.floorMod(date + 4, 7);
     }
 
+    /** Returns the year from 1970 to 2069 that ends in two given digits. */
+    public static int completeTwoDigitYear(int lastDigits) {
+        return lastDigits + (lastDigits < 70 ? 2000 : 1900);
+    }
+
     public static boolean isValidDate(long year, long month, long day) {
         return Math.abs(year) <= Year.MAX_VALUE
                 && month >= 1

@@ -1,0 +1,129 @@
+package gangway.cli.load;
+
+import gangway.columnar.TypeKind.Representation;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/**
+ * The delimiter and the first table row of a CSV file, found from its first records.
+ *
+ * @param firstRow the header, unless the file has none
+ */
+record CsvLayout(char delimiter, Line firstRow) {
+    private static final String DELIMITERS = ",;\t|";
+    private static final int SAMPLE_SIZE = 200;
+
+    /** A record and the line on which it starts. */
+    record Line(long number, List<String> fields) {
+        long countValues() {
+            return fields.stream().filter(field -> !field.isBlank()).count();
+        }
+    }
+
+    static CsvLayout detectLayout(Path path, CsvOptions options) throws IOException {
+        char delimiter = options.delimiter == null ? detectDelimiter(path, options) : parseDelimiter(options.delimiter);
+        List<Line> sample = readSample(path, delimiter, options);
+        if (sample.isEmpty()) {
+            throw new LoadException(path + " is empty");
+        }
+        return new CsvLayout(
+                delimiter,
+                options.hasNoHeader || options.headerLine != null ? sample.getFirst() : findHeader(path, sample));
+    }
+
+    /** Returns whether the file has spaces around its delimiters, which then are no part of the values. */
+    boolean isPadded() {
+        return firstRow.fields().size() > 1
+                && firstRow.fields().stream().skip(1).allMatch(field -> field.startsWith(" "));
+    }
+
+    private static char parseDelimiter(String option) throws LoadException {
+        String delimiter = option.replace("\\t", "\t");
+        if (!delimiter.matches("[\\x01-\\x7f&&[^\"\r\n]]")) {
+            throw new LoadException("--delimiter must be one ASCII character other than a quote, got " + option);
+        }
+        return delimiter.charAt(0);
+    }
+
+    /** Chooses the delimiter that splits the most records into one number of fields. */
+    private static char detectDelimiter(Path path, CsvOptions options) throws IOException {
+        TreeMap<Double, String> delimitersByShare = new TreeMap<>();
+        LoadException firstError = null;
+        for (int index = 0; index < DELIMITERS.length(); index++) {
+            try {
+                List<Line> sample = readSample(path, DELIMITERS.charAt(index), options);
+                List<Integer> widths = sample.stream()
+                        .map(line -> line.fields().size())
+                        .filter(width -> width > 1)
+                        .toList();
+                int modalCount = widths.stream()
+                        .mapToInt(width -> Collections.frequency(widths, width))
+                        .max()
+                        .orElse(0);
+                if (modalCount > 0 && widths.size() * 2 >= sample.size()) {
+                    delimitersByShare.merge(
+                            (double) modalCount / sample.size(),
+                            DELIMITERS.substring(index, index + 1),
+                            String::concat);
+                }
+            } catch (LoadException exception) {
+                // With the wrong delimiter, the quotes of a valid file can be unbalanced.
+                firstError = Objects.requireNonNullElse(firstError, exception);
+            }
+        }
+        if (delimitersByShare.isEmpty() && firstError != null) {
+            throw firstError;
+        }
+        String best = delimitersByShare.isEmpty()
+                ? ","
+                : delimitersByShare.lastEntry().getValue();
+        if (best.length() > 1) {
+            throw new LoadException("%s: the delimiter could be any of %s; choose one with --delimiter"
+                    .formatted(path, best.replace("\t", "\\t")));
+        }
+        return best.charAt(0);
+    }
+
+    /** Skips titles, which fill at most half of the columns. */
+    private static Line findHeader(Path path, List<Line> sample) throws LoadException {
+        long width = sample.stream().mapToLong(Line::countValues).max().orElseThrow();
+        List<Line> titles = sample.stream()
+                .takeWhile(line -> line.countValues() * 2 <= width)
+                .toList();
+        Line header = sample.get(titles.size());
+        for (String name : header.fields()) {
+            ColumnProfile profile = new ColumnProfile();
+            profile.observeValue(name, header.number());
+            if (profile.inferType(DecimalMark.POINT).getRepresentation() != Representation.TEXT
+                    && !name.matches("\\s*\\pL+\\s*")) {
+                throw new LoadException(
+                        "%s, line %s: %s looks like data, not a column name; pass --no-header, or --header-line with the header's line number"
+                                .formatted(path, header.number(), LoadException.quoteText(name)));
+            }
+        }
+        titles.forEach(title -> System.err.printf(
+                "%s, line %s: skipped the title %s%n",
+                path,
+                title.number(),
+                LoadException.quoteText(String.join(" ", title.fields()).strip())));
+        return header;
+    }
+
+    private static List<Line> readSample(Path path, char delimiter, CsvOptions options) throws IOException {
+        List<Line> sample = new ArrayList<>();
+        try (CsvRecords records = new CsvRecords(path, delimiter, options.encoding, "Sampling")) {
+            while (sample.size() < SAMPLE_SIZE && records.readRecord()) {
+                long lineNumber = records.getScanner().getLineNumber();
+                if (lineNumber >= Objects.requireNonNullElse(options.headerLine, 1)) {
+                    sample.add(new Line(lineNumber, records.getFields()));
+                }
+            }
+        }
+        return sample;
+    }
+}

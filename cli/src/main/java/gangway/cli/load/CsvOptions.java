@@ -1,0 +1,50 @@
+package gangway.cli.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.charset.Charset;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that settle what a CSV file leaves open. A null field means that the file decides. */
+final class CsvOptions {
+    @Option(names = "--delimiter", paramLabel = "CHARACTER", description = "The field separator, or \\t for a tab.")
+    @Nullable
+    String delimiter;
+
+    @Option(
+            names = "--header-line",
+            paramLabel = "NUMBER",
+            description = "The line with the column names. Earlier lines are skipped.")
+    @Nullable
+    Integer headerLine;
+
+    @Option(names = "--no-header", description = "The files have no column names, and the table's column order.")
+    boolean hasNoHeader;
+
+    @Option(names = "--date-order", paramLabel = "DMY|MDY|YMD", description = "The meaning of a date such as 01/02/03.")
+    @Nullable
+    DateOrder dateOrder;
+
+    @Option(
+            names = "--decimal-mark",
+            paramLabel = "POINT|COMMA",
+            description = "The meaning of a number such as 1,234.")
+    @Nullable
+    DecimalMark decimalMark;
+
+    @Option(names = "--null", paramLabel = "TEXT", description = "Text that means NULL, as an empty field does.")
+    String nullText = "";
+
+    @Option(
+            names = "--encoding",
+            paramLabel = "NAME",
+            description = "The encoding, such as windows-1252 or UTF-16. Default: UTF-8.")
+    Charset encoding = UTF_8;
+
+    @Option(
+            names = "--time-zone",
+            paramLabel = "NAME",
+            description = "The zone of values without an offset in a timestamptz column. Default: UTC.")
+    String timeZone = "UTC";
+}

@@ -1,0 +1,41 @@
+package gangway.cli.load;
+
+import gangway.expression.value.DateTimes;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The conventions for dates. All accept a date that starts with a four-digit year or that names its month. */
+enum DateOrder implements Convention {
+    DMY,
+    MDY,
+    YMD;
+
+    static final String TIME = "(?:[01]?\\d|2[0-3]):[0-5]\\d(?::\\d\\d(?:\\.\\d{1,9})?)?(?: ?[AaPp][Mm])?";
+    static final Pattern ZONED_TIME = Pattern.compile(":\\d\\d.*[-+ZUG]");
+
+    private static final String TIME_SUFFIX = "((?:T|,? +)" + TIME + "(?: ?(?:Z|UTC|GMT|[-+]\\d\\d(?::?\\d\\d)?))?|)";
+    private static final Pattern NUMERIC =
+            Pattern.compile("(\\d\\d?)[-/.] ?(\\d\\d?)[-/.] ?(\\d{4}|\\d\\d)" + TIME_SUFFIX);
+    private static final Pattern UNAMBIGUOUS = Pattern.compile(
+            "(?:\\d{4}[-/.]\\d\\d?[-/.]\\d\\d?|(?i:(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*,? )?(?:\\d\\d?[- ]#|#[- ]\\d\\d?),?[- ](?:\\d{4}|\\d\\d)))"
+                            .replace("#", "(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*")
+                    + TIME_SUFFIX);
+
+    @Override
+    public @Nullable String normalizeText(String text) {
+        Matcher date = NUMERIC.matcher(text);
+        if (!date.matches()) {
+            return UNAMBIGUOUS.matcher(text).matches() ? text : null;
+        }
+        String yearDigits = date.group(name().indexOf('Y') + 1);
+        int year = Integer.parseInt(yearDigits);
+        int month = Integer.parseInt(date.group(name().indexOf('M') + 1));
+        int day = Integer.parseInt(date.group(name().indexOf('D') + 1));
+        if (month < 1 || month > 12 || day < 1 || day > 31) {
+            return null;
+        }
+        return (yearDigits.length() == 4 ? yearDigits : Integer.toString(DateTimes.completeTwoDigitYear(year))) + "-"
+                + month + "-" + day + date.group(4);
+    }
+}

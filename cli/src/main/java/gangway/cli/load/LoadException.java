@@ -1,0 +1,21 @@
+package gangway.cli.load;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
+import java.io.IOException;
+
+/** A reason why nothing was loaded. The command prints its message, as it does for any {@link IOException}. */
+final class LoadException extends IOException {
+    LoadException(String message) {
+        super(message);
+    }
+
+    LoadException(String message, Throwable cause) {
+        super(message, cause);
+    }
+
+    /** Returns text from a file in quotes, shortened and without control characters, for use in a message. */
+    static String quoteText(String text) {
+        return '"' + CharMatcher.javaIsoControl().replaceFrom(Ascii.truncate(text, 100, "..."), '?') + '"';
+    }
+}

@@ -1,0 +1,151 @@
+package gangway.cli.load;
+
+import gangway.columnar.DataType;
+import gangway.columnar.SqlState;
+import gangway.columnar.TypeKind;
+import gangway.expression.SessionValues;
+import gangway.expression.text.OutputBuffer;
+import gangway.expression.text.SqlQuoting;
+import gangway.formats.CopyColumn;
+import gangway.formats.CopyOptions;
+import gangway.formats.CopyWriter;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.ResultSetMetaData;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyIn;
+
+/** Creates a missing table and copies files into it, all in one transaction. */
+final class TableLoader {
+    private static final Pattern TABLE_NAME =
+            Pattern.compile("(#\\.)?#".replace("#", "([\\pL_][\\pL\\d_$]*|\"([^\"]|\"\")+\")"));
+    private static final int CHUNK_BYTES = 256 << 10;
+
+    private final Connection connection;
+    private final String tableName;
+
+    TableLoader(Connection connection, String tableName) throws LoadException {
+        if (!TABLE_NAME.matcher(tableName).matches()) {
+            throw new LoadException("--table %s is not a SQL name; put a name with other characters in double quotes"
+                    .formatted(tableName));
+        }
+        this.connection = connection;
+        this.tableName = tableName;
+    }
+
+    /** Returns the row count. After an exception the caller must close the connection, which rolls back. */
+    long loadFiles(List<SourceFile> files) throws IOException, SQLException {
+        Optional<List<CopyColumn>> existingColumns = findTableColumns();
+        connection.setAutoCommit(false);
+        List<CopyColumn> columns = existingColumns.isPresent() ? existingColumns.get() : createTable(files);
+        long rowCount = 0;
+        for (SourceFile file : files) {
+            rowCount += copyFile(file, ColumnMatching.findTargets(file, columns));
+        }
+        connection.commit();
+        return rowCount;
+    }
+
+    private Optional<List<CopyColumn>> findTableColumns() throws SQLException {
+        try (Statement statement = connection.createStatement();
+                ResultSet result = statement.executeQuery("SELECT * FROM " + tableName + " LIMIT 0")) {
+            ResultSetMetaData metadata = result.getMetaData();
+            List<CopyColumn> columns = new ArrayList<>();
+            for (int number = 1; number <= metadata.getColumnCount(); number++) {
+                columns.add(new CopyColumn(
+                        metadata.getColumnLabel(number),
+                        getColumnType(metadata, number),
+                        metadata.isNullable(number) != ResultSetMetaData.columnNoNulls));
+            }
+            return Optional.of(columns);
+        } catch (SQLException exception) {
+            if (SqlState.UNDEFINED_TABLE.getCode().equals(exception.getSQLState())) {
+                return Optional.empty();
+            }
+            throw exception;
+        }
+    }
+
+    /** An array column is given the type text, so that only the server parses it. */
+    private static DataType getColumnType(ResultSetMetaData metadata, int number) throws SQLException {
+        String typeName = metadata.getColumnTypeName(number);
+        TypeKind kind = Arrays.stream(TypeKind.values())
+                .filter(candidate -> candidate.getCatalogName().equals(typeName))
+                .findFirst()
+                .orElse(TypeKind.TEXT);
+        int precision = metadata.getPrecision(number);
+        if (precision <= 0 || precision == Integer.MAX_VALUE) {
+            return DataType.of(kind);
+        }
+        return switch (kind) {
+            case NUMERIC -> DataType.ofNumeric(precision, metadata.getScale(number));
+            case VARCHAR, CHAR -> new DataType(kind, precision, DataType.UNSPECIFIED, null);
+            default -> DataType.of(kind);
+        };
+    }
+
+    private List<CopyColumn> createTable(List<SourceFile> files) throws SQLException {
+        List<CopyColumn> columns = ColumnMatching.mergeColumns(files);
+        String sql = columns.stream()
+                .map(column -> SqlQuoting.quoteIdentifier(column.name()) + " " + column.type())
+                .collect(Collectors.joining(", ", "CREATE TABLE " + tableName + " (", ")"));
+        System.out.println(sql);
+        try (Statement statement = connection.createStatement()) {
+            statement.execute(sql);
+        }
+        return columns;
+    }
+
+    private long copyFile(SourceFile file, List<CopyColumn> targets) throws IOException {
+        String columnList = targets.stream()
+                .map(column -> SqlQuoting.quoteIdentifier(column.name()))
+                .collect(Collectors.joining(", "));
+        CopyWriter writer = new CopyWriter(
+                file.getBatchColumns(targets), CopyOptions.parse(Map.of(), false), SessionValues.DEFAULT);
+        OutputBuffer output = new OutputBuffer();
+        try {
+            CopyIn copy = connection
+                    .unwrap(PGConnection.class)
+                    .getCopyAPI()
+                    .copyIn("COPY %s (%s) FROM STDIN".formatted(tableName, columnList));
+            file.readBatches(targets, batch -> {
+                for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
+                    writer.writeRow(batch, rowIndex, output);
+                    if (output.getLength() >= CHUNK_BYTES) {
+                        sendChunk(copy, output, file);
+                    }
+                }
+            });
+            sendChunk(copy, output, file);
+            return copy.endCopy();
+        } catch (SQLException exception) {
+            throw createCopyError(file, exception);
+        }
+    }
+
+    private static void sendChunk(CopyIn copy, OutputBuffer output, SourceFile file) throws LoadException {
+        try {
+            copy.writeToCopy(output.getBytes(), 0, output.getLength());
+            output.truncate(0);
+        } catch (SQLException exception) {
+            throw createCopyError(file, exception);
+        }
+    }
+
+    /** Each line of the {@code COPY} stream is one row of the file. */
+    private static LoadException createCopyError(SourceFile file, SQLException exception) {
+        return new LoadException(
+                file.getPath() + ": " + String.valueOf(exception.getMessage()).replaceFirst("COPY .+?, line ", "row "),
+                exception);
+    }
+}
