@@ -8,12 +8,18 @@ package gangway.columnar;
  *     {@code maximum} if there is none
  * @param distinctSketch the registers of a HyperLogLog sketch over {@link KeyHash}
  */
-public record ColumnStatistics(long nullCount, long valueBytes, double minimum, double maximum, byte[] distinctSketch) {
+public record ColumnStatistics(
+        long nullCount,
+        long valueBytes,
+        double minimum,
+        double maximum,
+        byte[] distinctSketch,
+        FrequentValues frequentValues) {
     /** Gives a standard error of 6.5%, and keeps the statistics of a write small enough for the log. */
     static final int REGISTER_COUNT = 256;
 
-    public static final ColumnStatistics EMPTY =
-            new ColumnStatistics(0, 0, Double.MAX_VALUE, -Double.MAX_VALUE, new byte[REGISTER_COUNT]);
+    public static final ColumnStatistics EMPTY = new ColumnStatistics(
+            0, 0, Double.MAX_VALUE, -Double.MAX_VALUE, new byte[REGISTER_COUNT], FrequentValues.NONE);
 
     public boolean hasRange() {
         return minimum <= maximum;
@@ -30,7 +36,8 @@ public record ColumnStatistics(long nullCount, long valueBytes, double minimum, 
                 valueBytes + other.valueBytes,
                 Math.min(minimum, other.minimum),
                 Math.max(maximum, other.maximum),
-                registers);
+                registers,
+                frequentValues.merge(other.frequentValues));
     }
 
     public double estimateDistinctCount() {

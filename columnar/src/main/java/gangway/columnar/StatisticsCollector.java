@@ -7,6 +7,7 @@ public final class StatisticsCollector {
     private final DataType type;
     private final double unitValue;
     private final byte[] registers = new byte[ColumnStatistics.REGISTER_COUNT];
+    private final FrequentValues.Collector frequentValues = new FrequentValues.Collector();
     private long[] hashes = {};
     private long nullCount;
     private long valueBytes;
@@ -27,13 +28,14 @@ public final class StatisticsCollector {
                 nullCount++;
             } else {
                 addHash(hashes[rowIndex]);
+                frequentValues.addHash(hashes[rowIndex]);
                 addValue(vector, rowIndex);
             }
         }
     }
 
     public ColumnStatistics build() {
-        return new ColumnStatistics(nullCount, valueBytes, minimum, maximum, registers.clone());
+        return new ColumnStatistics(nullCount, valueBytes, minimum, maximum, registers.clone(), frequentValues.build());
     }
 
     /** Uses the low bits, because the rows of one shard share the high bits of their distribution key's hash. */

@@ -23,7 +23,21 @@ public sealed interface Partitioning {
      *
      * @param keyColumns at least one
      */
-    record Hash(List<Integer> keyColumns, int[] workerByPartition) implements Partitioning {}
+    record Hash(List<Integer> keyColumns, int[] workerByPartition, HotKeys hotKeys) implements Partitioning {
+        public Hash(List<Integer> keyColumns, int[] workerByPartition) {
+            this(keyColumns, workerByPartition, HotKeys.NONE);
+        }
+    }
+
+    /**
+     * The exceptions to a hash partitioning that let all tasks share the most frequent keys of a join. With any of them,
+     * every partition has a worker.
+     *
+     * @param isReplicated whether a row with one of {@code hashes} goes to every task, as on the build side, or to any one
+     */
+    record HotKeys(List<Long> hashes, boolean isReplicated) {
+        public static final HotKeys NONE = new HotKeys(List.of(), false);
+    }
 
     /**
      * To {@code workerByShard[shard]}, where {@code shard} is the bigint in {@code shardColumn}. No row has a shard with

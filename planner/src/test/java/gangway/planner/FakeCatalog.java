@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import gangway.columnar.ColumnStatistics;
 import gangway.columnar.DataType;
+import gangway.columnar.FrequentValues;
+import gangway.columnar.KeyHash;
 import gangway.columnar.LongVector;
 import gangway.columnar.StatisticsCollector;
 import gangway.expression.EvaluationContext;
@@ -39,8 +41,12 @@ final class FakeCatalog implements RelationResolver, DataLayout {
     private final Map<QualifiedName, Relation> relations = new HashMap<>();
     private final List<StoredTable> tables = new ArrayList<>();
 
-    /** A column with the values from 0 to {@code distinctCount - 1}. */
-    record Column(String name, DataType type, int distinctCount) {}
+    /** A column with the values from 0 to {@code distinctCount - 1}. If it is skewed, half of the rows have 1. */
+    record Column(String name, DataType type, int distinctCount, boolean isSkewed) {
+        Column(String name, DataType type, int distinctCount) {
+            this(name, type, distinctCount, false);
+        }
+    }
 
     private record StoredTable(
             TableDefinition definition, List<Column> columns, long[] shardRowCounts, int[][] replicas) {}
@@ -177,13 +183,19 @@ final class FakeCatalog implements RelationResolver, DataLayout {
 
     @Override
     public ColumnStatistics getColumnStatistics(long tableId, int columnId) {
-        return STATISTICS_BY_DISTINCT_COUNT.computeIfAbsent(
-                getStoredTable(tableId).columns.get(columnId).distinctCount, distinctCount -> {
-                    StatisticsCollector collector = new StatisticsCollector(DataType.BIGINT);
-                    collector.addVector(
-                            new LongVector(LongStream.range(0, distinctCount).toArray(), null), distinctCount);
-                    return collector.build();
-                });
+        Column column = getStoredTable(tableId).columns.get(columnId);
+        ColumnStatistics uniform = STATISTICS_BY_DISTINCT_COUNT.computeIfAbsent(column.distinctCount, distinctCount -> {
+            StatisticsCollector collector = new StatisticsCollector(DataType.BIGINT);
+            collector.addVector(
+                    new LongVector(LongStream.range(0, distinctCount).toArray(), null), distinctCount);
+            return collector.build();
+        });
+        FrequentValues frequentValues =
+                new FrequentValues(List.of(new FrequentValues.Entry(KeyHash.hashLong(1), getRowCount(tableId) / 2)));
+        return column.isSkewed
+                ? new ColumnStatistics(
+                        0, 0, uniform.minimum(), uniform.maximum(), uniform.distinctSketch(), frequentValues)
+                : uniform;
     }
 
     private StoredTable getStoredTable(long tableId) {

@@ -5,14 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Collections2;
 import gangway.columnar.DataType;
+import gangway.columnar.KeyHash;
 import gangway.columnar.ValueDomain;
 import gangway.expression.Expression.Constant;
 import gangway.plan.DistributedPlan;
 import gangway.plan.Partitioning;
 import gangway.plan.catalog.ColumnDefinition;
+import gangway.plan.catalog.Distribution;
 import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.VirtualTableDefinition;
 import gangway.plan.node.ColumnDomain;
+import gangway.plan.node.JoinType;
 import gangway.plan.node.PlanNode;
 import gangway.plan.node.PlanNode.Aggregate;
 import gangway.plan.node.PlanNode.Join;
@@ -70,6 +73,37 @@ class PlanShapeTest {
 
         assertThat(plan.stages().getFirst().root()).isInstanceOf(Aggregate.class);
         assertThat(getScannedTables(plan.stages().getFirst().root())).containsExactly("charges", "shipments");
+    }
+
+    @Test
+    void spreadsHotKeyOfLargeJoin() {
+        Distribution distribution = new Distribution.Hashed(List.of(0), 16);
+        FakeCatalog.Column id = new FakeCatalog.Column("id", DataType.BIGINT, 4_000_000);
+        catalog.addTable(
+                "scans",
+                distribution,
+                40_000_000,
+                id,
+                new FakeCatalog.Column("shipment_id", DataType.BIGINT, 4_000_000, true));
+
+        DistributedPlan plan = planQuery("SELECT id, lane_id FROM scans JOIN shipments USING (shipment_id)");
+
+        List<Long> expectedHashes = List.of(KeyHash.hashLong(1));
+        assertThat(plan.stages().subList(0, 2))
+                .extracting(stage -> ((Partitioning.Hash) stage.output()).hotKeys())
+                .containsExactly(
+                        new Partitioning.HotKeys(expectedHashes, false),
+                        new Partitioning.HotKeys(expectedHashes, true));
+    }
+
+    @Test
+    void restrictsDecorrelatedAggregateToKeysOfOuterQuery() {
+        DistributedPlan plan = planQuery(
+                "SELECT name, (SELECT max(ship_day) FROM shipments s WHERE s.customer_id = c.customer_id) FROM customers c WHERE name = 'x'");
+
+        assertThat(findNodes(plan, Aggregate.class))
+                .anyMatch(aggregate -> PlanNodes.findNodes(aggregate, Join.class).stream()
+                        .anyMatch(join -> join.type() == JoinType.SEMI));
     }
 
     @Test

@@ -59,18 +59,20 @@ public record TpcdsWorkload(double scaleFactor, long seed) implements TpcWorkloa
             List<String> statements = template.drawStatements().stream()
                     .map(TpcdsDialect::translateQuery)
                     .toList();
-            boolean isUsable = true;
-            for (String sql : statements) {
-                isUsable = isUsable && isUsableAnswer(QueryResult.executeQuery(reference, sql));
-            }
-            if (isUsable || drawCount == MAX_DRAW_COUNT) {
+            if (drawCount == MAX_DRAW_COUNT || statements.stream().allMatch(sql -> hasUsableAnswer(sql, reference))) {
                 return statements;
             }
         }
     }
 
     /** DuckDB's result of a division by zero is not finite, whereas PostgreSQL raises an error. */
-    private static boolean isUsableAnswer(QueryResult answer) {
+    private static boolean hasUsableAnswer(String sql, Connection reference) {
+        QueryResult answer;
+        try {
+            answer = QueryResult.executeQuery(reference, sql);
+        } catch (SQLException _) {
+            return false; // A few choices in the templates name columns that do not exist.
+        }
         List<Object> values = answer.rows().stream()
                 .<Object>flatMap(row -> row.stream().filter(Objects::nonNull))
                 .toList();

@@ -3,6 +3,7 @@ package gangway.engine.operator;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import gangway.columnar.Batch;
 import gangway.columnar.DataType;
 import gangway.columnar.KeyHash;
@@ -13,7 +14,9 @@ import gangway.engine.vector.KeyHasher;
 import gangway.engine.vector.RowRouter;
 import gangway.engine.vector.Scratch;
 import gangway.plan.Partitioning;
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the rows of a task to the driver's sink, in order for each receiver. */
@@ -27,6 +30,7 @@ public final class OutputOperator implements Operator {
     private final @Nullable OutputChannel[] channels;
 
     private int[] channelIndexes = {};
+    private int[] hotRows = {};
 
     public OutputOperator(List<DataType> types, Partitioning partitioning, BatchSink sink) {
         this.types = types;
@@ -46,7 +50,7 @@ public final class OutputOperator implements Operator {
     @Override
     public void processBatch(Batch batch) {
         switch (partitioning) {
-            case Partitioning.Hash hash -> routeByHash(batch, hash.workerByPartition());
+            case Partitioning.Hash hash -> routeByHash(batch, hash.workerByPartition(), hash.hotKeys());
             case Partitioning.ByShard byShard -> routeByShard(batch, byShard);
             case Partitioning.Result _, Partitioning.Broadcast _ ->
                 getChannel(0).appendRows(batch, null, 0, batch.rowCount());
@@ -67,14 +71,38 @@ public final class OutputOperator implements Operator {
         }
     }
 
-    private void routeByHash(Batch batch, int[] workerByPartition) {
+    private void routeByHash(Batch batch, int[] workerByPartition, Partitioning.HotKeys hotKeys) {
         long[] hashes = hasher.hashKeys(batch);
         channelIndexes = Scratch.ensureLength(channelIndexes, batch.rowCount());
         for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
             channelIndexes[rowIndex] =
                     workerByPartition[KeyHash.getPartition(hashes[rowIndex], workerByPartition.length)] + 1;
         }
+        if (!hotKeys.hashes().isEmpty()) {
+            routeHotKeys(batch, hashes, workerByPartition, hotKeys);
+        }
         appendToChannels(batch);
+    }
+
+    /** Sends the rows with hot keys to all workers or to a random one, and excludes them from the routing by hash. */
+    private void routeHotKeys(Batch batch, long[] hashes, int[] workerByPartition, Partitioning.HotKeys hotKeys) {
+        hotRows = Scratch.ensureLength(hotRows, batch.rowCount());
+        long[] hotHashes = Longs.toArray(hotKeys.hashes());
+        int hotCount = 0;
+        for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
+            if (Longs.contains(hotHashes, hashes[rowIndex])) {
+                channelIndexes[rowIndex] = 0;
+                hotRows[hotCount++] = rowIndex;
+            }
+        }
+        if (hotCount > 0) {
+            int[] workers = hotKeys.isReplicated()
+                    ? Arrays.stream(workerByPartition).distinct().toArray()
+                    : new int[] {workerByPartition[ThreadLocalRandom.current().nextInt(workerByPartition.length)]};
+            for (int worker : workers) {
+                getChannel(worker + 1).appendRows(batch, hotRows, 0, hotCount);
+            }
+        }
     }
 
     private void routeByShard(Batch batch, Partitioning.ByShard byShard) {

@@ -2,7 +2,12 @@ package gangway.planner.cost;
 
 import gangway.columnar.ColumnStatistics;
 import gangway.columnar.DataType;
+import gangway.columnar.FrequentValues;
+import gangway.columnar.KeyHash;
 import gangway.columnar.TypeKind;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * What the optimizer assumes about the values of a column.
@@ -13,6 +18,7 @@ import gangway.columnar.TypeKind;
  *     source have at most that many combinations of values.
  * @param minimum greater than {@code maximum} if the range is unknown
  * @param byteCount the mean size of a value
+ * @param frequentFractions for the hash of each very frequent value, the fraction of the rows that have it
  */
 public record ColumnEstimate(
         double distinctCount,
@@ -21,7 +27,8 @@ public record ColumnEstimate(
         double nullFraction,
         double minimum,
         double maximum,
-        double byteCount) {
+        double byteCount,
+        Map<Long, Double> frequentFractions) {
     private static final int VARIABLE_WIDTH_BYTES = 24;
 
     public static ColumnEstimate fromStatistics(ColumnStatistics statistics, DataType type, long tableRowCount) {
@@ -38,14 +45,36 @@ public record ColumnEstimate(
                 Math.min(1, statistics.nullCount() / rowCount),
                 statistics.minimum(),
                 statistics.maximum(),
-                Math.max(Long.BYTES, statistics.valueBytes() / valueCount));
+                Math.max(Long.BYTES, statistics.valueBytes() / valueCount),
+                statistics.frequentValues().entries().stream()
+                        .collect(Collectors.toMap(FrequentValues.Entry::hash, entry -> entry.rowCount() / rowCount)));
     }
 
     /** Returns the estimate of a computed column, which has no statistics. */
     public static ColumnEstimate fromDistinctCount(double distinctCount, DataType type) {
         double count = Math.max(1, distinctCount);
         boolean isText = type.getRepresentation() == TypeKind.Representation.TEXT;
-        return new ColumnEstimate(count, count, Double.MAX_VALUE, 0, 1, 0, isText ? VARIABLE_WIDTH_BYTES : Long.BYTES);
+        return new ColumnEstimate(
+                count, count, Double.MAX_VALUE, 0, 1, 0, isText ? VARIABLE_WIDTH_BYTES : Long.BYTES, Map.of());
+    }
+
+    /** Returns the fractions of {@link #frequentFractions}, with that of NULL if {@code includesNull}. */
+    public Map<Long, Double> getKeyFractions(boolean includesNull) {
+        if (!includesNull || nullFraction == 0) {
+            return frequentFractions;
+        }
+        Map<Long, Double> fractions = new HashMap<>(frequentFractions);
+        fractions.put(KeyHash.NULL_HASH, nullFraction);
+        return fractions;
+    }
+
+    /** Returns the fraction of the rows that have the most frequent value. */
+    public double estimateLargestShare(boolean includesNull) {
+        double share = Math.max(1 / distinctCount, includesNull ? nullFraction : 0);
+        for (double fraction : frequentFractions.values()) {
+            share = Math.max(share, fraction);
+        }
+        return Math.min(1, share);
     }
 
     public boolean hasRange() {
@@ -61,7 +90,8 @@ public record ColumnEstimate(
                 nullFraction,
                 minimum,
                 maximum,
-                byteCount);
+                byteCount,
+                frequentFractions);
     }
 
     /** Returns the estimate after a predicate that rejects NULL and accepts {@code fraction} of the other values. */
@@ -73,10 +103,12 @@ public record ColumnEstimate(
                 0,
                 minimum,
                 maximum,
-                byteCount);
+                byteCount,
+                fraction == 1 ? frequentFractions : Map.of());
     }
 
     public ColumnEstimate withNullFraction(double fraction) {
-        return new ColumnEstimate(distinctCount, domainSize, sourceRowCount, fraction, minimum, maximum, byteCount);
+        return new ColumnEstimate(
+                distinctCount, domainSize, sourceRowCount, fraction, minimum, maximum, byteCount, frequentFractions);
     }
 }

@@ -93,6 +93,11 @@ public final class Costs {
         return 5 * rowCount + 15 * retainedRowCount * Math.log1p(retainedRowCount);
     }
 
+    /** Returns whether a key with {@code keyShare} of the rows would add half as much again to the task that gets it. */
+    public static boolean isHotKey(double keyShare, int taskCount) {
+        return keyShare * taskCount > 0.5;
+    }
+
     /** Returns the number of tasks for a stage that reads hash partitions from {@code producerCount} tasks. */
     public static int chooseTaskCount(double work, int producerCount, int maxTaskCount) {
         double affordableCount = MAX_STREAM_OVERHEAD * work / (STREAM_WORK * producerCount);

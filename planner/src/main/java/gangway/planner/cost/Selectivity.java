@@ -25,7 +25,7 @@ import java.util.function.IntFunction;
 public final class Selectivity {
     private static final double INEQUALITY = 1.0 / 3;
     /** For a pattern match or any other boolean function. */
-    private static final double FUNCTION = 0.1;
+    private static final double FUNCTION = 0.08;
 
     private static final double UNKNOWN = 0.5;
     /** Statistics do not count the NULLs that an outer join adds. */

@@ -94,9 +94,17 @@ public final class PlanFormatter {
                 (plan.stages().get(stage.consumerStageId()).workers().length == 1 ? "gather" : "broadcast")
                         + destination;
             case Partitioning.Hash hash ->
-                "shuffle by " + String.join(", ", Lists.transform(hash.keyColumns(), columnNames::get)) + destination;
+                "shuffle by " + String.join(", ", Lists.transform(hash.keyColumns(), columnNames::get))
+                        + formatHotKeys(hash.hotKeys()) + destination;
             case Partitioning.ByShard _ -> "route by shard" + destination;
         };
+    }
+
+    private static String formatHotKeys(Partitioning.HotKeys hotKeys) {
+        return hotKeys.hashes().isEmpty()
+                ? ""
+                : " (%s hot keys %s)"
+                        .formatted(hotKeys.hashes().size(), hotKeys.isReplicated() ? "replicated" : "spread");
     }
 
     private static List<String> formatVector(ResourceVector vector, DataLayout layout) {

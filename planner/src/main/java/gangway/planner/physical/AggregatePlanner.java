@@ -34,15 +34,21 @@ final class AggregatePlanner {
         Subplan joined = assembler.assembleTree(tree, aggregation.keys());
         Subplan states = joined.addProjection(
                 Lists.newArrayList(Iterables.concat(aggregation.keys(), assembler.getStateColumns())));
-        double groupCount = states.context().estimateGroups(aggregation.keys(), states.rowCount());
+        return mergeRepeatedStates(states, aggregation);
+    }
+
+    /** Like {@link #mergeStates}, for tasks that may hold many states of a group: they merge those first. */
+    static Subplan mergeRepeatedStates(Subplan states, Aggregation aggregation) {
+        List<ColumnReference> keys =
+                states.columns().subList(0, aggregation.keys().size());
+        double groupCount = states.context().estimateGroups(keys, states.rowCount());
         double stateCount = Cardinality.estimatePartialGroups(
                 groupCount, states.rowCount(), states.locality().taskCount());
-        if (!states.locality().keepsGroupsTogether(aggregation.keys())
+        boolean mergesLocally = !states.locality().keepsGroupsTogether(keys)
                 && stateCount < MAX_PARTIAL_FRACTION * states.rowCount()
-                && aggregation.measures().stream().allMatch(Measure::isStateResult)) {
-            states = aggregation.addFinalStep(states, stateCount);
-        }
-        return mergeStates(states, aggregation, groupCount);
+                && aggregation.measures().stream().allMatch(Measure::isStateResult);
+        return mergeStates(
+                mergesLocally ? aggregation.addFinalStep(states, stateCount) : states, aggregation, groupCount);
     }
 
     /** Aggregates {@code input}, whose columns include all inputs of {@code aggregation}. */
@@ -55,7 +61,10 @@ final class AggregatePlanner {
             // The estimate for several keys is only an upper bound, and small inputs are gathered.
             boolean isPartialUseless = keys.size() == 1
                     && stateCount > MAX_PARTIAL_FRACTION * input.rowCount()
-                    && !fitsOneTask(input, aggregation, groupCount);
+                    && !fitsOneTask(input, aggregation, groupCount)
+                    && !Costs.isHotKey(
+                            input.context().estimateValues(keys.getFirst()).estimateLargestShare(true),
+                            input.locality().taskCount());
             if (aggregation.isDecomposable() && !isPartialUseless) {
                 return mergeStates(
                         aggregation.addStep(input, Aggregate.Step.PARTIAL, stateCount), aggregation, groupCount);

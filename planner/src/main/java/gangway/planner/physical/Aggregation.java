@@ -8,8 +8,10 @@ import gangway.plan.node.AggregateCall;
 import gangway.plan.node.PlanNode.Aggregate;
 import gangway.planner.cost.Cardinality;
 import gangway.planner.cost.Costs;
+import gangway.planner.rewrite.Predicates;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -32,7 +34,14 @@ record Aggregation(List<Expression> keys, List<Measure> measures) {
     /** Returns this aggregation over {@code columns}, which hold the values of {@link #getInputs}. */
     Aggregation withInputs(List<ColumnReference> columns) {
         List<Expression> inputs = getInputs();
-        UnaryOperator<Expression> mapper = input -> columns.get(inputs.indexOf(input));
+        return mapInputs(input -> columns.get(inputs.indexOf(input)));
+    }
+
+    Aggregation substituteColumns(IntFunction<Expression> replacements) {
+        return mapInputs(input -> Predicates.substituteColumns(input, replacements));
+    }
+
+    private Aggregation mapInputs(UnaryOperator<Expression> mapper) {
         return new Aggregation(
                 keys.stream().map(mapper).toList(),
                 measures.stream().map(measure -> measure.mapInputs(mapper)).toList());

@@ -7,15 +7,19 @@ import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expression.IsNull;
 import gangway.expression.Expression.Not;
 import gangway.expression.Expressions;
+import gangway.plan.Partitioning;
 import gangway.plan.node.JoinKey;
+import gangway.plan.node.JoinType;
 import gangway.plan.node.PlanNode.Aggregate;
 import gangway.plan.node.PlanNode.Join;
+import gangway.planner.cost.ColumnEstimate;
 import gangway.planner.cost.Costs;
 import gangway.planner.rewrite.Predicates;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** Builds the plan nodes and stages of a chosen join tree. An instance is used once. */
@@ -61,20 +65,10 @@ final class JoinAssembler {
         JoinCondition condition = join.condition();
         JoinStrategy strategy = join.strategy();
         List<Expression> inputConsumers = concatenate(consumers, condition.getExpressions());
-        Subplan.Extension extendedBuild = moveRows(
-                        assembleTree(join.build(), inputConsumers),
-                        strategy,
-                        strategy.buildMovement(),
-                        KeyPair::build,
-                        condition.type().emitsUnmatchedBuildRows())
-                .addColumns(Lists.transform(condition.keys(), KeyPair::build));
-        Subplan.Extension extendedProbe = moveRows(
-                        assembleTree(join.probe(), inputConsumers),
-                        strategy,
-                        strategy.probeMovement(),
-                        KeyPair::probe,
-                        condition.type().emitsUnmatchedProbeRows())
-                .addColumns(Lists.transform(condition.keys(), KeyPair::probe));
+        Subplan.Extension extendedBuild =
+                prepareInput(assembleTree(join.build(), inputConsumers), join, /* isBuild= */ true);
+        Subplan.Extension extendedProbe =
+                prepareInput(assembleTree(join.probe(), inputConsumers), join, /* isBuild= */ false);
         List<JoinKey> keys = IntStream.range(0, condition.keys().size())
                 .mapToObj(index -> new JoinKey(
                         extendedProbe.positions().get(index),
@@ -100,6 +94,7 @@ final class JoinAssembler {
                 residual,
                 columns.stream().map(layout::indexOf).toList());
 
+        restrictKeyEstimates(probe.context(), condition);
         int taskCount = strategy.locality().taskCount();
         double work = getWorkOfAllTasks(probe, taskCount)
                 + getWorkOfAllTasks(build, taskCount)
@@ -109,13 +104,31 @@ final class JoinAssembler {
                 .prepareToEvaluate(condition.getExpressions());
     }
 
-    private static Subplan moveRows(
-            Subplan input,
-            JoinStrategy strategy,
-            JoinStrategy.Movement movement,
-            Function<KeyPair, Expression> side,
-            boolean emitsUnmatchedRows) {
-        return switch (movement) {
+    /** A side whose unmatched rows are dropped keeps at most as many key values as the other side has. */
+    private static void restrictKeyEstimates(PlanContext context, JoinCondition condition) {
+        for (KeyPair key : condition.keys()) {
+            double valueCount = Math.min(
+                    context.estimateValues(key.probe()).distinctCount(),
+                    context.estimateValues(key.build()).distinctCount());
+            UnaryOperator<ColumnEstimate> updater =
+                    estimate -> estimate.restrictDomain(valueCount / estimate.distinctCount());
+            if (key.probe() instanceof ColumnReference column
+                    && !condition.type().emitsUnmatchedProbeRows()) {
+                context.updateEstimate(column.index(), updater);
+            }
+            if (key.build() instanceof ColumnReference column
+                    && !condition.type().emitsUnmatchedBuildRows()) {
+                context.updateEstimate(column.index(), updater);
+            }
+        }
+    }
+
+    /** Moves one input to the tasks of the join, and computes its keys. */
+    private static Subplan.Extension prepareInput(Subplan input, JoinTree.BinaryJoin join, boolean isBuild) {
+        JoinStrategy strategy = join.strategy();
+        JoinType type = join.condition().type();
+        Function<KeyPair, Expression> side = isBuild ? KeyPair::build : KeyPair::probe;
+        Subplan moved = switch (isBuild ? strategy.buildMovement() : strategy.probeMovement()) {
             case NONE -> input;
             case GATHER -> input.gatherRows();
             case BROADCAST -> {
@@ -127,6 +140,7 @@ final class JoinAssembler {
                 yield (gathersFirst ? input.gatherRows() : input).broadcastRows();
             }
             case REPARTITION -> {
+                boolean emitsUnmatchedRows = isBuild ? type.emitsUnmatchedBuildRows() : type.emitsUnmatchedProbeRows();
                 List<Expression> nullFilters = new ArrayList<>();
                 for (KeyPair key : strategy.partitionKeys()) {
                     if (!emitsUnmatchedRows
@@ -137,9 +151,11 @@ final class JoinAssembler {
                 }
                 yield input.addFilter(nullFilters)
                         .repartitionRows(
-                                strategy.partitionKeys().stream().map(side).toList());
+                                strategy.partitionKeys().stream().map(side).toList(),
+                                new Partitioning.HotKeys(strategy.hotKeyHashes(), /* isReplicated= */ isBuild));
             }
         };
+        return moved.addColumns(join.condition().keys().stream().map(side).toList());
     }
 
     private List<ColumnReference> selectColumns(

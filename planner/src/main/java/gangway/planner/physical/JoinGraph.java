@@ -42,7 +42,10 @@ final class JoinGraph {
 
     private final Map<Long, AttachedInput> attachedInputs = new HashMap<>();
     private final List<Conjunct> conjuncts = new ArrayList<>();
-    /** Columns of different inputs that are all equal, in ascending order of distinct values. */
+    /**
+     * Columns that are all equal. The member from the largest table comes first and represents the class, so the parts of
+     * a composite foreign key are estimated together, and runtime filters reach the largest scan.
+     */
     private final List<List<ColumnReference>> equivalenceClasses = new ArrayList<>();
 
     /**
@@ -306,9 +309,8 @@ final class JoinGraph {
 
     /** A join compares one member from each side, so the members within one input are compared by a filter. */
     private void finishClass(List<ColumnReference> members) {
-        members.sort(Comparator.comparingDouble(member -> Math.min(
-                context.estimateValues(member).distinctCount(),
-                inputs.get(Long.numberOfTrailingZeros(getInput(member))).rowCount())));
+        members.sort(Comparator.comparingDouble(
+                member -> -context.estimateValues(member).sourceRowCount()));
         for (ColumnReference member : members) {
             ColumnReference firstMember = requireNonNull(findMember(members, getInput(member)));
             if (!firstMember.equals(member)) {

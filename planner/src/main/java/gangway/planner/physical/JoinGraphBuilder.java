@@ -22,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.JoinRelType;
 import org.apache.calcite.rel.logical.LogicalFilter;
@@ -71,14 +72,8 @@ final class JoinGraphBuilder {
 
         BitSet usedSlots = RelPlanner.findFields(Iterables.concat(outputs, predicates));
         attachments.values().forEach(attachment -> usedSlots.or(RelPlanner.findFields(attachment.getExpressions())));
-        List<Subplan> plans = new ArrayList<>();
         Map<Integer, ColumnReference> columnsBySlot = new HashMap<>();
-        for (GraphInput input : inputs) {
-            PlannedRel planned = planner.planFields(
-                    input.rel, usedSlots.get(input.firstSlot, input.firstSlot + Rels.getColumnCount(input.rel)));
-            planned.columnsByField().forEach((field, column) -> columnsBySlot.put(input.firstSlot + field, column));
-            plans.add(planned.plan());
-        }
+        List<Subplan> plans = planInputs(usedSlots, columnsBySlot);
         // The slots that belong to no input are marks.
         UnaryOperator<Expression> resolver = expression -> Predicates.substituteColumns(
                 expression,
@@ -90,6 +85,36 @@ final class JoinGraphBuilder {
                 attachments,
                 predicates.stream().map(resolver).toList(),
                 outputs.stream().map(resolver).toList());
+    }
+
+    /** Plans the scans first, because their estimates decide whether they restrict the other inputs. */
+    private List<Subplan> planInputs(BitSet usedSlots, Map<Integer, ColumnReference> columnsBySlot) {
+        Stream<Expression> semiJoinConjuncts = attachments.values().stream()
+                .filter(attachment -> attachment.type() == JoinType.SEMI)
+                .flatMap(attachment -> attachment.conjuncts().stream());
+        SemiJoinReducer reducer = new SemiJoinReducer(
+                Stream.concat(predicates.stream(), semiJoinConjuncts).toList());
+        Subplan[] plans = new Subplan[inputs.size()];
+        for (boolean isScan : List.of(true, false)) {
+            for (int index = 0; index < plans.length; index++) {
+                GraphInput input = inputs.get(index);
+                if (SemiJoinReducer.isRepeatable(input.rel) != isScan) {
+                    continue;
+                }
+                BitSet fields = usedSlots.get(input.firstSlot, input.firstSlot + Rels.getColumnCount(input.rel));
+                Attachment attachment = attachments.get(index);
+                List<Expression> ownConjuncts =
+                        attachment == null || attachment.type() == JoinType.FULL ? List.of() : attachment.conjuncts();
+                PlannedRel planned = planner.planFields(
+                        isScan ? input.rel : reducer.reduceInput(input.rel, input.firstSlot, ownConjuncts), fields);
+                planned.columnsByField().forEach((field, column) -> columnsBySlot.put(input.firstSlot + field, column));
+                plans[index] = planned.plan();
+                if (isScan) {
+                    reducer.addSource(input.rel, input.firstSlot, planned);
+                }
+            }
+        }
+        return List.of(plans);
     }
 
     /** Returns the value of each field of {@code rel}. */

@@ -1,11 +1,12 @@
 package gangway.planner.physical;
 
-import com.google.common.collect.Lists;
 import gangway.expression.Expression;
+import gangway.planner.cost.ColumnEstimate;
 import gangway.planner.cost.Costs;
 import gangway.planner.physical.JoinStrategy.Movement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -18,7 +19,11 @@ final class JoinStrategies {
     private final JoinCondition condition;
     private final List<JoinStrategy> strategies = new ArrayList<>();
 
-    record Input(Locality locality, double rowCount, double rowBytes) {}
+    record Input(Locality locality, double rowCount, double rowBytes) {
+        private Input moveTo(Locality newLocality) {
+            return new Input(newLocality, rowCount, rowBytes);
+        }
+    }
 
     private JoinStrategies(PlanContext context, Input probe, Input build, JoinCondition condition) {
         this.context = context;
@@ -108,7 +113,82 @@ final class JoinStrategies {
                     Movement.REPARTITION,
                     partitionBy(keys, KeyPair::build, taskCount),
                     keys);
+            if (keys.size() == 1 && condition.allowsReplicatedBuild()) {
+                addSkewStrategy(keys.getFirst(), taskCount);
+            }
         }
+    }
+
+    /** Adds a two-sided shuffle that spreads the probe side's hot keys, so that no key tells the task of a row. */
+    private void addSkewStrategy(KeyPair key, int taskCount) {
+        List<Long> hotKeyHashes = new ArrayList<>();
+        double replicatedFraction = 0;
+        ColumnEstimate buildKey = context.estimateValues(key.build());
+        boolean keepsNulls = key.nullsEqual() || condition.type().emitsUnmatchedProbeRows();
+        for (Map.Entry<Long, Double> entry :
+                context.estimateValues(key.probe()).getKeyFractions(keepsNulls).entrySet()) {
+            if (Costs.isHotKey(entry.getValue(), taskCount)) {
+                hotKeyHashes.add(entry.getKey());
+                replicatedFraction += buildKey.getKeyFractions(key.nullsEqual())
+                        .getOrDefault(entry.getKey(), 1 / buildKey.distinctCount());
+            }
+        }
+        if (!hotKeyHashes.isEmpty()) {
+            Locality locality = Locality.createPartitioned(Locality.FREE_SCHEME, List.of(), taskCount);
+            Input sentBuild =
+                    new Input(build.locality, build.rowCount * (1 + replicatedFraction * taskCount), build.rowBytes);
+            double cost = Costs.weighWork(
+                            estimateJoinWork(probe.moveTo(locality), sentBuild.moveTo(locality), condition, taskCount),
+                            1.0 / taskCount)
+                    + estimateMovement(probe, Movement.REPARTITION, 0, taskCount)
+                    + estimateMovement(sentBuild, Movement.REPARTITION, 0, taskCount);
+            strategies.add(new JoinStrategy(
+                    Movement.REPARTITION, Movement.REPARTITION, List.of(key), hotKeyHashes, locality, cost));
+        }
+    }
+
+    private void addStrategy(
+            Movement probeMovement,
+            Locality probeLocality,
+            Movement buildMovement,
+            Locality buildLocality,
+            List<KeyPair> keys) {
+        Locality locality = deriveLocality(probeLocality, buildLocality);
+        int taskCount = locality.taskCount();
+        double probeShare =
+                estimateLargestShare(keys, KeyPair::probe, condition.type().emitsUnmatchedProbeRows());
+        double buildShare =
+                estimateLargestShare(keys, KeyPair::build, condition.type().emitsUnmatchedBuildRows());
+        double joinWork =
+                estimateJoinWork(probe.moveTo(probeLocality), build.moveTo(buildLocality), condition, taskCount);
+        double cost = Costs.weighWork(joinWork, Math.max(1.0 / taskCount, probeShare))
+                + estimateMovement(probe, probeMovement, probeShare, taskCount)
+                + estimateMovement(build, buildMovement, buildShare, taskCount);
+        if (Double.isFinite(cost)) {
+            strategies.add(new JoinStrategy(probeMovement, buildMovement, keys, List.of(), locality, cost));
+        }
+    }
+
+    /** Returns the fraction of one side's rows that have its most frequent key, or 0 if nothing is repartitioned. */
+    private double estimateLargestShare(
+            List<KeyPair> keys, Function<KeyPair, Expression> side, boolean emitsUnmatchedRows) {
+        double share = keys.isEmpty() ? 0 : 1;
+        for (KeyPair key : keys) {
+            share *= context.estimateValues(side.apply(key))
+                    .estimateLargestShare(emitsUnmatchedRows || key.nullsEqual());
+        }
+        return share;
+    }
+
+    private static double estimateMovement(Input input, Movement movement, double largestKeyShare, int consumerCount) {
+        int producerCount = input.locality.taskCount();
+        double transferWork = Costs.estimateTransfer(input.rowCount, input.rowBytes);
+        return switch (movement) {
+            case NONE -> 0;
+            case GATHER -> Costs.estimateExchange(transferWork, producerCount, 1, 1);
+            case BROADCAST -> Costs.estimateBroadcast(transferWork, producerCount, consumerCount);
+            case REPARTITION -> Costs.estimateExchange(transferWork, producerCount, consumerCount, largestKeyShare);
+        };
     }
 
     private static Movement getGatherMovement(Input input) {
@@ -132,27 +212,6 @@ final class JoinStrategies {
         return matchedKeys.size() == locality.keys().size() ? matchedKeys : List.of();
     }
 
-    private void addStrategy(
-            Movement probeMovement,
-            Locality probeLocality,
-            Movement buildMovement,
-            Locality buildLocality,
-            List<KeyPair> keys) {
-        Locality locality = deriveLocality(probeLocality, buildLocality);
-        int taskCount = locality.taskCount();
-        double joinWork = estimateJoinWork(
-                new Input(probeLocality, probe.rowCount, probe.rowBytes),
-                new Input(buildLocality, build.rowCount, build.rowBytes),
-                condition,
-                taskCount);
-        double cost = Costs.weighWork(joinWork, 1.0 / taskCount)
-                + estimateMovement(probe, probeMovement, Lists.transform(keys, KeyPair::probe), taskCount)
-                + estimateMovement(build, buildMovement, Lists.transform(keys, KeyPair::build), taskCount);
-        if (Double.isFinite(cost)) {
-            strategies.add(new JoinStrategy(probeMovement, buildMovement, keys, locality, cost));
-        }
-    }
-
     /** The key of a side that is padded with NULLs no longer tells the partition of a row. */
     private Locality deriveLocality(Locality probeLocality, Locality buildLocality) {
         return switch (condition.type()) {
@@ -166,19 +225,6 @@ final class JoinStrategies {
                 }
                 yield locality;
             }
-        };
-    }
-
-    private double estimateMovement(Input input, Movement movement, List<Expression> keys, int consumerCount) {
-        int producerCount = input.locality.taskCount();
-        double transferWork = Costs.estimateTransfer(input.rowCount, input.rowBytes);
-        return switch (movement) {
-            case NONE -> 0;
-            case GATHER -> Costs.estimateExchange(transferWork, producerCount, 1, 1);
-            case BROADCAST -> Costs.estimateBroadcast(transferWork, producerCount, consumerCount);
-            case REPARTITION ->
-                Costs.estimateExchange(
-                        transferWork, producerCount, consumerCount, 1 / context.estimateGroups(keys, input.rowCount));
         };
     }
 }

@@ -46,6 +46,10 @@ final class PlanContext {
         return bindings.context();
     }
 
+    long getRowCount(TableDefinition table) {
+        return layout.getRowCount(table.id());
+    }
+
     int getWorkerCount() {
         return Math.max(1, layout.getLiveWorkers().length);
     }

@@ -1,9 +1,11 @@
 package gangway.planner.physical;
 
 import com.google.common.collect.Iterables;
+import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.expression.Expression;
+import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expression.Constant;
 import gangway.expression.Expressions;
 import gangway.plan.node.PlanNode.Limit;
@@ -26,7 +28,6 @@ import java.util.OptionalLong;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.calcite.plan.RelOptUtil;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.logical.LogicalAggregate;
 import org.apache.calcite.rel.logical.LogicalFilter;
@@ -126,26 +127,37 @@ final class RelPlanner {
     }
 
     private PlannedRel planAggregate(LogicalAggregate aggregate) {
-        List<Integer> inputFields = List.copyOf(RelOptUtil.getAllFields(aggregate));
-        JoinGraph graph = new JoinGraphBuilder(this).buildGraph(aggregate.getInput(), inputFields);
-        IntFunction<Expression> inputs = field -> graph.getOutputs().get(inputFields.indexOf(field));
-        List<Expression> keys =
-                aggregate.getGroupSet().asList().stream().map(inputs::apply).toList();
-        List<Measure> measures = aggregate.getAggCallList().stream()
-                .map(call -> Measure.fromCall(RexBridge.toAggregateCall(call, aggregate.getInput()), inputs))
-                .toList();
+        RelNode input = aggregate.getInput();
+        List<DataType> types = TypeBridge.getColumnTypes(input);
+        IntFunction<Expression> fields = field -> new ColumnReference(field, types.get(field));
+        Aggregation aggregation = new Aggregation(
+                aggregate.getGroupSet().asList().stream().map(fields::apply).toList(),
+                aggregate.getAggCallList().stream()
+                        .map(call -> Measure.fromCall(RexBridge.toAggregateCall(call, input), fields))
+                        .toList());
+        Subplan groupingSets = GroupingSetPlanner.planIfApplicable(this, input, aggregation);
+        return PlannedRel.ofAllFields(groupingSets != null ? groupingSets : planAggregation(input, aggregation));
+    }
+
+    /** Plans an aggregation whose column references are fields of {@code input}. */
+    Subplan planAggregation(RelNode input, Aggregation overFields) {
+        List<Integer> fields =
+                findFields(overFields.getInputs()).stream().boxed().toList();
+        JoinGraph graph = new JoinGraphBuilder(this).buildGraph(input, fields);
+        Aggregation requested =
+                overFields.substituteColumns(field -> graph.getOutputs().get(fields.indexOf(field)));
 
         // Different fields can turn out to be the same expression.
-        Aggregation aggregation = new Aggregation(
-                keys.stream().distinct().toList(), measures.stream().distinct().toList());
-        Subplan plan = AggregatePlanner.planAggregation(graph, aggregation);
+        Aggregation computed = new Aggregation(
+                requested.keys().stream().distinct().toList(),
+                requested.measures().stream().distinct().toList());
+        Subplan plan = AggregatePlanner.planAggregation(graph, computed);
         Stream<Integer> positions = Stream.concat(
-                keys.stream().map(aggregation.keys()::indexOf),
-                measures.stream()
-                        .map(measure -> aggregation.keys().size()
-                                + aggregation.measures().indexOf(measure)));
-        return PlannedRel.ofAllFields(
-                plan.addProjection(positions.map(plan.columns()::get).toList()));
+                requested.keys().stream().map(computed.keys()::indexOf),
+                requested.measures().stream()
+                        .map(measure ->
+                                computed.keys().size() + computed.measures().indexOf(measure)));
+        return plan.addProjection(positions.map(plan.columns()::get).toList());
     }
 
     private PlannedRel planSort(LogicalSort sort, BitSet requestedFields) {

@@ -210,14 +210,19 @@ record Subplan(
 
     /** Partitions the rows by the hash of {@code keys}, of which there is at least one. */
     Subplan repartitionRows(List<? extends Expression> keys) {
-        Extension extension = addColumns(keys);
+        return repartitionRows(keys, Partitioning.HotKeys.NONE);
+    }
+
+    Subplan repartitionRows(List<? extends Expression> keys, Partitioning.HotKeys hotKeys) {
+        Extension extension = addColumns(keys.stream().map(Locality::stripCasts).toList());
         double consumerWork = 2 * Costs.estimateTransfer(rowCount, getRowBytes());
         int taskCount = Costs.chooseTaskCount(consumerWork, locality.taskCount(), context.getWorkerCount());
         return extension
                 .plan
                 .addExchange(
-                        new Partitioning.Hash(extension.positions, new int[0]),
-                        Locality.createPartitioned(Locality.FREE_SCHEME, keys, taskCount))
+                        new Partitioning.Hash(extension.positions, new int[0], hotKeys),
+                        Locality.createPartitioned(
+                                Locality.FREE_SCHEME, hotKeys.hashes().isEmpty() ? keys : List.of(), taskCount))
                 .addProjection(columns);
     }
 

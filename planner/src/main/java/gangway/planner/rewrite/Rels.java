@@ -23,7 +23,7 @@ import org.apache.calcite.rex.RexUtil;
 /** Operations on Calcite's nodes in terms of {@link Expression}. */
 public final class Rels {
     /** The result of {@link #findSourceColumn} for a computed column. */
-    static final int NO_SOURCE = -1;
+    public static final int NO_SOURCE = -1;
 
     private Rels() {}
 
@@ -61,7 +61,7 @@ public final class Rels {
     }
 
     /** Returns the column of the first input that {@code column} of {@code rel} copies, or {@link #NO_SOURCE}. */
-    static int findSourceColumn(RelNode rel, int column) {
+    public static int findSourceColumn(RelNode rel, int column) {
         return switch (rel) {
             case LogicalProject project ->
                 project.getProjects().get(column) instanceof RexInputRef source ? source.getIndex() : NO_SOURCE;

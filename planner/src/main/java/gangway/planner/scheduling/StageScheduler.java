@@ -152,7 +152,8 @@ public final class StageScheduler {
         List<Double> rowCounts = new ArrayList<>();
         for (StageDraft draft : fusedDrafts) {
             Partitioning output = switch (draft.template.output()) {
-                case Partitioning.Hash hash -> new Partitioning.Hash(hash.keyColumns(), draft.consumerWorkerMap);
+                case Partitioning.Hash hash ->
+                    new Partitioning.Hash(hash.keyColumns(), draft.consumerWorkerMap, hash.hotKeys());
                 case Partitioning.ByShard byShard ->
                     new Partitioning.ByShard(byShard.shardColumn(), draft.consumerWorkerMap);
                 case Partitioning.Result _, Partitioning.Broadcast _ -> draft.template.output();

@@ -1,0 +1,139 @@
+package gangway.planner;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gangway.columnar.DataType;
+import gangway.columnar.Values;
+import gangway.plan.DistributedPlan;
+import gangway.plan.catalog.Distribution;
+import gangway.plan.catalog.TableDefinition;
+import java.math.BigDecimal;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.StringJoiner;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Compares the answers of distributed plans with DuckDB's. The tables are tiny, but their statistics claim random sizes,
+ * so the optimizer chooses the shuffles, broadcasts and early aggregations that it otherwise reserves for large tables.
+ */
+class DistributedAnswerTest {
+    private static final int QUERY_COUNT = 40;
+    private static final List<DataType> TYPES =
+            List.of(DataType.INTEGER, DataType.INTEGER, DataType.BIGINT, DataType.ofNumeric(8, 2));
+
+    static IntStream generateSeeds() {
+        return IntStream.range(0, Integer.getInteger("gangway.seedCount", 6));
+    }
+
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("generateSeeds")
+    void matchesDuckDbForRandomQueriesAndLayouts(int seed) throws SQLException {
+        RandomGenerator random = new SplittableRandom(seed);
+        FakeCatalog catalog = new FakeCatalog(4 + random.nextInt(6));
+        InMemoryCluster cluster = new InMemoryCluster();
+        try (Planner planner = new Planner();
+                Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+                Statement reference = connection.createStatement()) {
+            StringJoiner setup = new StringJoiner("; ");
+            for (int index = 0; index < RandomRelations.TABLE_COUNT; index++) {
+                fillTable(createTable("t" + index, catalog, random), cluster, setup, random);
+            }
+            reference.execute("SET threads = 1; " + setup);
+            for (int index = 0; index < QUERY_COUNT; index++) {
+                String sql = new RandomRelations(random).generateQuery(2);
+                BoundQuery query = catalog.bindQuery(planner, sql);
+                DistributedPlan plan = query.planDistributed(new ExecutionTarget(catalog, FakeCatalog.THREAD_LIMIT));
+
+                assertThat(plan.isValid(catalog)).isTrue();
+                assertThat(formatRows(cluster.executePlan(plan)))
+                        .as(() -> sql + "\n" + setup + "\n"
+                                + String.join("\n", query.explainPlan(plan, catalog, _ -> List.of())))
+                        .isEqualTo(formatRows(queryRows(reference, sql)));
+            }
+        }
+    }
+
+    private static TableDefinition createTable(String name, FakeCatalog catalog, RandomGenerator random) {
+        List<Distribution> distributions = List.of(
+                new Distribution.Hashed(List.of(0), 8),
+                new Distribution.Hashed(List.of(0), 8),
+                new Distribution.Hashed(List.of(1), 8),
+                new Distribution.Hashed(List.of(0, 1), 8),
+                new Distribution.Hashed(List.of(0), 5),
+                new Distribution.Hashed(List.of(0), 1),
+                new Distribution.Unkeyed(8),
+                new Distribution.Replicated());
+        FakeCatalog.Column[] columns = Stream.of("a", "b", "c")
+                .map(column -> new FakeCatalog.Column(
+                        column,
+                        TYPES.get(random.nextInt(TYPES.size())),
+                        (int) Math.pow(10, 1 + random.nextInt(6)),
+                        random.nextInt(3) == 0))
+                .toArray(FakeCatalog.Column[]::new);
+        TableDefinition table = catalog.addTable(
+                name,
+                distributions.get(random.nextInt(distributions.size())),
+                (long) Math.pow(10, 3 + random.nextInt(6)),
+                columns);
+        if (random.nextInt(8) == 0) {
+            catalog.setReplicas(name, 0, 3);
+        }
+        return table;
+    }
+
+    private static void fillTable(
+            TableDefinition table, InMemoryCluster cluster, StringJoiner setup, RandomGenerator random) {
+        String name = table.name().name();
+        setup.add(table.columns().stream()
+                .map(column -> column.name() + " " + column.type())
+                .collect(joining(", ", "CREATE TABLE " + name + " (", ")")));
+        int rowCount = random.nextInt(15) == 0 ? 0 : 14;
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            List<@Nullable Object> row = new ArrayList<>();
+            for (DataType type : table.getColumnTypes()) {
+                row.add(
+                        random.nextInt(7) == 0
+                                ? null
+                                : Values.boxLong(type, random.nextLong(6) * (type.hasFixedScale() ? 100 : 1)));
+            }
+            cluster.insertRow(table, row);
+            setup.add("INSERT INTO " + name + " VALUES (" + formatRow(row) + ")");
+        }
+    }
+
+    private static List<List<@Nullable Object>> queryRows(Statement reference, String sql) throws SQLException {
+        List<List<@Nullable Object>> rows = new ArrayList<>();
+        try (ResultSet result = reference.executeQuery(sql)) {
+            while (result.next()) {
+                rows.add(Arrays.asList(result.getObject(1), result.getObject(2), result.getObject(3)));
+            }
+        }
+        return rows;
+    }
+
+    private static List<String> formatRows(List<List<@Nullable Object>> rows) {
+        return rows.stream().map(DistributedAnswerTest::formatRow).sorted().toList();
+    }
+
+    private static String formatRow(List<@Nullable Object> row) {
+        return row.stream()
+                .map(value -> value == null
+                        ? "NULL"
+                        : new BigDecimal(value.toString()).stripTrailingZeros().toPlainString())
+                .collect(joining(", "));
+    }
+}

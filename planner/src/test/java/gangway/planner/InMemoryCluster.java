@@ -1,0 +1,158 @@
+package gangway.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
+import gangway.columnar.Batch;
+import gangway.columnar.ValueDomain;
+import gangway.columnar.Values;
+import gangway.engine.TaskExecution;
+import gangway.engine.context.BatchSource;
+import gangway.engine.context.DriverContext;
+import gangway.engine.context.Quota;
+import gangway.engine.context.TaskContext;
+import gangway.expression.SessionValues;
+import gangway.plan.DistributedPlan;
+import gangway.plan.Partitioning;
+import gangway.plan.Stage;
+import gangway.plan.Task;
+import gangway.plan.catalog.Distribution;
+import gangway.plan.catalog.TableDefinition;
+import gangway.plan.node.PlanNode;
+import gangway.plan.node.PlanNode.ExchangeSource;
+import gangway.plan.node.PlanNode.TableScan;
+import gangway.plan.node.ScanColumn;
+import gangway.planner.scan.ShardPruner;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the tasks of a distributed query one after another with the engine, over shards that are lists of rows. */
+final class InMemoryCluster {
+    private final ListMultimap<Shard, List<@Nullable Object>> rowsByShard = ArrayListMultimap.create();
+
+    private record Shard(long tableId, int index) {}
+
+    private record Inbox(int sourceStageId, int worker) {}
+
+    void insertRow(TableDefinition table, List<@Nullable Object> row) {
+        int shard = table.distribution() instanceof Distribution.Hashed
+                ? ShardPruner.findShardsOfRows(table, List.of(Batch.fromRows(table.getColumnTypes(), List.of(row))))
+                        .nextSetBit(0)
+                : rowsByShard.size() % table.getShardCount();
+        rowsByShard.put(new Shard(table.id(), shard), row);
+    }
+
+    List<List<@Nullable Object>> executePlan(DistributedPlan plan) {
+        ListMultimap<Inbox, List<@Nullable Object>> inboxes = ArrayListMultimap.create();
+        for (Task task : plan.tasks()) {
+            Stage stage = plan.stages().get(task.stageId());
+            TaskHost host = new TaskHost(task, inboxes);
+            try (TaskExecution execution = new TaskExecution(stage.root(), stage.output(), host)) {
+                execution.runDriver(host, (worker, batch) -> {
+                    int[] receivers = stage.output() instanceof Partitioning.Broadcast
+                            ? plan.stages().get(stage.consumerStageId()).workers()
+                            : new int[] {worker};
+                    for (int receiver : receivers) {
+                        inboxes.putAll(
+                                new Inbox(stage.id(), receiver),
+                                batch.toRows(stage.root().getOutputTypes()));
+                    }
+                });
+            }
+        }
+        return inboxes.get(new Inbox(plan.getRootStage().id(), Partitioning.NO_WORKER));
+    }
+
+    private static boolean containsValue(ValueDomain domain, @Nullable Object value) {
+        return switch (domain) {
+            case ValueDomain.OnlyNull _ -> value == null;
+            case ValueDomain.AnyOf anyOf ->
+                anyOf.members().stream().anyMatch(member -> Values.compareValues(member, value) == 0);
+            case ValueDomain.Range range ->
+                value != null
+                        && (range.lower() == null
+                                || Values.compareValues(value, range.lower()) >= (range.includesLower() ? 0 : 1))
+                        && (range.upper() == null
+                                || Values.compareValues(range.upper(), value) >= (range.includesUpper() ? 0 : 1));
+        };
+    }
+
+    /** Gives one task its inputs, one driver and unlimited memory. */
+    private final class TaskHost implements TaskContext, DriverContext, Quota {
+        private final Task task;
+        private final ListMultimap<Inbox, List<@Nullable Object>> inboxes;
+
+        TaskHost(Task task, ListMultimap<Inbox, List<@Nullable Object>> inboxes) {
+            this.task = task;
+            this.inboxes = inboxes;
+        }
+
+        @Override
+        public BatchSource openSource(PlanNode leaf) {
+            List<List<@Nullable Object>> rows = leaf instanceof ExchangeSource source
+                    ? inboxes.get(new Inbox(source.sourceStageId(), task.worker()))
+                    : scanRows((TableScan) leaf);
+            return BatchSource.fromBatches(
+                    leaf.getOutputTypes(),
+                    rows.isEmpty() ? List.of() : List.of(Batch.fromRows(leaf.getOutputTypes(), rows)));
+        }
+
+        private List<List<@Nullable Object>> scanRows(TableScan scan) {
+            List<List<@Nullable Object>> rows = new ArrayList<>();
+            for (int shard : Iterables.find(task.scans(), assignment -> assignment.scanId() == scan.scanId())
+                    .shards()) {
+                for (List<@Nullable Object> row : rowsByShard.get(new Shard(scan.tableId(), shard))) {
+                    if (scan.domains().stream()
+                            .allMatch(domain -> containsValue(
+                                    domain.domain(), row.get(domain.column().id())))) {
+                        rows.add(Lists.<ScanColumn, @Nullable Object>transform(
+                                scan.columns(), column -> row.get(column.id())));
+                    }
+                }
+            }
+            return rows;
+        }
+
+        @Override
+        public Quota getMemoryQuota() {
+            return this;
+        }
+
+        @Override
+        public Quota getDiskQuota() {
+            return this;
+        }
+
+        @Override
+        public Path getSpillDirectory() {
+            throw new AssertionError("a task with unlimited memory must not spill");
+        }
+
+        @Override
+        public SessionValues getSession() {
+            return SessionValues.DEFAULT;
+        }
+
+        @Override
+        public void awaitLatch(CountDownLatch latch) {
+            assertThat(latch.getCount()).isZero();
+        }
+
+        @Override
+        public boolean tryReserve(long byteCount) {
+            return true;
+        }
+
+        @Override
+        public void reserve(long byteCount) {}
+
+        @Override
+        public void release(long byteCount) {}
+    }
+}
