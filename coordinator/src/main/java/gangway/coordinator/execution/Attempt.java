@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import gangway.columnar.SqlException;
 import gangway.control.catalog.Catalog;
 import gangway.control.ticket.Grant;
-import gangway.expression.SessionValues;
 import gangway.plan.DistributedPlan;
 import gangway.plan.Stage;
 import gangway.rpc.query.InboundStream;
@@ -100,9 +99,10 @@ final class Attempt {
     }
 
     /** Sends the start messages. If this throws, none was sent. */
-    void start(SessionValues session, @Nullable InputBuffer input) {
-        StartMessages startMessages = new StartMessages(plan, catalog);
-        List<StartQuery> messages = startMessages.createMessages(grant, session, services.workers());
+    void start(QuerySpecification specification) {
+        InputBuffer input = specification.findInput();
+        StartMessages startMessages = new StartMessages(specification, plan, catalog);
+        List<StartQuery> messages = startMessages.createMessages(grant, services.workers());
         synchronized (this) {
             messages.forEach(message -> unconfirmedWorkers.add(message.grant().workerIndex()));
             Stage root = plan.getRootStage();

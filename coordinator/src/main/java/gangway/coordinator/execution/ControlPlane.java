@@ -38,13 +38,19 @@ public final class ControlPlane {
     private final RpcEndpoint endpoint;
     private final CoordinatorController controller;
     private final Consumer<CoordinatorEffect> queryEffects;
+    private final Consumer<List<CatalogChange>> onCommitted;
     private final Map<Long, CompletableFuture<Catalog>> pendingRequests = new HashMap<>();
     private final Map<Long, CompletableFuture<ReadResult>> pendingReads = new HashMap<>();
     private final CompletableFuture<Integer> registration = new CompletableFuture<>();
     private volatile Catalog catalog = Catalog.INITIAL;
 
     /** {@code queryEffects} receives the effects that concern queries, in order and under a lock, so it only enqueues. */
-    ControlPlane(NodeConfig config, RpcEndpoint endpoint, Consumer<CoordinatorEffect> queryEffects) {
+    ControlPlane(
+            NodeConfig config,
+            RpcEndpoint endpoint,
+            Consumer<CoordinatorEffect> queryEffects,
+            Consumer<List<CatalogChange>> onCommitted) {
+        this.onCommitted = onCommitted;
         this.endpoint = endpoint;
         this.queryEffects = queryEffects;
         controller = new CoordinatorController(
@@ -72,7 +78,14 @@ public final class ControlPlane {
 
     /** Commits atomically, and completes with a catalog that includes the commit. A failure aborts {@code writeIds}. */
     public CompletableFuture<Catalog> commitTransaction(List<CatalogChange> changes, List<Long> writeIds) {
-        return sendRequest(pendingRequests, requestId -> controller.commitTransaction(requestId, changes, writeIds));
+        List<CatalogChange> committedChanges = List.copyOf(changes);
+        return sendRequest(
+                        pendingRequests,
+                        requestId -> controller.commitTransaction(requestId, committedChanges, writeIds))
+                .thenApply(updated -> {
+                    onCommitted.accept(committedChanges);
+                    return updated;
+                });
     }
 
     /** Rolls back writes. Their tickets end with {@code error}. */

@@ -1,10 +1,13 @@
 package gangway.coordinator.execution;
 
+import static java.util.Objects.requireNonNull;
+
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.Team;
 import gangway.control.catalog.TeamSettings;
 import gangway.plan.DistributedPlan;
 import gangway.plan.ResourceVector;
+import gangway.plan.node.PlanNode;
 import gangway.planner.ExecutionTarget;
 import java.util.Arrays;
 import java.util.Set;
@@ -38,6 +41,13 @@ final class PlanSelector {
         return plan != null && plan.isValid(catalog) && !usesUnavailableWorker(plan.vector(), catalog)
                 ? plan
                 : createPlan(catalog);
+    }
+
+    long getDeletedTableId() {
+        PlanNode.TableWrite write = requireNonNull(plan).findWrite();
+        return write == null || write.operation() == PlanNode.TableWrite.Operation.INSERT
+                ? 0
+                : write.table().id();
     }
 
     boolean usesUnavailableWorker(ResourceVector vector, Catalog catalog) {

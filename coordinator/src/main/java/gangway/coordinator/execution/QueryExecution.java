@@ -90,6 +90,11 @@ final class QueryExecution implements Attempt.Listener {
                         .vector();
     }
 
+    /** Returns the table from which the planned statement deletes rows, or 0. */
+    long getDeletedTableId() {
+        return plans == null ? 0 : plans.getDeletedTableId();
+    }
+
     void startTimeout() {
         if (specification.timeoutMillis() > 0) {
             enqueueEvent(() -> timeout = scheduleEvent(specification.timeoutMillis(), () -> cancelQuery(TIMED_OUT)));
@@ -143,7 +148,7 @@ final class QueryExecution implements Attempt.Listener {
                     catalog,
                     new ResultSpool(services.spoolSpace(), specification.retainsResult()),
                     this);
-            next.start(specification.session(), specification.findInput());
+            next.start(specification);
             attempt = next;
         } catch (SqlException exception) {
             // A shard without a readable replica may get one before the managers' planning deadline.
@@ -217,7 +222,7 @@ final class QueryExecution implements Attempt.Listener {
         WriteResult write = null;
         if (failure == null && writeNode != null) {
             write = WriteResult.fromReports(
-                    writeNode.table(), grant.grantIndex(), ended.getCatalog(), result.reports());
+                    specification, writeNode.table(), grant.grantIndex(), ended.getCatalog(), result.reports());
             failure = findConflict(write);
         }
         if (failure != null) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.util.concurrent.MoreExecutors;
 import gangway.columnar.SqlError;
 import gangway.control.catalog.Catalog;
+import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.Worker;
 import gangway.control.coordinator.CoordinatorEffect;
 import gangway.control.protocol.CoordinatorMessage;
@@ -43,6 +44,7 @@ public final class QueryService implements AutoCloseable {
     }
 
     private final ExecutionServices services;
+    private final Compactor compactor;
     private final Map<Long, Mailbox> mailboxesByQueryId = new ConcurrentHashMap<>();
     private final Map<Long, Attempt> attempts = new ConcurrentHashMap<>();
     private final NodeTimer timer = new NodeTimer("coordinator-timer");
@@ -52,7 +54,8 @@ public final class QueryService implements AutoCloseable {
     public QueryService(NodeConfig config, RpcEndpoint endpoint) throws IOException {
         SpoolSpace spoolSpace = SpoolSpace.create(
                 config.dataDirectory().resolve("spool"), Runtime.getRuntime().maxMemory() / 4);
-        ControlPlane controlPlane = new ControlPlane(config, endpoint, this::routeEffect);
+        ControlPlane controlPlane = new ControlPlane(config, endpoint, this::routeEffect, this::onCommitted);
+        compactor = new Compactor(controlPlane, this::submitQuery);
         RetainedResults retainedResults = new RetainedResults(endpoint, spoolSpace);
         WorkerDirectory workers = new WorkerDirectory(endpoint, controlPlane::getCatalog);
         services = new ExecutionServices(endpoint, controlPlane, workers, retainedResults, spoolSpace, timer, attempts);
@@ -81,6 +84,7 @@ public final class QueryService implements AutoCloseable {
      */
     public void start(Function<QueryRequest, QuerySpecification> analyzer) {
         detachedAnalyzer = analyzer;
+        timer.schedulePeriodic(Compactor.CHECK_INTERVAL, compactor::startPass);
         timer.schedulePeriodic(Duration.ofMillis(Timeouts.TICK_INTERVAL_MILLIS), services.controlPlane()::onTick);
         timer.schedulePeriodic(SilenceDetector.TICK_INTERVAL, () -> {
             attempts.values().forEach(Attempt::onTick);
@@ -99,8 +103,9 @@ public final class QueryService implements AutoCloseable {
         Mailbox mailbox = new Mailbox();
         QueryExecution execution = createExecution(queryId, specification, mailbox);
         ResourceVector vector = execution.planVector();
+        QueryRequest request = specification.request().withDeletedTableId(execution.getDeletedTableId());
         mailboxesByQueryId.put(queryId, mailbox);
-        services.controlPlane().runStep(controller -> controller.submitQuery(queryId, specification.request(), vector));
+        services.controlPlane().runStep(controller -> controller.submitQuery(queryId, request, vector));
         execution.startTimeout();
         return execution.getHandle();
     }
@@ -135,6 +140,11 @@ public final class QueryService implements AutoCloseable {
     @Override
     public void close() {
         timer.close();
+        compactor.close();
+    }
+
+    private void onCommitted(List<CatalogChange> changes) {
+        compactor.onCommitted(changes);
     }
 
     private QueryExecution createExecution(long queryId, QuerySpecification specification, Mailbox mailbox) {

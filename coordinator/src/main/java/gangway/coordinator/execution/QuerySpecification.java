@@ -1,8 +1,11 @@
 package gangway.coordinator.execution;
 
+import com.google.common.primitives.Longs;
 import gangway.columnar.Batch;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.CompactionPolicy;
+import gangway.control.catalog.Shard;
 import gangway.control.ticket.QueryRequest;
 import gangway.expression.SessionValues;
 import gangway.plan.DistributedPlan;
@@ -58,6 +61,15 @@ public record QuerySpecification(
     /** Returns whether other connections and coordinators can ask for the result. */
     boolean retainsResult() {
         return request.isDetached() || request.requestId() != null;
+    }
+
+    boolean isCompaction() {
+        return work instanceof DistributedWork distributed && distributed.planner() instanceof CompactionPlanner;
+    }
+
+    /** Returns the writes of {@code shard} that the statement reads. */
+    long[] selectWriteIds(Shard shard) {
+        return isCompaction() ? Longs.toArray(CompactionPolicy.selectWrites(shard)) : shard.getWriteIds();
     }
 
     @Nullable

@@ -9,7 +9,6 @@ import gangway.control.catalog.Shard;
 import gangway.control.catalog.Table;
 import gangway.control.ticket.Grant;
 import gangway.control.ticket.WorkerGrant;
-import gangway.expression.SessionValues;
 import gangway.plan.DistributedPlan;
 import gangway.plan.ScanAssignment;
 import gangway.plan.Stage;
@@ -38,12 +37,14 @@ final class StartMessages {
     /** The initial credit of the stream of client input. */
     static final long INPUT_WINDOW_BYTES = 4 << 20;
 
+    private final QuerySpecification specification;
     private final DistributedPlan plan;
     private final Catalog catalog;
     private final List<List<TaskAssignment.Exchange>> inputsByStage = new ArrayList<>();
     private final List<TaskAssignment.Exchange> outputsByStage = new ArrayList<>();
 
-    StartMessages(DistributedPlan plan, Catalog catalog) {
+    StartMessages(QuerySpecification specification, DistributedPlan plan, Catalog catalog) {
+        this.specification = specification;
         this.plan = plan;
         this.catalog = catalog;
         plan.stages().forEach(_ -> inputsByStage.add(new ArrayList<>()));
@@ -74,12 +75,12 @@ final class StartMessages {
     }
 
     /** Returns a message for each worker of {@code grant} that has a task. */
-    List<StartQuery> createMessages(Grant grant, SessionValues session, WorkerDirectory workers) {
+    List<StartQuery> createMessages(Grant grant, WorkerDirectory workers) {
         Map<Integer, List<TaskAssignment>> tasksByWorker = new HashMap<>();
         for (Task task : plan.tasks()) {
             tasksByWorker.computeIfAbsent(task.worker(), _ -> new ArrayList<>()).add(bindTask(task));
         }
-        byte[] encodedPlan = SharedPlan.CODEC.encode(new SharedPlan(plan.stages(), session));
+        byte[] encodedPlan = SharedPlan.CODEC.encode(new SharedPlan(plan.stages(), specification.session()));
         List<StartQuery> messages = new ArrayList<>(tasksByWorker.size());
         for (WorkerGrant workerGrant : grant.splitByWorker()) {
             List<TaskAssignment> tasks = tasksByWorker.get(workerGrant.workerIndex());
@@ -112,7 +113,7 @@ final class StartMessages {
             Table table = catalog.getTable(scan.tableId());
             List<long[]> writeIds = new ArrayList<>(scan.shards().length);
             for (int shard : scan.shards()) {
-                writeIds.add(table.shards().get(shard).getWriteIds());
+                writeIds.add(specification.selectWriteIds(table.shards().get(shard)));
             }
             scans.add(new TaskAssignment.ShardScan(scan.scanId(), scan.shards(), writeIds));
         }
@@ -126,7 +127,8 @@ final class StartMessages {
                 scans,
                 stage.root() instanceof PlanNode.TableWrite write
                         ? findOtherReplicas(write.table().id(), task.worker())
-                        : Map.of());
+                        : Map.of(),
+                specification.isCompaction());
     }
 
     /** Includes replicas that are not in sync, so that they do not fall further behind while they are repaired. */

@@ -24,7 +24,12 @@ import java.util.TreeMap;
 public record WriteResult(long rowCount, List<CatalogChange> changes, List<Long> writeIds) {
 
     /** Merges the reports of the table writers of an attempt that read {@code catalog}. */
-    static WriteResult fromReports(TableDefinition table, long writeId, Catalog catalog, List<QueryReport> reports) {
+    static WriteResult fromReports(
+            QuerySpecification specification,
+            TableDefinition table,
+            long writeId,
+            Catalog catalog,
+            List<QueryReport> reports) {
         List<ShardWrite> shards = new ArrayList<>();
         Map<Integer, ColumnStatistics> statistics = new TreeMap<>();
         for (TaskReport task : Iterables.concat(Lists.transform(reports, QueryReport::tasks))) {
@@ -34,10 +39,10 @@ public record WriteResult(long rowCount, List<CatalogChange> changes, List<Long>
             }
             write.statistics().forEach((columnId, added) -> statistics.merge(columnId, added, ColumnStatistics::merge));
             for (TaskReport.ShardFile file : write.files()) {
-                List<Long> readWriteIds = file.deletedRowCount() == 0
+                List<Long> readWriteIds = file.deletedRowCount() == 0 && !specification.isCompaction()
                         ? List.of()
-                        : List.copyOf(Longs.asList(
-                                catalog.getShard(table.id(), file.shard()).getWriteIds()));
+                        : List.copyOf(
+                                Longs.asList(specification.selectWriteIds(catalog.getShard(table.id(), file.shard()))));
                 shards.add(new ShardWrite(
                         file.shard(),
                         file.rowCount(),
@@ -50,8 +55,8 @@ public record WriteResult(long rowCount, List<CatalogChange> changes, List<Long>
         long rowCount = Math.max(
                 shards.stream().mapToLong(ShardWrite::rowCount).sum(),
                 shards.stream().mapToLong(ShardWrite::deletedRowCount).sum());
-        CatalogChange change =
-                new CatalogChange.AppendWrite(table.id(), table.schemaVersion(), writeId, false, shards, statistics);
+        CatalogChange change = new CatalogChange.AppendWrite(
+                table.id(), table.schemaVersion(), writeId, specification.isCompaction(), shards, statistics);
         return new WriteResult(rowCount, shards.isEmpty() ? List.of() : List.of(change), List.of(writeId));
     }
 }

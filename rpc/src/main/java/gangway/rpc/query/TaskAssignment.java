@@ -7,6 +7,7 @@ import java.util.Map;
  * One stage on one worker, bound to the catalog version of the grant.
  *
  * @param replicasByShard for a write, the other live replicas of each shard that this task may write; otherwise empty
+ * @param isCompaction whether the written files replace the scanned ones, so that one is needed even for no rows
  */
 public record TaskAssignment(
         int stageId,
@@ -15,7 +16,8 @@ public record TaskAssignment(
         List<Exchange> inputs,
         Exchange output,
         List<ShardScan> scans,
-        Map<Integer, int[]> replicasByShard) {
+        Map<Integer, int[]> replicasByShard,
+        boolean isCompaction) {
 
     /**
      * The task's streams in one exchange.

@@ -15,6 +15,7 @@ import gangway.columnar.Vector;
 import gangway.engine.context.BatchSink;
 import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.node.PlanNode;
+import gangway.rpc.query.TaskAssignment;
 import gangway.rpc.query.TaskReport;
 import gangway.storage.SegmentEncoder;
 import gangway.storage.SegmentId;
@@ -63,6 +64,15 @@ final class TableWriter implements BatchSink, AutoCloseable {
         shardRows =
                 new BatchBuilder(columns.stream().map(ColumnDefinition::type).toList());
         rowOffsetsByShard = new int[node.table().getShardCount() + 1];
+    }
+
+    /** Creates a segment for each shard of which {@code scan} reads a write, even if no row follows. */
+    void openScannedShards(TaskAssignment.ShardScan scan) {
+        for (int index = 0; index < scan.shards().length; index++) {
+            if (scan.writeIds().get(index).length > 0) {
+                getWriter(scan.shards()[index]);
+            }
+        }
     }
 
     @Override

@@ -57,6 +57,9 @@ public final class TaskRunner implements TaskContext {
             }
             if (stage.root() instanceof PlanNode.TableWrite node) {
                 try (TableWriter writer = new TableWriter(node, query, services)) {
+                    if (assignment.isCompaction()) {
+                        assignment.scans().forEach(writer::openScannedShards);
+                    }
                     execution.runDriver(driver, writer);
                     write = writer.finishWrite(driver, assignment.replicasByShard());
                 }

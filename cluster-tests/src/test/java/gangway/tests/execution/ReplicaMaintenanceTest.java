@@ -1,0 +1,104 @@
+package gangway.tests.execution;
+
+import static gangway.tests.fixture.TestCluster.waitUntilAsserted;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gangway.tests.fixture.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ReplicaMaintenanceTest {
+    private ExecutionCluster cluster;
+    private TestCluster nodes;
+
+    @BeforeEach
+    void startCluster() throws Exception {
+        cluster = ExecutionCluster.start();
+        nodes = cluster.nodes();
+    }
+
+    @AfterEach
+    void stopCluster() throws IOException {
+        cluster.close();
+    }
+
+    @Test
+    void restoresWipedAndCorruptReplicasWhileAnswering() throws Exception {
+        cluster.waitUntilRepaired();
+        Map<Path, byte[]> expectedFiles = new HashMap<>();
+        for (String worker : List.of("worker-1", "worker-2")) {
+            nodes.killNode(worker);
+            for (Path file : cluster.listSegmentFiles(worker)) {
+                byte[] bytes = Files.readAllBytes(file);
+                expectedFiles.put(file, bytes.clone());
+                Arrays.fill(bytes, bytes.length / 100, bytes.length / 2, (byte) 0x55);
+                Files.write(file, bytes);
+            }
+        }
+        nodes.deleteNodeData("worker-1");
+        nodes.startNode("worker-1");
+        nodes.startNode("worker-2");
+
+        for (int index = 0; index < 20; index++) {
+            assertThat(nodes.queryRows("SELECT sum(id), sum(lane_id), max(note) FROM shipments"))
+                    .containsExactly("80000200000|19999800000|shipment 99999");
+        }
+        assertThat(expectedFiles).isNotEmpty();
+        waitUntilAsserted(
+                () -> expectedFiles.forEach((file, bytes) -> assertThat(file).hasBinaryContent(bytes)));
+        cluster.waitUntilRepaired();
+    }
+
+    @Test
+    void movesReplicasToNewWorkerAndOffDrainedWorker() throws Exception {
+        nodes.executeSql("CREATE TABLE lanes (id int) DISTRIBUTED REPLICATED", "INSERT INTO lanes VALUES (1), (2)");
+        nodes.runClusterCommand("start", "--workers", 5);
+        nodes.executeSql("ALTER NODE \"worker-0\" DRAIN");
+
+        // A drained worker keeps the one file of the replicated table until it is dropped.
+        while (cluster.listSegmentFiles("worker-0").size() > 1) {
+            assertThat(nodes.queryRows("SELECT count(*) FROM shipments JOIN lanes ON lanes.id = lane_id"))
+                    .containsExactly("8");
+        }
+        assertThat(nodes.queryRows("SELECT table_name LIKE '%lanes' FROM gangway.shards WHERE worker = 'worker-0'"))
+                .containsExactly("t");
+        cluster.waitForRows(
+                "SELECT count(DISTINCT table_name) FROM gangway.shards WHERE worker = 'worker-4' AND state = 'in_sync'",
+                "2");
+        assertThat(nodes.queryRows(ExecutionCluster.CHECKSUM_SQL)).containsExactly(ExecutionCluster.EXPECTED_CHECKSUM);
+    }
+
+    @Test
+    void compactsSmallWritesAndDeletesObsoleteFiles() throws Exception {
+        int initialFileCount = cluster.listSegmentFiles("worker-0").size();
+        nodes.executeSql("CREATE TEAM gangway_compaction", "ALTER TEAM gangway_compaction PAUSE");
+        for (String table : List.of("updated", "emptied")) {
+            nodes.executeSql("CREATE TABLE " + table + " (id int, amount int) DISTRIBUTED REPLICATED");
+            for (int id = 1; id <= 20; id++) {
+                nodes.executeSql("INSERT INTO %s VALUES (%s, 1)".formatted(table, id));
+            }
+        }
+        nodes.executeSql(
+                "UPDATE updated SET amount = 100 WHERE id <= 10",
+                "DELETE FROM updated WHERE id % 2 = 0",
+                "DELETE FROM emptied");
+        nodes.executeSql("ALTER TEAM gangway_compaction RESUME");
+
+        while (cluster.listSegmentFiles("worker-0").size() > initialFileCount + 2) {
+            assertThat(nodes.queryRows("SELECT sum(id), sum(amount), (SELECT count(*) FROM emptied) FROM updated"))
+                    .containsExactly("100|505|0");
+        }
+        nodes.executeSql("DROP TABLE updated", "DROP TABLE emptied");
+        waitUntilAsserted(() -> assertThat(cluster.listSegmentFiles("worker-0")).hasSize(initialFileCount));
+    }
+}

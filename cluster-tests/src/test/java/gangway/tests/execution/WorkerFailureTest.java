@@ -1,0 +1,123 @@
+package gangway.tests.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import gangway.tests.fixture.TestCluster;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class WorkerFailureTest {
+    private static ExecutionCluster cluster;
+    private static TestCluster nodes;
+
+    @BeforeAll
+    static void startCluster() throws Exception {
+        cluster = ExecutionCluster.start();
+        nodes = cluster.nodes();
+    }
+
+    @AfterAll
+    static void stopCluster() throws IOException {
+        cluster.close();
+    }
+
+    @AfterEach
+    void checkThatNothingRemains() {
+        cluster.waitUntilRepaired();
+        cluster.waitUntilIdle();
+    }
+
+    @ParameterizedTest(name = "firstSlowId={0}")
+    @ValueSource(ints = {1, 200_000, 399_961})
+    void returnsFullAnswerWhenWorkerIsKilledInScan(int firstSlowId) throws Exception {
+        String team = "killed_at_" + firstSlowId;
+        Future<List<String>> query = cluster.startQuery(0, team, createSlowChecksumSql(firstSlowId));
+        String worker = cluster.waitForBusyWorker(team);
+        nodes.killNode(worker);
+        try {
+            assertThat(query.get()).containsExactly(ExecutionCluster.EXPECTED_CHECKSUM);
+            assertThatQueryWasRetried(team);
+            assertThat(cluster.startQuery(1, "admin", ExecutionCluster.CHECKSUM_SQL)
+                            .get())
+                    .containsExactly(ExecutionCluster.EXPECTED_CHECKSUM);
+        } finally {
+            nodes.startNode(worker);
+        }
+    }
+
+    @Test
+    void returnsFullAnswerWhileWorkerIsPaused() throws Exception {
+        Future<List<String>> query = cluster.startQuery(0, "paused", createSlowChecksumSql(1));
+        String worker = cluster.waitForBusyWorker("paused");
+        nodes.pauseNode(worker);
+        try {
+            assertThat(query.get()).containsExactly(ExecutionCluster.EXPECTED_CHECKSUM);
+            assertThatQueryWasRetried("paused");
+        } finally {
+            nodes.resumeNode(worker);
+        }
+    }
+
+    @Test
+    void reportsErrorWhenWorkerIsKilledAfterFirstRow() throws Exception {
+        try (Connection connection = nodes.openConnection(0, "streaming");
+                Statement statement = connection.createStatement()) {
+            connection.setAutoCommit(false);
+            statement.setFetchSize(100);
+            ResultSet rows = statement.executeQuery(
+                    "SELECT repeat(note, 4), CASE WHEN id > 399900 THEN pg_sleep(3600)::text END FROM shipments");
+            assertThat(rows.next()).isTrue();
+            String worker = cluster.waitForBusyWorker("streaming");
+            nodes.killNode(worker);
+            nodes.startNode(worker);
+
+            assertThatThrownBy(() -> {
+                        while (rows.next()) {
+                            assertThat(rows.getString(1)).startsWith("shipment");
+                        }
+                    })
+                    .isInstanceOfSatisfying(
+                            SQLException.class,
+                            exception -> assertThat(exception.getSQLState()).isEqualTo("40001"));
+        }
+    }
+
+    @Test
+    void commitsWriteWhileReplicaIsPaused() throws Exception {
+        nodes.executeSql("CREATE TABLE payments (id int) WITH (shards = 8) DISTRIBUTED BY (id)");
+        nodes.pauseNode("worker-1");
+        try {
+            nodes.executeSql("INSERT INTO payments SELECT generate_series(1, 100)");
+        } finally {
+            nodes.resumeNode("worker-1");
+        }
+
+        assertThat(nodes.queryRows("SELECT count(*), sum(id) FROM payments")).containsExactly("100|5050");
+    }
+
+    /** Returns a checksum query whose scans sleep for about 2 s per worker when they reach {@code firstSlowId}. */
+    private static String createSlowChecksumSql(int firstSlowId) {
+        return ExecutionCluster.CHECKSUM_SQL
+                + " WHERE CASE WHEN id BETWEEN %s AND %s THEN pg_sleep(0.2)::text ELSE '' END = ''"
+                        .formatted(firstSlowId, firstSlowId + 39);
+    }
+
+    private static void assertThatQueryWasRetried(String team) throws SQLException {
+        assertThat(nodes.queryRows("SELECT attempt > 1 FROM gangway.tickets WHERE team = '" + team + "'"))
+                .containsExactly("t");
+    }
+}

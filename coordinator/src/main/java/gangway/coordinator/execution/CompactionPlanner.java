@@ -1,0 +1,80 @@
+package gangway.coordinator.execution;
+
+import com.google.common.primitives.Ints;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.control.catalog.Catalog;
+import gangway.control.catalog.CompactionPolicy;
+import gangway.control.catalog.Shard;
+import gangway.control.catalog.Table;
+import gangway.plan.DistributedPlan;
+import gangway.plan.Partitioning;
+import gangway.plan.ResourceVector;
+import gangway.plan.ScanAssignment;
+import gangway.plan.Stage;
+import gangway.plan.Task;
+import gangway.plan.catalog.ColumnDefinition;
+import gangway.plan.catalog.TableDefinition;
+import gangway.plan.node.PlanNode;
+import gangway.plan.node.ScanColumn;
+import gangway.planner.ExecutionTarget;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Plans a compaction: for each shard that needs one, a replica scans the selected writes and writes them as one. */
+record CompactionPlanner(long tableId) implements Function<ExecutionTarget, DistributedPlan> {
+    @Override
+    public DistributedPlan apply(ExecutionTarget target) {
+        Catalog catalog = (Catalog) target.layout();
+        Map<Integer, List<Integer>> shardsByWorker = new TreeMap<>();
+        for (int shard : findShards(catalog)) {
+            Arrays.stream(catalog.getReadableReplicas(tableId, shard))
+                    .boxed()
+                    .filter(worker -> !target.avoidedWorkers().contains(worker))
+                    .min(Comparator.comparingInt(worker ->
+                            shardsByWorker.getOrDefault(worker, List.of()).size()))
+                    .ifPresent(worker -> shardsByWorker
+                            .computeIfAbsent(worker, _ -> new ArrayList<>())
+                            .add(shard));
+        }
+        if (shardsByWorker.isEmpty()) {
+            throw new SqlException(
+                    SqlState.QUERY_CANCELED, "no readable shard of table %s needs compaction".formatted(tableId));
+        }
+
+        TableDefinition table = catalog.getTable(tableId).definition();
+        List<ScanColumn> columns = Stream.concat(
+                        table.columns().stream(), Stream.of(ColumnDefinition.ROW_ID.getFirst()))
+                .map(ScanColumn::of)
+                .toList();
+        PlanNode root = new PlanNode.TableWrite(
+                new PlanNode.TableScan(0, tableId, columns, List.of()), table, PlanNode.TableWrite.Operation.INSERT);
+        int[] workers = Ints.toArray(shardsByWorker.keySet());
+        int[] threadsByWorker = new int[Ints.max(workers) + 1];
+        List<Task> tasks = new ArrayList<>();
+        shardsByWorker.forEach((worker, shards) -> {
+            threadsByWorker[worker] = 1;
+            tasks.add(new Task(0, worker, 1, List.of(new ScanAssignment(0, tableId, Ints.toArray(shards)))));
+        });
+        Stage stage = new Stage(0, 0, root, new Partitioning.Result(), Stage.COORDINATOR, workers);
+        return new DistributedPlan(
+                List.of(stage), tasks, ResourceVector.of(threadsByWorker), List.of(table), List.of());
+    }
+
+    /** Returns the shards that need compaction; none if the table was dropped. */
+    int[] findShards(Catalog catalog) {
+        Table table = catalog.tables().get(tableId);
+        List<Shard> shards = table == null ? List.of() : table.shards();
+        return IntStream.range(0, shards.size())
+                .filter(shard ->
+                        !CompactionPolicy.selectWrites(shards.get(shard)).isEmpty())
+                .toArray();
+    }
+}

@@ -1,0 +1,89 @@
+package gangway.coordinator.execution;
+
+import com.google.common.collect.Iterables;
+import gangway.columnar.SqlException;
+import gangway.control.catalog.Catalog;
+import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.TeamOptions;
+import gangway.control.ticket.QueryRequest;
+import gangway.expression.SessionValues;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Merges the small segments of the tables to which this coordinator has committed writes. Thread-safe.
+ *
+ * <p>A compaction is an ordinary write under a ticket of its own team, so operators can limit, weight or pause it.
+ */
+final class Compactor implements AutoCloseable {
+    static final Duration CHECK_INTERVAL = Duration.ofSeconds(2);
+
+    private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
+    private static final String TEAM = "gangway_compaction";
+    private static final TeamOptions TEAM_OPTIONS = new TeamOptions(1, null, null, null, null);
+
+    private final ControlPlane controlPlane;
+    private final Function<QuerySpecification, QueryHandle> submitQuery;
+    private final Set<Long> writtenTableIds = ConcurrentHashMap.newKeySet();
+    private @Nullable Thread thread;
+
+    Compactor(ControlPlane controlPlane, Function<QuerySpecification, QueryHandle> submitQuery) {
+        this.controlPlane = controlPlane;
+        this.submitQuery = submitQuery;
+    }
+
+    void onCommitted(List<CatalogChange> changes) {
+        Iterables.filter(changes, CatalogChange.AppendWrite.class)
+                .forEach(write -> writtenTableIds.add(write.tableId()));
+    }
+
+    /** Starts a pass over the written tables, unless one is running. */
+    synchronized void startPass() {
+        if (!writtenTableIds.isEmpty() && (thread == null || !thread.isAlive())) {
+            thread =
+                    Thread.startVirtualThread(() -> List.copyOf(writtenTableIds).forEach(this::compactTable));
+        }
+    }
+
+    @Override
+    public synchronized void close() {
+        if (thread != null) {
+            thread.interrupt();
+        }
+    }
+
+    private void compactTable(long tableId) {
+        writtenTableIds.remove(tableId);
+        Catalog catalog = controlPlane.getCatalog();
+        CompactionPlanner planner = new CompactionPlanner(tableId);
+        if (planner.findShards(catalog).length == 0) {
+            return;
+        }
+        String description =
+                "-- compaction of " + catalog.getTable(tableId).definition().name();
+        QueryRequest request =
+                new QueryRequest(TEAM, TEAM, "", 0, null, description, List.of(), List.of(), Map.of(), true, false);
+        QuerySpecification.Work work = new QuerySpecification.DistributedWork(planner, 1, null);
+        try {
+            if (!catalog.teams().containsKey(TEAM)) {
+                Blocking.awaitFuture(controlPlane.commitTransaction(
+                        List.of(new CatalogChange.CreateTeam(TEAM, TEAM_OPTIONS, true)), List.of()));
+            }
+            try (QueryHandle handle = submitQuery.apply(
+                    new QuerySpecification(request, SessionValues.DEFAULT, List.of(), List.of(), 0, work))) {
+                WriteResult write = handle.awaitWrite(_ -> {});
+                Blocking.awaitFuture(controlPlane.commitTransaction(write.changes(), write.writeIds()));
+            }
+        } catch (SqlException exception) {
+            LOG.info("The compaction of table {} will be repeated: {}", tableId, exception.getMessage());
+            writtenTableIds.add(tableId);
+        }
+    }
+}
