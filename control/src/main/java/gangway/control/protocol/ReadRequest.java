@@ -5,6 +5,9 @@ public sealed interface ReadRequest {
     /** Returns {@link ReadResult.Tickets} with at most one element. */
     record GetTicket(long ticketId) implements ReadRequest {}
 
+    /** Returns {@link ReadResult.Tickets} with at most one element. */
+    record GetTicketOfRequest(String userName, String requestId) implements ReadRequest {}
+
     /** Returns all queued and running {@link ReadResult.Tickets}, and the cursor of the tickets finished by then. */
     record ListUnfinishedTickets() implements ReadRequest {}
 

@@ -147,10 +147,9 @@ public final class ClusterStateMachine {
 
     public ReadResult readState(ReadRequest request) {
         return switch (request) {
-            case ReadRequest.GetTicket(long ticketId) -> {
-                Ticket ticket = tickets.findStatus(ticketId, catalog);
-                yield new ReadResult.Tickets(ticket == null ? List.of() : List.of(ticket), 0);
-            }
+            case ReadRequest.GetTicket(long ticketId) -> readTicket(ticketId);
+            case ReadRequest.GetTicketOfRequest(String userName, String requestId) ->
+                readTicket(tickets.findTicketId(userName, requestId));
             case ReadRequest.ListUnfinishedTickets() -> tickets.listUnfinished(catalog);
             case ReadRequest.ListFinishedTickets(long cursor) -> tickets.listFinished(cursor);
             case ReadRequest.ListReservations() ->
@@ -188,6 +187,11 @@ public final class ClusterStateMachine {
                 scheduler.createSnapshot(),
                 tickets.createSnapshot(),
                 List.copyOf(deferredReplies));
+    }
+
+    private ReadResult readTicket(@Nullable Long ticketId) {
+        Ticket ticket = ticketId == null ? null : tickets.findStatus(ticketId, catalog);
+        return new ReadResult.Tickets(ticket == null ? List.of() : List.of(ticket), 0);
     }
 
     private void applyRecord(LogRecord logRecord) {

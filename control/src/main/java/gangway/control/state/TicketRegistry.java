@@ -256,6 +256,11 @@ public final class TicketRegistry {
         ticketsOfCurrentEntry.clear();
     }
 
+    @Nullable
+    Long findTicketId(String userName, String requestId) {
+        return history.findTicketId(userName, requestId);
+    }
+
     boolean hasTickets(String teamName) {
         return !listTickets(ticket -> ticket.request.team().equals(teamName)).isEmpty();
     }

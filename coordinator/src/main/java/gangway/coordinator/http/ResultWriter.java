@@ -1,6 +1,8 @@
 package gangway.coordinator.http;
 
 import gangway.columnar.Batch;
+import gangway.columnar.DataType;
+import gangway.columnar.TypeKind;
 import gangway.columnar.Values;
 import gangway.coordinator.execution.TicketResult;
 import gangway.expression.SessionValues;
@@ -14,11 +16,15 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
 /** Streams a retained result. Values have their PostgreSQL text form, in time zone UTC. */
 final class ResultWriter {
+    private static final Set<TypeKind> NUMBER_KINDS = Set.of(
+            TypeKind.SMALLINT, TypeKind.INTEGER, TypeKind.BIGINT, TypeKind.REAL, TypeKind.DOUBLE, TypeKind.NUMERIC);
+
     private ResultWriter() {}
 
     static void writeJson(TicketResult result, OutputStream body) {
@@ -40,9 +46,11 @@ final class ResultWriter {
             for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
                 json.writeStartArray();
                 for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
+                    DataType type = columns.get(columnIndex).type();
                     writeValue(
                             json,
-                            Values.getValue(columns.get(columnIndex).type(), batch.getColumn(columnIndex), rowIndex),
+                            type,
+                            Values.getValue(type, batch.getColumn(columnIndex), rowIndex),
                             codecs.get(columnIndex));
                 }
                 json.writeEndArray();
@@ -73,12 +81,12 @@ final class ResultWriter {
         }
     }
 
-    private static void writeValue(JsonGenerator json, @Nullable Object value, TextCodec codec) {
+    private static void writeValue(JsonGenerator json, DataType type, @Nullable Object value, TextCodec codec) {
         switch (value) {
             case null -> json.writeNull();
             case Boolean truthValue -> json.writeBoolean(truthValue);
             case Double number when !Double.isFinite(number) -> json.writeString(codec.formatValue(number));
-            case Number number -> json.writeNumber(codec.formatValue(number));
+            case Number number when NUMBER_KINDS.contains(type.kind()) -> json.writeNumber(codec.formatValue(number));
             default -> json.writeString(codec.formatValue(value));
         }
     }

@@ -9,6 +9,7 @@ import static java.net.HttpURLConnection.HTTP_OK;
 import com.sun.net.httpserver.HttpExchange;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlError;
+import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.ticket.QueryRequest;
 import gangway.control.ticket.Ticket;
@@ -43,9 +44,20 @@ final class TicketResource {
 
     void submitQuery(HttpExchange exchange, Identity identity) throws IOException {
         QueryRequest request = SubmissionParser.parseSubmission(exchange.getRequestBody(), identity);
-        long ticketId = ClusterReader.awaitReply(queries.submitDetached(request));
-        exchange.getResponseHeaders().set("Location", "/v1/queries/" + ticketId);
-        JsonResponses.sendObject(exchange, HTTP_ACCEPTED, formatTicket(requireTicket(ticketId, identity)));
+        Ticket ticket;
+        try {
+            ticket = requireTicket(ClusterReader.awaitReply(queries.submitDetached(request)), identity);
+        } catch (SqlException exception) {
+            // A repeated statement may no longer be valid, such as a CREATE TABLE AS whose first run has succeeded.
+            ticket = request.requestId() == null || exception.getState() == SqlState.CANNOT_CONNECT_NOW
+                    ? null
+                    : reader.findTicketOfRequest(request.requestId(), identity);
+            if (ticket == null) {
+                throw exception;
+            }
+        }
+        exchange.getResponseHeaders().set("Location", "/v1/queries/" + ticket.ticketId());
+        JsonResponses.sendObject(exchange, HTTP_ACCEPTED, formatTicket(ticket));
     }
 
     void sendTicket(HttpExchange exchange, Identity identity, long ticketId) throws IOException {

@@ -49,6 +49,14 @@ public final class ClusterReader {
         return Iterables.getFirst(filterVisible(readTickets(new ReadRequest.GetTicket(ticketId)), identity), null);
     }
 
+    /** Returns the user's ticket with {@code requestId}, or null. */
+    public @Nullable Ticket findTicketOfRequest(String requestId, Identity identity) {
+        return Iterables.getFirst(
+                filterVisible(
+                        readTickets(new ReadRequest.GetTicketOfRequest(identity.userName(), requestId)), identity),
+                null);
+    }
+
     /** Returns the queued and running tickets, in ticket order. */
     public List<Ticket> listUnfinishedTickets(Identity identity) {
         return filterVisible(readTickets(new ReadRequest.ListUnfinishedTickets()), identity);
