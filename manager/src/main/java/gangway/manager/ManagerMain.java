@@ -8,7 +8,7 @@ import picocli.CommandLine.Command;
 /** {@code gangway manager}. */
 @Command(description = "Runs a manager, which stores tickets, reservations and the catalog.")
 public final class ManagerMain extends NodeCommand {
-    private static final int DEFAULT_PORT = 5436;
+    private static final int DEFAULT_PORT = 5435;
 
     private ManagerMain() {
         super("manager", DEFAULT_PORT);

@@ -72,7 +72,7 @@ final class MicroRaftDriver {
                 .setRestoredState(model.toRestoredState(state))
                 .setConfig(MicroRaftScheduler.configureTimeouts()
                         .setCommitCountToTakeSnapshot(snapshotInterval)
-                        .setMaxPendingLogEntryCount(state.entries().size() + 1)
+                        .setMaxPendingLogEntryCount(state.entries().size() + snapshotInterval)
                         .setTransferSnapshotsFromFollowersEnabled(false)
                         .build())
                 .setExecutor(scheduler)

@@ -40,6 +40,19 @@ final class RaftReplicaTest {
     }
 
     @Test
+    void staleFollowerOfIdleLeaderCatchesUp() {
+        startGroup(3);
+        StoredState staleState = followers.getFirst().disk.getDurableState();
+        group.runFor(1000);
+        group.isIdle = true;
+        group.runFor(1000);
+
+        followers.getFirst().restartFrom(staleState);
+        group.runFor(10_000);
+        assertThat(followers.getFirst().appliedCount).isEqualTo(group.getCommittedCount());
+    }
+
+    @Test
     void emptyDiskCatchesUpFromSnapshot() {
         startGroup(3);
         group.runFor(10_000);

@@ -54,8 +54,11 @@ final class RaftSimulationTest {
             group.messageFaultProbability = 0;
             group.healLinks();
             group.members.forEach(this::resumeMember);
+            group.isIdle = true;
             group.runFor(20_000);
             int expectedCount = group.getCommittedCount();
+            assertThat(group.members).allMatch(member -> member.appliedCount == expectedCount);
+            group.isIdle = false;
             group.runFor(1000);
             assertThat(group.members).allMatch(member -> member.appliedCount > expectedCount);
         }

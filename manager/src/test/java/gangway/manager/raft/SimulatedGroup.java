@@ -31,6 +31,7 @@ final class SimulatedGroup {
         final int index;
         SimulatedDisk disk = new SimulatedDisk(StoredState.INITIAL);
         RaftReplica replica;
+        PeerMessage lastSentMessage;
         boolean isPaused;
         boolean isReplaced;
         int appliedCount;
@@ -43,6 +44,10 @@ final class SimulatedGroup {
         void crash() {
             replica = null;
         }
+
+        void receivePacket(int sender, RaftPacket packet) {
+replica.onPacket(sender, packet, nowMillis);
+}
 
         void restart() {
             restartFrom(disk.getDurableState());
@@ -74,6 +79,7 @@ final class SimulatedGroup {
         @Override
         public void sendPacket(int member, RaftPacket packet) {
             PeerMessage message = packet.message();
+lastSentMessage = message;
             if (message instanceof PeerMessage.Append) {
                 RaftReplica leader = leadersByTerm.computeIfAbsent(message.term(), _ -> replica);
                 verify(leader.equals(replica), "term %s has two leaders", message.term());
@@ -115,6 +121,9 @@ final class SimulatedGroup {
     /** The probability of each of loss, duplication and a long delay. */
     double messageFaultProbability;
 
+    /** Whether leaders have nothing to propose. */
+    boolean isIdle;
+
     private final boolean[][] isLinkCut;
     private final PriorityQueue<Delivery> deliveries =
             new PriorityQueue<>(Comparator.comparingLong(Delivery::timeMillis));
@@ -153,7 +162,7 @@ final class SimulatedGroup {
                 deliveries.add(
                         new Delivery(nowMillis + 200, delivery.sender(), delivery.receiver(), delivery.packet()));
             } else if (receiver.replica != null) {
-                receiver.replica.onPacket(delivery.sender(), delivery.packet(), nowMillis);
+                receiver.receivePacket(delivery.sender(), delivery.packet());
             }
         }
     }
@@ -163,7 +172,7 @@ final class SimulatedGroup {
             member.disk.runBackgroundTasks();
         }
         member.replica.onTick(nowMillis);
-        if (member.replica.isReadyToPropose()) {
+        if (!isIdle && member.replica.isReadyToPropose()) {
             member.replica.proposePayload(Ints.toByteArray(++lastProposedValue));
         }
     }

@@ -43,7 +43,7 @@ public abstract class NodeCommand implements Callable<Integer> {
             description = "Every manager.")
     private List<NodeAddress> managers;
 
-    @Option(names = "--name", description = "A unique, stable node name. Default: ROLE-HOST-PORT.")
+    @Option(names = "--name", paramLabel = "NAME", description = "A unique, stable node name. Default: ROLE-HOST-PORT.")
     private @Nullable String name;
 
     @Option(
@@ -59,7 +59,7 @@ public abstract class NodeCommand implements Callable<Integer> {
             description = "The host at which other nodes reach this one. Default: the listen address.")
     private @Nullable String advertisedHost;
 
-    @Option(names = "--port", description = "The port for other nodes.")
+    @Option(names = "--port", paramLabel = "PORT", description = "The port for other nodes.")
     private int port;
 
     @Option(

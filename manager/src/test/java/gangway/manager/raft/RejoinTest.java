@@ -1,0 +1,63 @@
+package gangway.manager.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gangway.manager.raft.PeerMessage.Candidacy;
+import gangway.manager.raft.PeerMessage.Probe;
+import gangway.manager.raft.PeerMessage.ProbeReply;
+import gangway.manager.raft.PeerMessage.Vote;
+import gangway.manager.raft.RaftReplica.Status;
+import gangway.manager.raft.SimulatedGroup.Member;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** One of five members has an empty disk, and the test plays the others. Random schedules rarely reach these cases. */
+final class RejoinTest {
+    private static final int TERM = 7;
+    private static final LogPosition POSITION = new LogPosition(6, 40);
+
+    private final SimulatedGroup group = new SimulatedGroup(5, 1);
+    private final Member member = group.members.getFirst();
+
+    @BeforeEach
+    void stopOtherMembers() {
+        group.members.subList(1, 5).forEach(Member::crash);
+        group.runFor(100);
+    }
+
+    @Test
+    void abstainsInTermInWhichItMayHaveVoted() {
+        answerProbe(TERM, List.of(1, 2, 3, 4));
+        assertThat(requestVote(TERM, POSITION)).isFalse();
+        assertThat(requestVote(TERM + 1, POSITION)).isTrue();
+    }
+
+    @Test
+    void refusesCandidateWhoseLogIsBehindTheRequiredPosition() {
+        answerProbe(TERM, List.of(1, 2, 3, 4));
+        assertThat(requestVote(TERM + 1, new LogPosition(6, 39))).isFalse();
+    }
+
+    @Test
+    void movesMajorityPastAnyTermOfItsOldPromisesWhenOneMemberIsAbsent() {
+        answerProbe(TERM, List.of(1, 2, 3));
+        group.runFor(2000);
+        assertThat(member.lastSentMessage.term()).isEqualTo(TERM + 2);
+
+        answerProbe(TERM + 2, List.of(1, 2));
+        assertThat(member.replica.getStatus()).isEqualTo(Status.AWAITING_MEMBERS);
+        answerProbe(TERM + 2, List.of(3));
+        assertThat(member.replica.getStatus()).isEqualTo(Status.CATCHING_UP);
+    }
+
+    private void answerProbe(int term, List<Integer> senders) {
+        ProbeReply reply = new ProbeReply(term, ((Probe) member.lastSentMessage).nonce(), POSITION, DiskStatus.INTACT);
+        senders.forEach(sender -> member.receivePacket(sender, new RaftPacket(0, reply)));
+    }
+
+    private boolean requestVote(int term, LogPosition lastPosition) {
+        member.receivePacket(1, new RaftPacket(0, new Candidacy(term, false, lastPosition)));
+        return member.lastSentMessage.equals(new Vote(term, false, true));
+    }
+}
