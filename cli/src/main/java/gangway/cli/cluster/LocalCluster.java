@@ -29,6 +29,10 @@ public final class LocalCluster {
     /** Nodes start in groups, so that starting JVMs do not take the CPU from the heartbeats of running ones. */
     private static final int STARTING_NODES_PER_CORE = 5;
 
+    interface ExtraJvmOptions {
+ List<String> listOptions(LocalNode node);
+}
+
     private final Path directory;
 
     public LocalCluster(Path directory) throws IOException {
@@ -48,14 +52,19 @@ public final class LocalCluster {
      */
     public ClusterFile startCluster(ClusterSettings settings) throws IOException, InterruptedException {
         Files.createDirectories(directory);
+        if (listStoredNodes().stream().allMatch(node -> node.findProcess().isEmpty())) {
+            WorkerClassCache.prepareCache(directory, settings);
+        }
+        return startNodes(settings, createCacheOptions());
+    }
+
+    ClusterFile startNodes(ClusterSettings settings, ExtraJvmOptions jvmOptions) throws IOException, InterruptedException {
         ReadinessProbe probe = new ReadinessProbe();
         try {
             ClusterFile cluster;
             try (FileChannel _ = lockDirectory()) {
-                List<LocalNode> existingNodes =
-                        findStoredCluster().map(ClusterFile::nodes).orElse(List.of());
-                cluster = ClusterFile.assignNodes(directory, settings, existingNodes);
-                cluster = launchNodes(cluster, cluster.nodes(), probe);
+                cluster = ClusterFile.assignNodes(directory, settings, listStoredNodes());
+                cluster = launchNodes(cluster, cluster.nodes(), jvmOptions, probe);
             }
             for (LocalNode coordinator : cluster.listNodes(NodeRole.COORDINATOR)) {
                 probe.awaitWorkers(coordinator, cluster.listNodes(NodeRole.WORKER));
@@ -72,7 +81,7 @@ public final class LocalCluster {
         ClusterFile.read(directory).findNode(name);
         try (FileChannel _ = lockDirectory()) {
             ClusterFile cluster = ClusterFile.read(directory);
-            return launchNodes(cluster, List.of(cluster.findNode(name)), new ReadinessProbe())
+            return launchNodes(cluster, List.of(cluster.findNode(name)), createCacheOptions(), new ReadinessProbe())
                     .findNode(name);
         }
     }
@@ -86,13 +95,22 @@ public final class LocalCluster {
         }
     }
 
+    private List<LocalNode> listStoredNodes() throws IOException {
+        return findStoredCluster().map(ClusterFile::nodes).orElse(List.of());
+    }
+
+    private ExtraJvmOptions createCacheOptions() throws IOException {
+        List<String> workerOptions = WorkerClassCache.listJvmOptions(directory);
+        return node -> node.role() == NodeRole.WORKER ? workerOptions : List.of();
+    }
+
     private FileChannel lockDirectory() throws IOException {
         FileChannel channel = FileChannel.open(directory.resolve("cluster.lock"), CREATE, WRITE);
         channel.lock();
         return channel;
     }
 
-    private ClusterFile launchNodes(ClusterFile cluster, List<LocalNode> nodes, ReadinessProbe probe)
+    private ClusterFile launchNodes(ClusterFile cluster, List<LocalNode> nodes, ExtraJvmOptions jvmOptions, ReadinessProbe probe)
             throws IOException, InterruptedException {
         List<LocalNode> stoppedNodes =
                 nodes.stream().filter(node -> node.findProcess().isEmpty()).toList();
@@ -103,7 +121,7 @@ public final class LocalCluster {
         int groupSize = STARTING_NODES_PER_CORE * Runtime.getRuntime().availableProcessors();
         for (List<LocalNode> group : Lists.partition(stoppedNodes, groupSize)) {
             for (LocalNode node : group) {
-                Process process = launchProcess(cluster, node);
+                Process process = launchProcess(node, NodeCommandLine.buildCommand(cluster, node, jvmOptions.listOptions(node)));
                 probe.watchProcess(node, process);
                 updatedCluster = updatedCluster.withPid(node.name(), process.pid());
             }
@@ -130,10 +148,10 @@ public final class LocalCluster {
         }
     }
 
-    private static Process launchProcess(ClusterFile cluster, LocalNode node) throws IOException {
+    private static Process launchProcess(LocalNode node, List<String> command) throws IOException {
         File logFile = new File(node.logFile());
         Files.createDirectories(logFile.toPath().getParent());
-        ProcessBuilder builder = new ProcessBuilder(NodeCommandLine.buildCommand(cluster, node))
+        ProcessBuilder builder = new ProcessBuilder(command)
                 .redirectErrorStream(true)
                 .redirectOutput(Redirect.appendTo(logFile));
         // By default glibc keeps up to 8 malloc arenas for each core of the machine, in every process.
@@ -151,7 +169,7 @@ public final class LocalCluster {
     }
 
     /** Returns the nodes that still run after {@code timeout}. */
-    private static List<LocalNode> signalAndAwaitExit(
+    static List<LocalNode> signalAndAwaitExit(
             List<LocalNode> nodes, Consumer<ProcessHandle> signal, Duration timeout) throws InterruptedException {
         nodes.forEach(node -> node.findProcess().ifPresent(signal));
         long startNanos = System.nanoTime();

@@ -26,13 +26,18 @@ final class NodeCommandLine {
         resources = NodeResources.compute(node.role(), cluster.settings(), machine);
     }
 
-    static List<String> buildCommand(ClusterFile cluster, LocalNode node) {
+    static List<String> buildCommand(ClusterFile cluster, LocalNode node, List<String> extraJvmOptions) {
         NodeCommandLine commandLine = new NodeCommandLine(cluster, node);
         commandLine.addJvmOptions();
+commandLine.words.addAll(extraJvmOptions);
         commandLine.addMainClass();
         commandLine.addNodeOptions();
         return commandLine.words;
     }
+
+    static Path getLibraryDirectory() {
+return Path.of(System.getProperty("gangway.libraries"));
+}
 
     private void addJvmOptions() {
         Path configDirectory = Path.of(System.getProperty("gangway.home"), "conf");
@@ -60,7 +65,7 @@ final class NodeCommandLine {
                 .formatted(node.role(), getClass().getPackage().getImplementationVersion());
         addWords(
                 "-cp",
-                Path.of(System.getProperty("gangway.libraries"), jarName),
+                getLibraryDirectory().resolve(jarName),
                 node.role().getMainClass());
     }
 

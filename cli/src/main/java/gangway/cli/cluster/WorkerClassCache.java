@@ -1,0 +1,74 @@
+package gangway.cli.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Splitter;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.io.Resources;
+import gangway.rpc.node.StartupException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * The JVM's ahead-of-time cache of a worker's loaded and linked classes. When many workers share each core, one
+ * training run costs less than loading the same classes in all of them. See journal/worker-start-up.md.
+ */
+final class WorkerClassCache {
+    private static final int MIN_WORKERS_PER_CORE = 16;
+    private static final Duration DUMP_TIMEOUT = Duration.ofMinutes(2);
+
+    private WorkerClassCache() {}
+
+    /** Creates the cache if it is worthwhile and missing. The training run needs the ports of {@code settings}. */
+    static void prepareCache(Path directory, ClusterSettings settings) throws IOException, InterruptedException {
+        if (settings.workerCount() >= MIN_WORKERS_PER_CORE * Runtime.getRuntime().availableProcessors() && Files.notExists(getCacheFile(directory))) {
+            trainCache(directory, settings.basePort());
+        }
+    }
+
+    /** Returns the option that loads the cache, if the directory has one for this build and JVM. */
+    static List<String> listJvmOptions(Path directory) throws IOException {
+        Path cacheFile = getCacheFile(directory);
+        return Files.exists(cacheFile) ? List.of("-XX:AOTCache=" + cacheFile) : List.of();
+    }
+
+    private static Path getCacheFile(Path directory) throws IOException {
+        Hasher hasher = Hashing.crc32c().newHasher().putString(Runtime.version().toString(), UTF_8);
+        for (Path jar : MoreFiles.listFiles(NodeCommandLine.getLibraryDirectory()).stream().sorted().toList()) {
+            hasher.putString(jar.toString(), UTF_8).putLong(Files.getLastModifiedTime(jar).toMillis());
+        }
+        return directory.resolve("worker-classes-" + hasher.hash() + ".aot");
+    }
+
+    private static void trainCache(Path directory, int basePort) throws IOException, InterruptedException {
+        Path trainingDirectory = Files.createTempDirectory(directory, "training");
+        Path outputFile = trainingDirectory.resolve("output.aot");
+        LocalCluster cluster = new LocalCluster(trainingDirectory);
+        ClusterSettings settings = new ClusterSettings(1, 1, 2, basePort, ClusterSettings.DEFAULT.workerThreads(), null, false);
+        ClusterFile nodes = cluster.startNodes(settings, node -> node.name().equals("worker-0") ? List.of("-XX:AOTCacheOutput=" + outputFile) : List.of());
+        try (Connection connection = DriverManager.getConnection(nodes.findNode("coordinator-0").formatJdbcUrl(), "admin", "");
+                Statement statement = connection.createStatement()) {
+            String script = Resources.toString(Resources.getResource(WorkerClassCache.class, "training.sql"), UTF_8);
+            for (String sql : Splitter.on("\n\n").split(script)) {
+                statement.execute(sql);
+            }
+            LocalCluster.signalAndAwaitExit(nodes.listNodes(NodeRole.WORKER), ProcessHandle::destroy, DUMP_TIMEOUT);
+        } catch (SQLException exception) {
+            throw new StartupException("the training run in %s failed: %s".formatted(trainingDirectory, exception.getMessage()), exception);
+        } finally {
+            cluster.stopCluster();
+        }
+        Files.move(outputFile, getCacheFile(directory));
+        MoreFiles.deleteRecursively(trainingDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+}
