@@ -30,8 +30,8 @@ public final class LocalCluster {
     private static final int STARTING_NODES_PER_CORE = 5;
 
     interface ExtraJvmOptions {
- List<String> listOptions(LocalNode node);
-}
+        List<String> listOptions(LocalNode node);
+    }
 
     private final Path directory;
 
@@ -58,7 +58,8 @@ public final class LocalCluster {
         return startNodes(settings, createCacheOptions());
     }
 
-    ClusterFile startNodes(ClusterSettings settings, ExtraJvmOptions jvmOptions) throws IOException, InterruptedException {
+    ClusterFile startNodes(ClusterSettings settings, ExtraJvmOptions jvmOptions)
+            throws IOException, InterruptedException {
         ReadinessProbe probe = new ReadinessProbe();
         try {
             ClusterFile cluster;
@@ -110,7 +111,8 @@ public final class LocalCluster {
         return channel;
     }
 
-    private ClusterFile launchNodes(ClusterFile cluster, List<LocalNode> nodes, ExtraJvmOptions jvmOptions, ReadinessProbe probe)
+    private ClusterFile launchNodes(
+            ClusterFile cluster, List<LocalNode> nodes, ExtraJvmOptions jvmOptions, ReadinessProbe probe)
             throws IOException, InterruptedException {
         List<LocalNode> stoppedNodes =
                 nodes.stream().filter(node -> node.findProcess().isEmpty()).toList();
@@ -121,7 +123,8 @@ public final class LocalCluster {
         int groupSize = STARTING_NODES_PER_CORE * Runtime.getRuntime().availableProcessors();
         for (List<LocalNode> group : Lists.partition(stoppedNodes, groupSize)) {
             for (LocalNode node : group) {
-                Process process = launchProcess(node, NodeCommandLine.buildCommand(cluster, node, jvmOptions.listOptions(node)));
+                Process process =
+                        launchProcess(node, NodeCommandLine.buildCommand(cluster, node, jvmOptions.listOptions(node)));
                 probe.watchProcess(node, process);
                 updatedCluster = updatedCluster.withPid(node.name(), process.pid());
             }
@@ -151,9 +154,8 @@ public final class LocalCluster {
     private static Process launchProcess(LocalNode node, List<String> command) throws IOException {
         File logFile = new File(node.logFile());
         Files.createDirectories(logFile.toPath().getParent());
-        ProcessBuilder builder = new ProcessBuilder(command)
-                .redirectErrorStream(true)
-                .redirectOutput(Redirect.appendTo(logFile));
+        ProcessBuilder builder =
+                new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(Redirect.appendTo(logFile));
         // By default glibc keeps up to 8 malloc arenas for each core of the machine, in every process.
         builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
         return builder.start();
@@ -169,8 +171,8 @@ public final class LocalCluster {
     }
 
     /** Returns the nodes that still run after {@code timeout}. */
-    static List<LocalNode> signalAndAwaitExit(
-            List<LocalNode> nodes, Consumer<ProcessHandle> signal, Duration timeout) throws InterruptedException {
+    static List<LocalNode> signalAndAwaitExit(List<LocalNode> nodes, Consumer<ProcessHandle> signal, Duration timeout)
+            throws InterruptedException {
         nodes.forEach(node -> node.findProcess().ifPresent(signal));
         long startNanos = System.nanoTime();
         List<LocalNode> runningNodes = nodes;

@@ -29,15 +29,15 @@ final class NodeCommandLine {
     static List<String> buildCommand(ClusterFile cluster, LocalNode node, List<String> extraJvmOptions) {
         NodeCommandLine commandLine = new NodeCommandLine(cluster, node);
         commandLine.addJvmOptions();
-commandLine.words.addAll(extraJvmOptions);
+        commandLine.words.addAll(extraJvmOptions);
         commandLine.addMainClass();
         commandLine.addNodeOptions();
         return commandLine.words;
     }
 
     static Path getLibraryDirectory() {
-return Path.of(System.getProperty("gangway.libraries"));
-}
+        return Path.of(System.getProperty("gangway.libraries"));
+    }
 
     private void addJvmOptions() {
         Path configDirectory = Path.of(System.getProperty("gangway.home"), "conf");
@@ -63,10 +63,7 @@ return Path.of(System.getProperty("gangway.libraries"));
     private void addMainClass() {
         String jarName = "gangway-%s-%s.jar"
                 .formatted(node.role(), getClass().getPackage().getImplementationVersion());
-        addWords(
-                "-cp",
-                getLibraryDirectory().resolve(jarName),
-                node.role().getMainClass());
+        addWords("-cp", getLibraryDirectory().resolve(jarName), node.role().getMainClass());
     }
 
     private void addNodeOptions() {

@@ -31,7 +31,9 @@ final class WorkerClassCache {
 
     /** Creates the cache if it is worthwhile and missing. The training run needs the ports of {@code settings}. */
     static void prepareCache(Path directory, ClusterSettings settings) throws IOException, InterruptedException {
-        if (settings.workerCount() >= MIN_WORKERS_PER_CORE * Runtime.getRuntime().availableProcessors() && Files.notExists(getCacheFile(directory))) {
+        if (settings.workerCount()
+                        >= MIN_WORKERS_PER_CORE * Runtime.getRuntime().availableProcessors()
+                && Files.notExists(getCacheFile(directory))) {
             trainCache(directory, settings.basePort());
         }
     }
@@ -44,8 +46,11 @@ final class WorkerClassCache {
 
     private static Path getCacheFile(Path directory) throws IOException {
         Hasher hasher = Hashing.crc32c().newHasher().putString(Runtime.version().toString(), UTF_8);
-        for (Path jar : MoreFiles.listFiles(NodeCommandLine.getLibraryDirectory()).stream().sorted().toList()) {
-            hasher.putString(jar.toString(), UTF_8).putLong(Files.getLastModifiedTime(jar).toMillis());
+        for (Path jar : MoreFiles.listFiles(NodeCommandLine.getLibraryDirectory()).stream()
+                .sorted()
+                .toList()) {
+            hasher.putString(jar.toString(), UTF_8)
+                    .putLong(Files.getLastModifiedTime(jar).toMillis());
         }
         return directory.resolve("worker-classes-" + hasher.hash() + ".aot");
     }
@@ -54,9 +59,13 @@ final class WorkerClassCache {
         Path trainingDirectory = Files.createTempDirectory(directory, "training");
         Path outputFile = trainingDirectory.resolve("output.aot");
         LocalCluster cluster = new LocalCluster(trainingDirectory);
-        ClusterSettings settings = new ClusterSettings(1, 1, 2, basePort, ClusterSettings.DEFAULT.workerThreads(), null, false);
-        ClusterFile nodes = cluster.startNodes(settings, node -> node.name().equals("worker-0") ? List.of("-XX:AOTCacheOutput=" + outputFile) : List.of());
-        try (Connection connection = DriverManager.getConnection(nodes.findNode("coordinator-0").formatJdbcUrl(), "admin", "");
+        ClusterSettings settings =
+                new ClusterSettings(1, 1, 2, basePort, ClusterSettings.DEFAULT.workerThreads(), null, false);
+        ClusterFile nodes = cluster.startNodes(
+                settings,
+                node -> node.name().equals("worker-0") ? List.of("-XX:AOTCacheOutput=" + outputFile) : List.of());
+        try (Connection connection = DriverManager.getConnection(
+                        nodes.findNode("coordinator-0").formatJdbcUrl(), "admin", "");
                 Statement statement = connection.createStatement()) {
             String script = Resources.toString(Resources.getResource(WorkerClassCache.class, "training.sql"), UTF_8);
             for (String sql : Splitter.on("\n\n").split(script)) {
@@ -64,7 +73,9 @@ final class WorkerClassCache {
             }
             LocalCluster.signalAndAwaitExit(nodes.listNodes(NodeRole.WORKER), ProcessHandle::destroy, DUMP_TIMEOUT);
         } catch (SQLException exception) {
-            throw new StartupException("the training run in %s failed: %s".formatted(trainingDirectory, exception.getMessage()), exception);
+            throw new StartupException(
+                    "the training run in %s failed: %s".formatted(trainingDirectory, exception.getMessage()),
+                    exception);
         } finally {
             cluster.stopCluster();
         }

@@ -46,8 +46,8 @@ final class SimulatedGroup {
         }
 
         void receivePacket(int sender, RaftPacket packet) {
-replica.onPacket(sender, packet, nowMillis);
-}
+            replica.onPacket(sender, packet, nowMillis);
+        }
 
         void restart() {
             restartFrom(disk.getDurableState());
@@ -79,7 +79,7 @@ replica.onPacket(sender, packet, nowMillis);
         @Override
         public void sendPacket(int member, RaftPacket packet) {
             PeerMessage message = packet.message();
-lastSentMessage = message;
+            lastSentMessage = message;
             if (message instanceof PeerMessage.Append) {
                 RaftReplica leader = leadersByTerm.computeIfAbsent(message.term(), _ -> replica);
                 verify(leader.equals(replica), "term %s has two leaders", message.term());
