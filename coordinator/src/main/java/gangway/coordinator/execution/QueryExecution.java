@@ -107,7 +107,7 @@ final class QueryExecution implements Attempt.Listener {
             if (!isEnded) {
                 event.run();
             }
-        } catch (RuntimeException | StackOverflowError exception) {
+        } catch (RuntimeException | Error exception) {
             if (!(exception instanceof SqlException)) {
                 LOG.error("Query {} failed", queryId, exception);
             }

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * {@link #readPage} waits for the disk, so I/O threads may call the other methods.
  */
 public final class PageStore implements AutoCloseable {
+    private static final int SMALL_STORE_BYTES = 64 << 10;
     private static final CompletableFuture<?> STORED = CompletableFuture.allOf();
 
     /** The handle of one page. Its fields are guarded by the store. */
@@ -65,7 +66,7 @@ public final class PageStore implements AutoCloseable {
         for (byte[] bytes : pages) {
             StoredPage page = new StoredPage(bytes);
             handles.add(page);
-            if (!isClosed && space.memory().tryReserve(page.length)) {
+            if (!isClosed && tryReserveMemory(page.length)) {
                 page.holdsMemoryQuota = true;
                 memoryBytes += page.length;
             } else {
@@ -120,6 +121,14 @@ public final class PageStore implements AutoCloseable {
         if (hasOverflowed) {
             Thread.startVirtualThread(this::closeFile);
         }
+    }
+
+    /** The last quarter of the quota is kept for small stores, so that one large query does not make all others spill. */
+    private boolean tryReserveMemory(int byteCount) {
+        ByteQuota memory = space.memory();
+        boolean isSmall = memoryBytes + byteCount <= SMALL_STORE_BYTES;
+        return (isSmall || memory.getReservedBytes() + byteCount <= memory.getLimitBytes() / 4 * 3)
+                && memory.tryReserve(byteCount);
     }
 
     private synchronized byte @Nullable [] getResidentBytes(StoredPage page) {

@@ -40,6 +40,18 @@ class PageStoreTest {
     }
 
     @Test
+    void keepsMemoryForSmallStores() {
+        SpoolSpace space = new SpoolSpace(new ByteQuota(100_000), new ByteQuota(1_000_000), directory);
+        try (PageStore large = new PageStore(space);
+                PageStore small = new PageStore(space)) {
+            large.addPages(createPages(1_000), handles).join();
+            small.addPages(createPages(10), handles).join();
+
+            assertThat(space.memory().getReservedBytes()).isEqualTo(76_000);
+        }
+    }
+
+    @Test
     void refusesMoreThanHalfOfDiskQuota() {
         try (PageStore store = new PageStore(new SpoolSpace(new ByteQuota(0), new ByteQuota(1_000), directory))) {
             assertThatThrownBy(() -> store.addPages(createPages(6), handles).join())

@@ -87,6 +87,9 @@ public final class ReplicaMaintenance implements AutoCloseable {
                 LOG.warn(
                         "{} files are missing or damaged, and will be copied from other replicas",
                         report.lostFiles().size());
+            }
+            if (report != null
+                    && !(report.lostFiles().isEmpty() && report.storedFiles().isEmpty())) {
                 requestReconciliation.run();
             }
         });
