@@ -1,6 +1,7 @@
 package gangway.tests.sql;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.StringJoiner;
@@ -88,6 +89,15 @@ final class QueryGenerator {
         Source source = generateFilteredSource(outer);
         if (choices.drawBoolean(35)) {
             return generateAggregation(types, source);
+        }
+        if (choices.drawBoolean(5)) {
+            String key = choices.pickOne(source.columns).sql();
+            String items = types.stream()
+                    .map(type -> expressions.generateColumn(type, source.columns))
+                    .collect(Collectors.joining(", "));
+            String query = "SELECT DISTINCT ON (%s) %s%s ORDER BY %s, %s"
+                    .formatted(key, items, source.sql, key, TypedSql.joinSql(source.columns));
+            return "SELECT * FROM " + createDerivedSource("(" + query + ")", "a" + aliasCount++, types).sql;
         }
         List<TypedSql> visible = choices.drawBoolean(20) ? concatenate(source.columns, outer) : source.columns;
         return generateSelectList(types, visible) + source.sql;
@@ -259,6 +269,15 @@ final class QueryGenerator {
                     expressions.expandTemplate(template, ValueType.INTEGER, concatenate(lateral, outer), 0),
                     alias,
                     List.of(ValueType.INTEGER));
+        }
+        if (choices.drawBoolean(4)) {
+            String join = "(%s x %s JOIN %s y USING (%s))"
+                    .formatted(
+                            RandomTables.pickTable(choices),
+                            choices.pickOne("INNER", "LEFT", "RIGHT", "FULL"),
+                            RandomTables.pickTable(choices),
+                            choices.pickOne("k", "k, j"));
+            return createDerivedSource(join, alias, Collections.nCopies(3, ValueType.INTEGER));
         }
         return new Source(RandomTables.pickTable(choices) + " " + alias, RandomTables.listColumns(alias));
     }

@@ -2,24 +2,32 @@ package gangway.tests.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
 import gangway.tests.fixture.PostgresServer;
 import gangway.tests.fixture.TestCluster;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Compares seeded random queries with PostgreSQL. Each round has its own tables and 250 queries. The system properties
- * {@code gangway.random.rounds} and {@code gangway.random.seed} select a longer or different run.
+ * {@code gangway.random.rounds}, {@code .seed} and {@code .workers} select a longer or different run.
  */
 final class RandomQueryTest {
     private static final int QUERIES_PER_ROUND = 250;
 
+    static Stream<Integer> listWorkerCounts() {
+        return Splitter.on(',')
+                .splitToStream(System.getProperty("gangway.random.workers", "1,5"))
+                .map(Integer::valueOf);
+    }
+
     @ParameterizedTest(name = "workers={0}")
-    @ValueSource(ints = {1, 5})
+    @MethodSource("listWorkerCounts")
     void matchesPostgres(int workerCount) throws IOException {
         int roundCount = Integer.getInteger("gangway.random.rounds", 2);
         long firstSeed = Long.getLong("gangway.random.seed", 0) + (long) workerCount * roundCount;

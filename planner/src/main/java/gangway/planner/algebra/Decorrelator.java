@@ -3,6 +3,7 @@ package gangway.planner.algebra;
 import static gangway.planner.algebra.QueryNodes.concatenate;
 
 import com.google.common.collect.Maps;
+import gangway.columnar.SqlException;
 import gangway.expression.ComparisonOperator;
 import gangway.expression.Expression;
 import gangway.expression.Expression.Coalesce;
@@ -94,6 +95,7 @@ final class Decorrelator {
         if (!isCorrelated(node)) {
             return new Result(node, List.of(), Map.of());
         }
+        rejectVolatile(node);
         return switch (node) {
             case Scan _ -> throw new IllegalStateException("a scan has no correlated references");
             case Rows _ -> evaluateForDomain(node);
@@ -129,6 +131,7 @@ final class Decorrelator {
 
     /** Rewrites an aggregate. If it has no keys, the result lacks the row for an empty input. */
     Result rewriteGroups(Aggregate aggregate) {
+        rejectVolatile(aggregate);
         Result input = rewritePartitionedInput(aggregate);
         Map<Expression, ColumnReference> addedKeys = new LinkedHashMap<>();
         Function<Expression, ColumnReference> keyColumns =
@@ -276,6 +279,13 @@ final class Decorrelator {
 
     private Map<ColumnReference, ColumnReference> createBindings() {
         return Maps.toMap(outerColumns, column -> allocator.createColumn(column.type()));
+    }
+
+    /** The rewritten operator no longer runs once for each outer row, which a volatile function would reveal. */
+    private static void rejectVolatile(QueryNode node) {
+        if (QueryNodes.getExpressions(node).stream().anyMatch(QueryNodes::isVolatile)) {
+            throw SqlException.createUnsupported("a volatile function in this correlated subquery");
+        }
     }
 
     private boolean isCorrelated(QueryNode tree) {

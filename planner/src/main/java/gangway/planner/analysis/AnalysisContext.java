@@ -49,6 +49,9 @@ final class AnalysisContext {
     final ColumnNames columnNames = new ColumnNames();
     final CommonTables commonTables = new CommonTables(this);
 
+    /** The number of {@code CASE} expressions that enclose the expression being analyzed. */
+    int caseDepth;
+
     private int expressionCount;
     private int queryCount;
     private int queryDepth;

@@ -1,25 +1,15 @@
 package gangway.planner.analysis;
 
-import com.google.common.collect.ImmutableList;
-import com.google.common.collect.Iterables;
-import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
-import gangway.expression.AggregateFunction;
 import gangway.expression.Expression;
-import gangway.expression.Expressions;
 import gangway.expression.function.FunctionKind;
 import gangway.expression.function.FunctionRegistry;
-import gangway.expression.function.ResolvedCall;
 import gangway.expression.function.SpecialForms;
-import gangway.planner.algebra.Aggregation;
-import gangway.planner.algebra.OrderKey;
-import gangway.planner.algebra.QueryNodes;
 import gangway.planner.syntax.SqlExpression;
 import gangway.planner.syntax.SqlExpression.FunctionCall;
 import gangway.planner.syntax.SqlExpression.Literal;
 import gangway.planner.syntax.SqlExpression.NamedArgument;
-import gangway.planner.syntax.SqlExpression.Star;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -57,7 +47,7 @@ final class CallAnalyzer {
             return new WindowAnalyzer(context, scope.withClause(Clause.WINDOW)).analyzeCall(call, kind, call.window());
         }
         if (kind == FunctionKind.AGGREGATE) {
-            return analyzeAggregate(name, call);
+            return new AggregateAnalyzer(context, scope).analyzeAggregate(name, call);
         }
         if (kind == FunctionKind.WINDOW) {
             throw call.isWithinGroup()
@@ -72,20 +62,6 @@ final class CallAnalyzer {
                     "DISTINCT, ORDER BY or FILTER specified, but " + name + " is not an aggregate function");
         }
         return kind == FunctionKind.SET_RETURNING ? deferSetReturningCall(result) : result;
-    }
-
-    /** Analyzes the arguments of an aggregate, where {@code *} stands for none. */
-    List<Expression> analyzeAggregateArguments(FunctionCall call) {
-        if (call.arguments().isEmpty()
-                && !call.isWithinGroup()
-                && call.name().getName().equals("count")) {
-            throw new SqlException(
-                    SqlState.WRONG_OBJECT_TYPE, "count(*) must be used to call a parameterless aggregate function");
-        }
-        boolean isStar = call.arguments().size() == 1
-                && call.arguments().getFirst() instanceof Star star
-                && star.qualifier().isEmpty();
-        return isStar ? List.of() : expressions.analyzeExpressions(call.arguments());
     }
 
     private Expression analyzeFunction(String name, FunctionCall call) {
@@ -105,10 +81,7 @@ final class CallAnalyzer {
             }
             case "grouping" -> {
                 checkArgumentCount(name, !arguments.isEmpty() && arguments.size() <= MAX_GROUPING_ARGUMENT_COUNT);
-                yield findAggregatingScope(arguments)
-                        .calls()
-                        .groupings
-                        .computeIfAbsent(arguments, _ -> context.allocator.createColumn(DataType.INTEGER));
+                yield new AggregateAnalyzer(context, scope).analyzeGrouping(arguments);
             }
             case "_pg_expandarray" -> {
                 checkArgumentCount(name, arguments.size() == 1);
@@ -179,59 +152,5 @@ final class CallAnalyzer {
         scope.clause().checkAllowed(FunctionKind.SET_RETURNING);
         context.parameters.recordInferredTypes(call);
         return scope.calls().setReturningCalls.computeIfAbsent(call, _ -> context.allocator.createColumn(call.type()));
-    }
-
-    private Expression analyzeAggregate(String name, FunctionCall call) {
-        List<Expression> arguments = analyzeAggregateArguments(call);
-        List<OrderKey> orderBy = expressions.analyzeSortItems(call.orderBy());
-        List<Expression> sortValues = orderBy.stream().map(OrderKey::expression).toList();
-        ResolvedCall<AggregateFunction> resolved = FunctionRegistry.resolveAggregate(
-                name, call.isWithinGroup() ? QueryNodes.concatenate(sortValues, arguments) : arguments);
-        if (resolved.function().isOrderedSet() != call.isWithinGroup()) {
-            throw new SqlException(
-                    SqlState.WRONG_OBJECT_TYPE,
-                    "WITHIN GROUP is %s for aggregate %s"
-                            .formatted(call.isWithinGroup() ? "not allowed" : "required", name));
-        }
-        if (call.isDistinct()
-                && !QueryNodes.concatenate(arguments, resolved.arguments()).containsAll(sortValues)) {
-            throw new SqlException(
-                    SqlState.INVALID_COLUMN_REFERENCE,
-                    "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
-        }
-        Aggregation aggregation = new Aggregation(
-                        resolved.function(),
-                        resolved.arguments(),
-                        call.isDistinct(),
-                        expressions.analyzeCondition("FILTER", call.filter()),
-                        List.of(),
-                        resolved.type())
-                .withOrder(
-                        call.isWithinGroup()
-                                ? OrderKey.mapExpressions(
-                                        orderBy, _ -> resolved.arguments().getFirst())
-                                : orderBy);
-        List<Expression> operands =
-                ImmutableList.copyOf(Iterables.concat(resolved.arguments(), sortValues, List.of(aggregation.filter())));
-        operands.forEach(context.parameters::recordInferredTypes);
-        return findAggregatingScope(operands)
-                .calls()
-                .aggregates
-                .computeIfAbsent(aggregation, _ -> context.allocator.createColumn(resolved.type()));
-    }
-
-    /** Returns the scope of the query that computes an aggregate: the innermost one whose columns it uses. */
-    private Scope findAggregatingScope(List<Expression> operands) {
-        BitSet usedIds = new BitSet();
-        operands.forEach(operand ->
-                Expressions.getColumnIndexes(operand).stream().forEach(id -> usedIds.or(context.findUsedIds(id))));
-        Scope found = scope.findScope(candidate -> candidate.namespace().findColumnName(usedIds) != null);
-        Scope owner = found == null ? scope : found;
-        for (Expression operand : operands) {
-            scope.calls().rejectCalls(operand, Clause.AGGREGATE_ARGUMENTS, FunctionKind.values());
-            owner.calls().rejectCalls(operand, Clause.AGGREGATE_ARGUMENTS, FunctionKind.values());
-        }
-        owner.clause().checkAllowed(FunctionKind.AGGREGATE);
-        return owner;
     }
 }

@@ -28,7 +28,9 @@ enum Clause {
     }
 
     void checkAllowed(FunctionKind kind) {
-        if (this == SELECT || (kind == FunctionKind.AGGREGATE && (this == HAVING || this == WINDOW))) {
+        if (this == SELECT
+                || (kind == FunctionKind.SET_RETURNING && this == GROUP_BY)
+                || (kind == FunctionKind.AGGREGATE && (this == HAVING || this == WINDOW))) {
             return;
         }
         throw createMisplacedCallError(kind, description);

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class CommonTables {
     /** What is known about one item while its clause is being analyzed. */
     private static final class Usage {
+        @Nullable
+        Scope clauseScope;
+
         int referenceCount;
         boolean isBeingExpanded;
         boolean dependsOnTies;
@@ -45,8 +48,12 @@ final class CommonTables {
                         "WITH query name \"" + table.name() + "\" specified more than once",
                         table.position());
             }
-            getUsage(table).referenceCount = 0;
+
             scope = scope.addCommonTable(table);
+        }
+        for (CommonTable table : tables) {
+            getUsage(table).clauseScope = scope;
+            getUsage(table).referenceCount = 0;
         }
         T result = analysis.apply(scope);
         boolean mustRepeat = false;
@@ -83,7 +90,8 @@ final class CommonTables {
         }
         usage.isBeingExpanded = true;
         QueryResult result = new QueryAnalyzer(context)
-                .analyzeTypedQuery(table.query(), table.isRecursive() ? owner : requireNonNull(owner.parent()));
+                .analyzeTypedQuery(
+                        table.query(), requireNonNull(table.isRecursive() ? usage.clauseScope : owner.parent()));
         usage.isBeingExpanded = false;
         if (++usage.referenceCount > 1 && QueryNodes.isVolatile(result.node())) {
             throw SqlException.createUnsupported(

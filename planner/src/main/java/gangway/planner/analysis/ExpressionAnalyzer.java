@@ -275,6 +275,7 @@ final class ExpressionAnalyzer {
         Expression operand = choice.operand() == null
                 ? null
                 : context.shareIfVolatile(Literals.resolveUnknown(analyzeExpression(choice.operand())));
+        context.caseDepth++;
         List<Case.Branch> branches = new ArrayList<>();
         for (WhenClause clause : choice.clauses()) {
             Expression condition = operand == null
@@ -284,6 +285,7 @@ final class ExpressionAnalyzer {
         }
         Expression result = SpecialForms.createCase(
                 branches, choice.elseResult() == null ? null : analyzeExpression(choice.elseResult()));
+        context.caseDepth--;
         scope.calls().rejectCalls(result, "CASE", FunctionKind.SET_RETURNING);
         return result;
     }

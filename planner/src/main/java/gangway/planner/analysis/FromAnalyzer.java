@@ -1,6 +1,9 @@
 package gangway.planner.analysis;
 
+import gangway.expression.Expression;
 import gangway.expression.Expression.Constant;
+import gangway.planner.algebra.ColumnAllocator;
+import gangway.planner.algebra.Definition;
 import gangway.planner.algebra.OrderKey;
 import gangway.planner.algebra.QueryNode;
 import gangway.planner.algebra.QueryNodes;
@@ -22,9 +25,17 @@ final class FromAnalyzer {
      * @param ordering the order that a sorted subquery requests; {@code node} may not apply it
      */
     record Source(QueryNode node, Namespace namespace, List<OrderKey> ordering) {
-        static Source ofQuery(QueryResult query, @Nullable String schema, String name, @Nullable Alias alias) {
+        static Source ofQuery(
+                ColumnAllocator allocator,
+                QueryResult query,
+                @Nullable String schema,
+                String name,
+                @Nullable Alias alias) {
+            Definition<Expression> rowMarker = allocator.defineColumn(Constant.TRUE);
             return new Source(
-                    query.getUnsortedNode(), Namespace.ofTable(schema, name, query.fields(), alias), query.ordering());
+                    new QueryNode.Extend(query.getUnsortedNode(), List.of(rowMarker)),
+                    Namespace.ofTable(schema, name, query.fields(), rowMarker.column(), alias),
+                    query.ordering());
         }
     }
 
@@ -64,6 +75,7 @@ final class FromAnalyzer {
                         table.name().position(), () -> new TableAnalyzer(context, outerScope).analyzeReference(table));
             case DerivedTable table ->
                 Source.ofQuery(
+                        context.allocator,
                         new QueryAnalyzer(context)
                                 .analyzeTypedQuery(table.query(), table.isLateral() ? lateralScope : outerScope),
                         null,
@@ -75,10 +87,12 @@ final class FromAnalyzer {
                         () -> new TableFunctionAnalyzer(context, lateralScope).analyzeFunction(function));
             case AliasedJoin aliased -> {
                 Source join = analyzeItem(aliased.join(), lateralNames);
-                yield new Source(
-                        join.node(),
-                        Namespace.ofTable(null, "", join.namespace().fields(), aliased.alias()),
-                        List.of());
+                yield Source.ofQuery(
+                        context.allocator,
+                        new QueryResult(join.node(), join.namespace().fields(), List.of()),
+                        null,
+                        "",
+                        aliased.alias());
             }
             case JoinedTable join -> {
                 Source left = analyzeItem(join.left(), lateralNames);

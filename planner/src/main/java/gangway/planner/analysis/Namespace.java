@@ -18,8 +18,13 @@ import org.jspecify.annotations.Nullable;
 record Namespace(List<Table> tables, List<Field> fields) {
     static final Namespace EMPTY = new Namespace(List.of(), List.of());
 
-    /** A table name or alias. {@code schema} is null for an alias. */
-    record Table(@Nullable String schema, String name, List<Field> fields) {
+    /**
+     * A table name or alias.
+     *
+     * @param schema null for an alias
+     * @param rowMarker a column that is NULL only where an outer join found no row of the table
+     */
+    record Table(@Nullable String schema, String name, List<Field> fields, Expression rowMarker) {
         boolean matchesQualifier(List<String> qualifier) {
             return name.equals(qualifier.getLast())
                     && (qualifier.size() == 1
@@ -32,10 +37,16 @@ record Namespace(List<Table> tables, List<Field> fields) {
     }
 
     /** Returns the names of one item, which is called {@code name} unless it has an alias. */
-    static Namespace ofTable(@Nullable String schema, String name, List<Field> fields, FromItem.@Nullable Alias alias) {
+    static Namespace ofTable(
+            @Nullable String schema,
+            String name,
+            List<Field> fields,
+            Expression rowMarker,
+            FromItem.@Nullable Alias alias) {
         Table table = alias == null
-                ? new Table(schema, name, fields)
-                : new Table(null, alias.name(), Field.renameFields(fields, alias.columnNames(), alias.name()));
+                ? new Table(schema, name, fields, rowMarker)
+                : new Table(
+                        null, alias.name(), Field.renameFields(fields, alias.columnNames(), alias.name()), rowMarker);
         return new Namespace(table.name.isEmpty() ? List.of() : List.of(table), table.fields);
     }
 
@@ -54,8 +65,8 @@ record Namespace(List<Table> tables, List<Field> fields) {
     @Nullable
     String findColumnName(BitSet columnIds) {
         Stream<Field> qualified = tables.stream()
-                .flatMap(table ->
-                        table.fields.stream().map(field -> new Field(table.name + "." + field.name(), field.value())));
+                .flatMap(table -> Stream.concat(table.fields.stream(), Stream.of(new Field("*", table.rowMarker)))
+                        .map(field -> new Field(table.name + "." + field.name(), field.value())));
         return Stream.concat(qualified, fields.stream())
                 .filter(field ->
                         field.value() instanceof Expression.ColumnReference column && columnIds.get(column.index()))

@@ -21,6 +21,7 @@ import gangway.planner.syntax.SqlExpression;
 import gangway.planner.syntax.SqlExpression.ColumnName;
 import gangway.planner.syntax.SqlExpression.Star;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -70,6 +71,7 @@ final class SelectAnalyzer {
                 || !scope.calls().groupings.isEmpty()) {
             List<Set<Expression>> sets = new GroupingSets(key -> resolveGroupKey(key, selectList))
                     .expandClause(select.groupBy(), select.isGroupByDistinct());
+            addSetReturningCalls(findSetReturningCalls(Iterables.concat(sets)));
             new AggregationBuilder(context, scope, builder, sets).addAggregation(source.ordering());
             if (select.having() != null) {
                 builder.addFilter(having);
@@ -81,7 +83,7 @@ final class SelectAnalyzer {
             ordering = source.ordering();
         }
         scope.calls().windows.forEach(this::addWindow);
-        addSetReturningCalls();
+        addSetReturningCalls(Definition.fromMap(scope.calls().setReturningCalls));
         return addProjection(selectList.fields(), distinctOn, ordering);
     }
 
@@ -132,7 +134,7 @@ final class SelectAnalyzer {
         if (key == null) {
             key = isInputColumn ? analyzer.analyzeExpression(item) : selectList.resolveItem("GROUP BY", item, analyzer);
         }
-        scope.calls().rejectCalls(key, "GROUP BY", FunctionKind.values());
+        scope.calls().rejectCalls(key, "GROUP BY", FunctionKind.AGGREGATE, FunctionKind.WINDOW);
         return Literals.resolveUnknown(key);
     }
 
@@ -168,9 +170,26 @@ final class SelectAnalyzer {
         builder.addOperator(input -> new Window(input, partitionBy, orderBy, functions));
     }
 
+    /** Returns the set-returning calls on which {@code keys} depend. */
+    private List<Definition<Expression>> findSetReturningCalls(Iterable<Expression> keys) {
+        BitSet usedIds = new BitSet();
+        keys.forEach(key -> usedIds.or(Expressions.getColumnIndexes(key)));
+        List<Definition<Expression>> usedCalls = new ArrayList<>();
+        // A call is registered after the calls in its arguments.
+        for (Definition<Expression> call :
+                Definition.fromMap(scope.calls().setReturningCalls).reversed()) {
+            if (usedIds.get(call.column().index())) {
+                usedCalls.add(call);
+                usedIds.or(Expressions.getColumnIndexes(call.value()));
+            }
+        }
+        return usedCalls;
+    }
+
     /** Adds one operator for each nesting level of set-returning calls. */
-    private void addSetReturningCalls() {
-        List<Definition<Expression>> pending = new ArrayList<>(Definition.fromMap(scope.calls().setReturningCalls));
+    private void addSetReturningCalls(List<Definition<Expression>> deferredCalls) {
+        deferredCalls.forEach(call -> scope.calls().setReturningCalls.remove(call.value()));
+        List<Definition<Expression>> pending = new ArrayList<>(deferredCalls);
         while (!pending.isEmpty()) {
             Set<Expression> pendingColumns = Set.copyOf(Definition.getColumns(pending));
             List<Definition<Expression>> level = pending.stream()

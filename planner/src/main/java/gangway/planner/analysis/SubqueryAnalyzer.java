@@ -20,6 +20,7 @@ import gangway.planner.algebra.DependentJoins;
 import gangway.planner.algebra.QueryNode;
 import gangway.planner.algebra.QueryNode.Aggregate;
 import gangway.planner.algebra.QueryNode.Extend;
+import gangway.planner.algebra.QueryNodes;
 import gangway.planner.algebra.Subquery;
 import gangway.planner.syntax.Query;
 import gangway.planner.syntax.SqlExpression;
@@ -27,6 +28,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /** Analyzes the subqueries of expressions, and registers each for {@link NodeBuilder} to join. */
 final class SubqueryAnalyzer {
@@ -113,6 +115,20 @@ final class SubqueryAnalyzer {
     }
 
     private List<Expression> registerSingleRow(QueryNode query, List<Expression> values) {
+        if (context.caseDepth > 0 && query instanceof Extend extend && !QueryNodes.isVolatile(extend)) {
+            // The select list moves into the CASE branch, so that it cannot fail for a row that selects another branch.
+            Map<ColumnReference, Expression> definitions =
+                    extend.definitions().stream().collect(Collectors.toMap(Definition::column, Definition::value));
+            return registerResults(
+                    extend.input(),
+                    values.stream()
+                            .map(value -> QueryNodes.substituteColumns(value, definitions))
+                            .toList());
+        }
+        return registerResults(query, values);
+    }
+
+    private List<Expression> registerResults(QueryNode query, List<Expression> values) {
         // The results get new ids, so that a reference inside the query is not taken for a use of the subquery.
         Map<Expression, ColumnReference> results = new LinkedHashMap<>();
         List<Expression> renamed = values.stream()

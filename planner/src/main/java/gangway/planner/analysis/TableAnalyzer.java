@@ -37,7 +37,7 @@ final class TableAnalyzer {
         QueryResult commonTable =
                 reference.name().getQualifier() == null ? context.commonTables.expandReference(name, scope) : null;
         if (commonTable != null) {
-            return Source.ofQuery(commonTable, null, name, reference.alias());
+            return Source.ofQuery(context.allocator, commonTable, null, name, reference.alias());
         }
         return readRelation(resolveRelation(reference.name()), reference.alias());
     }
@@ -49,7 +49,12 @@ final class TableAnalyzer {
         }
         QueryResult result =
                 relation instanceof ViewDefinition view ? expandView(view) : createScan(relation, relation.columns());
-        return Source.ofQuery(result, relation.name().schema(), relation.name().name(), alias);
+        return Source.ofQuery(
+                context.allocator,
+                result,
+                relation.name().schema(),
+                relation.name().name(),
+                alias);
     }
 
     Relation resolveRelation(gangway.planner.syntax.QualifiedName name) {

@@ -57,7 +57,8 @@ final class TableFunctionAnalyzer {
                 .toList();
         List<OrderKey> ordering =
                 function.hasOrdinality() ? List.of(new OrderKey(fields.getLast().value(), false, false)) : List.of();
-        return Source.ofQuery(new QueryResult(builder.getNode(), fields, ordering), null, name, function.alias());
+        return Source.ofQuery(
+                context.allocator, new QueryResult(builder.getNode(), fields, ordering), null, name, function.alias());
     }
 
     /** Returns the results of the function, followed by the ordinality if it is requested. */

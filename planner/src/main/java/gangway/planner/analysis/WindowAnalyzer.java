@@ -41,7 +41,7 @@ final class WindowAnalyzer {
         if (kind == FunctionKind.WINDOW && call.filter() != null) {
             throw SqlException.createUnsupported("FILTER for a non-aggregate window function");
         }
-        List<Expression> arguments = new CallAnalyzer(context, scope).analyzeAggregateArguments(call);
+        List<Expression> arguments = new AggregateAnalyzer(context, scope).analyzeArguments(call);
         ResolvedCall<? extends Enum<?>> resolved = switch (kind) {
             case AGGREGATE -> FunctionRegistry.resolveAggregate(name, arguments);
             case WINDOW -> FunctionRegistry.resolveWindowFunction(name, arguments);

@@ -159,7 +159,8 @@ final class WriteAnalyzer {
         List<Field> oldValues = scan.fields().subList(0, columnCount);
         Source target = new Source(
                 scan.node(),
-                Namespace.ofTable(table.name().schema(), table.name().name(), oldValues, reference.alias()),
+                Namespace.ofTable(
+                        table.name().schema(), table.name().name(), oldValues, Constant.TRUE, reference.alias()),
                 List.of());
         Source source = new FromAnalyzer(context, scope).joinItems(target, from);
         NodeBuilder builder = new NodeBuilder(context, source.node());

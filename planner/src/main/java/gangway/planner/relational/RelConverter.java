@@ -7,6 +7,7 @@ import gangway.expression.Expression;
 import gangway.expression.Expression.Call;
 import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expression.Comparison;
+import gangway.expression.Expression.Constant;
 import gangway.expression.Expressions;
 import gangway.plan.node.SortKey;
 import gangway.plan.node.WindowCall;
@@ -225,6 +226,12 @@ public final class RelConverter {
     }
 
     private static ConvertedRel convertJoin(Join join, ConvertedRel left, ConvertedRel right) {
+        if (join.kind() == Join.Kind.SEMI && left.columns().isEmpty()) {
+            // Calcite's RelOptUtil.classifyFilters fails on a semi join whose left input has no columns.
+            OperandProjection padded = new OperandProjection(left, List.of());
+            padded.addOperand(Constant.TRUE);
+            return convertJoin(join, padded.build(), right);
+        }
         List<ColumnReference> columns = concatenate(left.columns(), right.columns());
         RexNode condition =
                 RexBridge.toCondition(ConvertedRel.createResolver(columns).apply(join.condition()));

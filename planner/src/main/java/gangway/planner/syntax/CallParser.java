@@ -96,6 +96,7 @@ final class CallParser {
     }
 
     private SqlExpression parseArgument() {
+        tokens.rejectFeature("variadic");
         if (tokens.peek(1).matches("=>") || tokens.peek(1).matches(":=")) {
             int position = tokens.getPosition();
             String name = tokens.parseIdentifier();

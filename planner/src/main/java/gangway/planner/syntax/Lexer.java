@@ -73,6 +73,9 @@ final class Lexer {
             if (second == '&' && Ascii.toLowerCase(first) == 'u' && "'\"".indexOf(getCharacter(end + 2)) >= 0) {
                 throw SqlText.createUnsupported("U& quoting", position);
             }
+            if (second == '\'' && "bBxX".indexOf(first) >= 0) {
+                throw SqlText.createUnsupported("a bit string", position);
+            }
             skipIdentifier();
             return Kind.WORD;
         }

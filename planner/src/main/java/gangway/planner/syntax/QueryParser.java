@@ -181,7 +181,7 @@ final class QueryParser {
             List<FromItem> from = List.of(new FromItem.TableReference(tokens.parseQualifiedName(), null));
             return new Select(false, List.of(), items, from, null, List.of(), false, null, Map.of());
         }
-        return parseSelect();
+        return tokens.parseNested(this::parseSelect);
     }
 
     private Select parseSelect() {

@@ -102,4 +102,11 @@ final class SqlParserTest {
     private static String formatWithoutPositions(Object tree) {
         return tree.toString().replaceAll("position=\\d+", "");
     }
+
+    @Test
+    void flattensLongUnion() {
+        Query query = (Query) SqlParser.parseStatement("SELECT a FROM t UNION ALL ".repeat(999) + "SELECT 1");
+
+        assertThat(((QueryBody.SetOperation) query.body()).inputs()).hasSize(1000);
+    }
 }
