@@ -111,7 +111,7 @@ final class ManagerBenchmark {
             coordinator.submitQuery("team-1", generateVector()).grant().join();
             outageMillis.add((System.nanoTime() - startNanos) / 1_000_000);
             managers.killManager(leader);
-            managers.startManager(leader);
+            managers.startAndAwaitRejoin(leader);
         }
         System.out.printf(
                 "SIG%s to next grant, 3000 queued: %s ms%n",

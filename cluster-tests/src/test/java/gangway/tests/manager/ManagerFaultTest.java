@@ -55,7 +55,7 @@ final class ManagerFaultTest {
         int crashedLeader = coordinator.findLeaderIndex();
         managers.killManager(crashedLeader);
         createTeam();
-        restartAndAwaitRejoin(crashedLeader);
+        managers.startAndAwaitRejoin(crashedLeader);
         createTeam();
         int pausedLeader = coordinator.findLeaderIndex();
         managers.sendSignal(pausedLeader, "STOP");
@@ -75,17 +75,17 @@ final class ManagerFaultTest {
         createTeam();
         managers.killManager(0);
         Files.write(firstLog, staleLog);
-        restartAndAwaitRejoin(0);
+        managers.startAndAwaitRejoin(0);
 
         createTeam();
         managers.killManager(1);
         Files.writeString(managers.getDataDirectory(1).resolve("log"), "not a log");
-        restartAndAwaitRejoin(1);
+        managers.startAndAwaitRejoin(1);
 
         createTeam();
         managers.killManager(2);
         managers.deleteData(2);
-        restartAndAwaitRejoin(2);
+        managers.startAndAwaitRejoin(2);
 
         assertThat(nodes.addCoordinator().listTeams()).containsAll(confirmedTeams);
     }
@@ -136,12 +136,5 @@ final class ManagerFaultTest {
         coordinator.commitChanges(new CatalogChange.CreateTeam(name, TeamOptions.NONE, false));
         confirmedTeams.add(name);
         return name;
-    }
-
-    private void restartAndAwaitRejoin(int index) throws IOException {
-        int logOffset = managers.readLog(index).length();
-        managers.startManager(index);
-        waitUntilAsserted(
-                () -> assertThat(managers.readLog(index).substring(logOffset)).containsAnyOf("Following", "Leading"));
     }
 }

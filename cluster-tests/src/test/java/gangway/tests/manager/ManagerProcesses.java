@@ -1,5 +1,7 @@
 package gangway.tests.manager;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static gangway.tests.fixture.TestCluster.waitUntilAsserted;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import gangway.tests.fixture.GangwayCommand;
@@ -48,6 +50,12 @@ final class ManagerProcesses implements AutoCloseable {
         builder.redirectErrorStream(true)
                 .redirectOutput(Redirect.appendTo(getLogFile(index).toFile()));
         processes.put(index, builder.start());
+    }
+
+    void startAndAwaitRejoin(int index) throws IOException {
+        int logOffset = readLog(index).length();
+        startManager(index);
+        waitUntilAsserted(() -> assertThat(readLog(index).substring(logOffset)).containsAnyOf("Following", "Leading"));
     }
 
     void killManager(int index) {

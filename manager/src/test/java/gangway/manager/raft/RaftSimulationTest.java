@@ -35,8 +35,8 @@ final class RaftSimulationTest {
         private final SimulatedGroup group;
         private final List<DiskCopy> diskCopies = new ArrayList<>();
 
-        /** The one member that has lost data and has not durably caught up. */
-        private Member rolledBackMember;
+        /** The rollbacks whose members have not caught up yet. */
+        private final List<DiskCopy> activeRollbacks = new ArrayList<>();
 
         FaultSchedule(SimulatedGroup group) {
             this.group = group;
@@ -81,16 +81,16 @@ final class RaftSimulationTest {
             }
         }
 
+        /** Stays within the fault model: one stale disk, or empty disks on fewer than half of the members. */
         private void rollBackDisk() {
-            if (rolledBackMember != null) {
-                if (rolledBackMember.replica == null || !REJOINED.contains(rolledBackMember.replica.getStatus())) {
-                    return;
-                }
-            }
-            if (group.members.size() > 1) {
-                DiskCopy copy = diskCopies.get(group.random.nextInt(diskCopies.size()));
-                rolledBackMember = copy.member();
-                rolledBackMember.restartFrom(copy.state());
+            activeRollbacks.removeIf(copy -> copy.member().replica != null && REJOINED.contains(copy.member().replica.getStatus()));
+            DiskCopy copy = diskCopies.get(group.random.nextInt(diskCopies.size()));
+            activeRollbacks.add(copy);
+            boolean areAllEmpty = activeRollbacks.stream().allMatch(rollback -> rollback.state().equals(StoredState.INITIAL));
+            if (activeRollbacks.size() <= group.members.size() / 2 && (areAllEmpty || activeRollbacks.size() == 1)) {
+                copy.member().restartFrom(copy.state());
+            } else {
+                activeRollbacks.removeLast();
             }
         }
 
