@@ -1,7 +1,8 @@
 package gangway.tests.manager;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static gangway.tests.fixture.TestCluster.waitUntilAsserted;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import gangway.tests.fixture.GangwayCommand;

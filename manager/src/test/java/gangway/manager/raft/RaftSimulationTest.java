@@ -83,10 +83,12 @@ final class RaftSimulationTest {
 
         /** Stays within the fault model: one stale disk, or empty disks on fewer than half of the members. */
         private void rollBackDisk() {
-            activeRollbacks.removeIf(copy -> copy.member().replica != null && REJOINED.contains(copy.member().replica.getStatus()));
+            activeRollbacks.removeIf(copy -> copy.member().replica != null
+                    && REJOINED.contains(copy.member().replica.getStatus()));
             DiskCopy copy = diskCopies.get(group.random.nextInt(diskCopies.size()));
             activeRollbacks.add(copy);
-            boolean areAllEmpty = activeRollbacks.stream().allMatch(rollback -> rollback.state().equals(StoredState.INITIAL));
+            boolean areAllEmpty = activeRollbacks.stream()
+                    .allMatch(rollback -> rollback.state().equals(StoredState.INITIAL));
             if (activeRollbacks.size() <= group.members.size() / 2 && (areAllEmpty || activeRollbacks.size() == 1)) {
                 copy.member().restartFrom(copy.state());
             } else {
