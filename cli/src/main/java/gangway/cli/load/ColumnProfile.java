@@ -53,24 +53,30 @@ final class ColumnProfile {
     private boolean hasIdentifier;
     private boolean hasTime;
     private boolean hasZone;
+    private long valueCount;
+    private String firstValue = "";
     private @Nullable String textReason;
 
     /** Returns whether further values can change the profile. */
     boolean needsValues() {
-        return kind != Kind.TEXT;
+        return kind != Kind.TEXT || valueCount < 2;
     }
 
     void observeValue(String field, long lineNumber) {
         Kind valueKind = field.isEmpty() ? Kind.EMPTY : classifyValue(field, lineNumber);
-        if (kind == Kind.EMPTY) {
+        if (valueKind == Kind.EMPTY) {
+            return;
+        }
+        if (valueCount++ == 0) {
             kind = valueKind;
-        } else if (valueKind != kind && valueKind != Kind.EMPTY) {
+            firstValue = LoadException.describeValue(lineNumber, field);
+        } else if (valueKind != kind) {
+            textReason = kind == Kind.TEXT ? firstValue : LoadException.describeValue(lineNumber, field);
             kind = Kind.TEXT;
-            textReason = "line %s has %s".formatted(lineNumber, LoadException.quoteText(field));
         }
     }
 
-    /** Returns the value that made the column text although the values before it have another type. */
+    /** Returns the value that made the column text although other values have another type. */
     Optional<String> findTextReason() {
         return Optional.ofNullable(textReason);
     }

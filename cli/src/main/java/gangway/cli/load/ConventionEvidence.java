@@ -28,7 +28,7 @@ final class ConventionEvidence<C extends Enum<C> & Convention> {
     /** Records {@code text}, and returns its readings, of which there are none if it is not of this kind at all. */
     Map<C, String> observeValue(String text, long lineNumber) {
         Map<C, String> readings = new LinkedHashMap<>();
-        Supplier<String> location = () -> "line %s has %s".formatted(lineNumber, LoadException.quoteText(text));
+        Supplier<String> location = () -> LoadException.describeValue(lineNumber, text);
         for (C convention : conventions) {
             String reading = convention.normalizeText(text);
             if (reading != null) {

@@ -13,13 +13,16 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A CSV file. Construction reads it once, to learn each column's type and conventions from all of its values. */
 final class CsvFile implements SourceFile {
+    private static final Pattern SUMMARY_LABEL = Pattern.compile("(?i)\"\\s*(grand |sub-?)?(totals?|sum):?\\s*\"");
     private static final int MAX_BATCH_BYTES = 1 << 20;
 
     private interface RowVisitor {
@@ -158,6 +161,10 @@ final class CsvFile implements SourceFile {
     private FieldConverter createConverter(CopyColumn target, ColumnProfile profile) throws LoadException {
         DataType type = target.type();
         if (Casts.isString(type.kind())) {
+            Optional<String> summaryLabel = profile.findTextReason().filter(SUMMARY_LABEL.asPredicate());
+            if (summaryLabel.isPresent()) {
+                throw new LoadException(summaryLabel.get() + ", which marks a summary row; remove that row");
+            }
             profile.findTextReason()
                     .ifPresent(reason -> System.err.printf(
                             "%s: column \"%s\" is loaded as text; %s%n", path, target.name(), reason));

@@ -14,6 +14,10 @@ final class LoadException extends IOException {
         super(message, cause);
     }
 
+    static String describeValue(long lineNumber, String text) {
+        return "line %s has %s".formatted(lineNumber, quoteText(text));
+    }
+
     /** Returns text from a file in quotes, shortened and without control characters, for use in a message. */
     static String quoteText(String text) {
         return '"' + CharMatcher.javaIsoControl().replaceFrom(Ascii.truncate(text, 100, "..."), '?') + '"';

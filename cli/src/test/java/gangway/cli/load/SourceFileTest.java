@@ -75,6 +75,7 @@ class SourceFileTest {
             a;b~1.234;x => pass --decimal-mark
             a,b~13/02/2024,x~02/13/2024,y => line 3 has "02/13/2024", which follows another convention
             a,b~2024-02-30,x => line 2, column "a": date/time field value out of range: "2024-02-30"
+            a,b~1,5~Total,5 => line 3 has "Total", which marks a summary row
             1,x~2,y => line 1: "1" looks like data
             a,b~1,x~2,y,z => line 3 has 3 fields, but line 1 has 2
             a,b~1,"cut off => line 2: unterminated CSV quoted field

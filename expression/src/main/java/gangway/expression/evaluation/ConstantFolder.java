@@ -61,6 +61,9 @@ public final class ConstantFolder {
                 || expression instanceof And
                 || expression instanceof Or;
         Expression folded = Expressions.mapChildren(expression, child -> foldNode(child, areChildrenConditional));
+        if (hasNullOperand(folded) && isStrict(folded)) {
+            return new Constant(null, folded.type());
+        }
         if (!isFoldable(folded)) {
             return simplifyNode(folded);
         }
@@ -72,6 +75,24 @@ public final class ConstantFolder {
             }
             throw exception;
         }
+    }
+
+    private static boolean hasNullOperand(Expression expression) {
+        for (Expression child : Expressions.getChildren(expression)) {
+            if (child instanceof Constant constant && constant.value() == null) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean isStrict(Expression expression) {
+        if (expression instanceof Call call) {
+            FunctionDefinition definition = FunctionCatalog.getDefinition(call.signature());
+            return definition.isStrict() && !definition.returnsSet();
+        }
+        return expression instanceof Comparison comparison
+                && comparison.operator().isStrict();
     }
 
     private static boolean isFoldable(Expression expression) {

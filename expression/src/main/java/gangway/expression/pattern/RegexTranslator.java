@@ -1,10 +1,14 @@
 package gangway.expression.pattern;
 
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.expression.value.Texts;
+import java.util.Comparator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** Translates one of PostgreSQL's advanced regular expressions to RE2's syntax, and refuses what RE2 cannot express. */
 final class RegexTranslator {
@@ -91,11 +95,25 @@ final class RegexTranslator {
             throw createError("regular expression is too complex");
         }
         copyText("?:");
+        int start = output.length();
         int size = translateAlternatives(depth);
+        sortLiteralAlternatives(start);
         if (!copyText(")")) {
             throw createError("parentheses () not balanced");
         }
         return size + 1;
+    }
+
+    /** A group captures its longest alternative in PostgreSQL and its first in RE2, so the longest must come first. */
+    private void sortLiteralAlternatives(int start) {
+        String group = output.substring(start);
+        if (CharMatcher.anyOf("()[]{}*+?\\^$").matchesNoneOf(group)) {
+            output.setLength(start);
+            output.append(Splitter.on('|')
+                    .splitToStream(group)
+                    .sorted(Comparator.comparingInt(String::length).reversed())
+                    .collect(Collectors.joining("|")));
+        }
     }
 
     /** Returns the number of copies of the preceding atom that the quantifier, if there is one, expands to. */

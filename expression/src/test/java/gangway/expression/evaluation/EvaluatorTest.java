@@ -104,6 +104,17 @@ class EvaluatorTest {
     }
 
     @Test
+    void foldsStrictOperatorWithNullOperand() {
+        for (String symbol : List.of(">", "*")) {
+            Expression call = FunctionRegistry.resolveOperator(
+                    symbol, new Constant(null, DataType.UNKNOWN), new ColumnReference(0, DataType.INTEGER));
+
+            assertThat(ConstantFolder.foldConstants(call, List.of(), CONTEXT))
+                    .isEqualTo(new Constant(null, call.type()));
+        }
+    }
+
+    @Test
     void normalizesAnyOfArrayParameterToInList() {
         ColumnReference column = new ColumnReference(0, DataType.BIGINT);
         Expression comparison =
