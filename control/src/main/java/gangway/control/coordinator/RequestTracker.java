@@ -8,6 +8,7 @@ import gangway.control.protocol.Event;
 import gangway.control.protocol.ManagerMessage;
 import gangway.control.protocol.ReadRequest;
 import gangway.control.protocol.Timeouts;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,6 +29,8 @@ final class RequestTracker {
     private final Map<Long, Command> pendingCommands = new LinkedHashMap<>();
     private final Map<Long, ReadRequest> readsAwaitingBarrier = new HashMap<>();
     private final Map<Long, SentRead> sentReads = new LinkedHashMap<>();
+private final List<CoordinatorEffect> withheldCompletions = new ArrayList<>();
+private boolean isLeaseExpired;
 
     RequestTracker(long bootId, ManagerChannel channel, Consumer<CoordinatorEffect> effects) {
         this.bootId = bootId;
@@ -45,12 +48,23 @@ final class RequestTracker {
         sendRequest(requestId, new Command.Barrier(requestId));
     }
 
+    /** The catalog replica gets no changes without a lease, so replies are withheld until the next one starts. */
+    void onLeaseExpired() {
+        isLeaseExpired = true;
+    }
+
+    void onLeaseStarted() {
+        isLeaseExpired = false;
+        withheldCompletions.forEach(effects);
+        withheldCompletions.clear();
+    }
+
     void onCompleted(Event.RequestCompleted event, long nowMillis) {
         long requestId = event.requestId();
         pendingCommands.remove(requestId);
         ReadRequest read = readsAwaitingBarrier.remove(requestId);
         if (read == null) {
-            effects.accept(new CoordinatorEffect.RequestCompleted(requestId, event.error()));
+            completeRequest(new CoordinatorEffect.RequestCompleted(requestId, event.error()));
         } else {
             sentReads.put(
                     requestId,
@@ -60,7 +74,7 @@ final class RequestTracker {
 
     void onReadReply(CoordinatorMessage.ReadReply reply) {
         if (reply.bootId() == bootId && sentReads.remove(reply.requestId()) != null) {
-            effects.accept(new CoordinatorEffect.ReadCompleted(reply.requestId(), reply.result()));
+            completeRequest(new CoordinatorEffect.ReadCompleted(reply.requestId(), reply.result()));
         }
     }
 
@@ -78,6 +92,14 @@ final class RequestTracker {
     void onTick(long nowMillis) {
         sentReads.replaceAll(
                 (_, read) -> nowMillis >= read.resendAtMillis() ? sendRead(read.message(), nowMillis) : read);
+    }
+
+    private void completeRequest(CoordinatorEffect completion) {
+        if (isLeaseExpired) {
+            withheldCompletions.add(completion);
+        } else {
+            effects.accept(completion);
+        }
     }
 
     private SentRead sendRead(ManagerMessage.Read message, long nowMillis) {

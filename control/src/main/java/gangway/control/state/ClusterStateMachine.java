@@ -287,9 +287,11 @@ public final class ClusterStateMachine {
         Catalog newCatalog;
         try {
             newCatalog = validateTransaction(commit);
-        } catch (SqlException exception) {
-            tickets.closeWrites(commit.writeIds(), exception.getError());
-            sendReply(coordinatorId, commit.requestId(), exception.getError());
+        } catch (RuntimeException exception) {
+ // Validation changes nothing. A malformed commit must fail alone, not stop every manager at each replay.
+ SqlError error = SqlError.fromThrowable(exception);
+ tickets.closeWrites(commit.writeIds(), error);
+ sendReply(coordinatorId, commit.requestId(), error);
             return;
         }
         tickets.closeWrites(commit.writeIds(), null);

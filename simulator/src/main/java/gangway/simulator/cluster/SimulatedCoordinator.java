@@ -51,7 +51,8 @@ final class SimulatedCoordinator extends SimulatedNode {
     private final Map<Long, SimulatedAttempt> attemptsByGrantIndex = new LinkedHashMap<>();
     private final Map<Long, SimulatedAttempt> commitsByRequestId = new HashMap<>();
     private final Map<Long, Long> ticketIdsByReadId = new HashMap<>();
-    private final Set<Long> pendingRequestIds = new HashSet<>();
+    /** For each pending request, the committed catalog version at its start. */
+private final Map<Long, Long> minVersionsByRequestId = new HashMap<>();
     private final Deque<CoordinatorEffect> pendingEffects = new ArrayDeque<>();
     private @Nullable CoordinatorController controller;
 
@@ -65,7 +66,7 @@ final class SimulatedCoordinator extends SimulatedNode {
 
     boolean isIdle() {
         return queriesById.isEmpty()
-                && pendingRequestIds.isEmpty()
+                && minVersionsByRequestId.isEmpty()
                 && ticketIdsByReadId.isEmpty()
                 && getController().getQueryCount() == 0;
     }
@@ -117,7 +118,7 @@ final class SimulatedCoordinator extends SimulatedNode {
         attemptsByGrantIndex.clear();
         commitsByRequestId.clear();
         ticketIdsByReadId.clear();
-        pendingRequestIds.clear();
+        minVersionsByRequestId.clear();
     }
 
     @Override
@@ -178,10 +179,10 @@ final class SimulatedCoordinator extends SimulatedNode {
             case CoordinatorEffect.TicketGranted granted -> startAttempt(granted);
             case CoordinatorEffect.QueryEnded ended -> removeQuery(ended.queryId());
             case CoordinatorEffect.RequestCompleted completed -> {
-                checkState(
-                        pendingRequestIds.remove(completed.requestId()),
-                        "request %s completed twice",
-                        completed.requestId());
+                long minVersion = requireNonNull(minVersionsByRequestId.remove(completed.requestId()));
+if (getController().getCatalog().version() < minVersion && completed.error() == null) {
+throw new PromiseViolation("P6", name + " completed a request without catalog version " + minVersion);
+}
                 SimulatedAttempt write = commitsByRequestId.remove(completed.requestId());
                 if (write != null) {
                     simulation.storageChecker.onCommitAnswered(write.grant.grantIndex(), completed.error());
@@ -290,7 +291,7 @@ final class SimulatedCoordinator extends SimulatedNode {
 
     private long allocateRequestId() {
         long requestId = getController().allocateId();
-        pendingRequestIds.add(requestId);
+        minVersionsByRequestId.put(requestId, simulation.getCatalog().version());
         return requestId;
     }
 }

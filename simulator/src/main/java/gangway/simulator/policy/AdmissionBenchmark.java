@@ -15,6 +15,8 @@ import gangway.control.state.CoordinatorRecord;
 import gangway.control.ticket.Grant;
 import gangway.control.ticket.QueryRequest;
 import gangway.plan.ResourceVector;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -69,11 +71,12 @@ public final class AdmissionBenchmark {
         applyEntry(records);
     }
 
-    /** Runs for {@code duration}, and returns the grants per second. */
+    /** Runs for {@code duration}, and returns the grants per second, both in this thread's CPU time. */
     public double measureGrantRate(int releasesPerEntry, Duration duration) {
         long grantCount = 0;
-        long startNanos = System.nanoTime();
-        while (System.nanoTime() - startNanos < duration.toNanos()) {
+        ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+long startNanos = threads.getCurrentThreadCpuTime();
+while (threads.getCurrentThreadCpuTime() - startNanos < duration.toNanos()) {
             List<LogRecord> records = new ArrayList<>();
             for (int index = 0; index < releasesPerEntry && !heldGrants.isEmpty(); index++) {
                 Grant grant = heldGrants.remove();
@@ -84,7 +87,7 @@ public final class AdmissionBenchmark {
             }
             grantCount += applyEntry(records);
         }
-        return grantCount * 1e9 / (System.nanoTime() - startNanos);
+        return grantCount * 1e9 / (threads.getCurrentThreadCpuTime() - startNanos);
     }
 
     /** Returns the number of grants that the entry made. */

@@ -22,6 +22,7 @@ enum PlantedBug {
     NO_EARMARK,
     UNRESTRICTED_BACKFILL,
     COMMIT_WITHOUT_INTENT,
+STALE_CATALOG_AFTER_EXPIRY,
     UNCOMMITTED_FILES_DELETED,
     PINNED_FILES_DELETED;
 
@@ -88,7 +89,8 @@ enum PlantedBug {
                 createEdit("admission/AdmissionScheduler", "head.requireVector().getThreads(workerIndex)", "0");
             case COMMIT_WITHOUT_INTENT ->
                 createEdit("state/ClusterStateMachine", "tickets::canCommitWrite", "_ -> true");
-            case UNCOMMITTED_FILES_DELETED ->
+            case STALE_CATALOG_AFTER_EXPIRY -> createEdit("coordinator/RequestTracker", "isLeaseExpired = true;", "");
+case UNCOMMITTED_FILES_DELETED ->
                 createEdit("worker/StorageReconciler", "openWriteIds.contains(file.writeId())", "false");
             case PINNED_FILES_DELETED ->
                 createEdit("worker/StorageReconciler", "manifest.oldestGrantIndex() > sinceIndex", "true");
