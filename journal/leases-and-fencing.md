@@ -45,3 +45,6 @@ while events flow, and head-of-line blocking of up to a second after a lost mess
   ones, so it hardly differs from the real rule. Using the team's current limit fails at seed 72.
 - **A release should commit at once.** A lone client's next submission then waited behind that commit, so each query
   paid for two. A release for which nothing waits now joins the next entry: 10 sequential queries take 10 entries.
+- **A barrier's reply always follows the catalog changes before it.** A coordinator without a lease gets no changes, so
+  a barrier applied during an expiry completed on a stale replica. A million seeds passed, because no checker looked.
+  It was found by reading. Replies now wait for the next lease, and the simulator checks the version.

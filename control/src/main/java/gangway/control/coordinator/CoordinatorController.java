@@ -198,12 +198,12 @@ public final class CoordinatorController {
             case Event.LeaseStarted started -> {
                 updateCatalog(started.catalog());
                 queries.onLeaseStarted(started.returnedTicketIds());
-requests.onLeaseStarted();
+                requests.onLeaseStarted();
             }
             case Event.LeaseExpired() -> {
-queries.onLeaseExpired();
-requests.onLeaseExpired();
-}
+                queries.onLeaseExpired();
+                requests.onLeaseExpired();
+            }
             case Event.CatalogChanged changed -> updateCatalog(catalog.applyChanges(changed.changes()));
             case Event.TicketAccepted(long queryId, long ticketId) -> queries.onAccepted(queryId, ticketId);
             case Event.TicketJoined(long queryId, long ticketId) -> queries.onJoined(queryId, ticketId);

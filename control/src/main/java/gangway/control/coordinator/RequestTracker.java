@@ -29,8 +29,8 @@ final class RequestTracker {
     private final Map<Long, Command> pendingCommands = new LinkedHashMap<>();
     private final Map<Long, ReadRequest> readsAwaitingBarrier = new HashMap<>();
     private final Map<Long, SentRead> sentReads = new LinkedHashMap<>();
-private final List<CoordinatorEffect> withheldCompletions = new ArrayList<>();
-private boolean isLeaseExpired;
+    private final List<CoordinatorEffect> withheldCompletions = new ArrayList<>();
+    private boolean isLeaseExpired;
 
     RequestTracker(long bootId, ManagerChannel channel, Consumer<CoordinatorEffect> effects) {
         this.bootId = bootId;

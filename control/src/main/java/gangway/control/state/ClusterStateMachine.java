@@ -288,10 +288,10 @@ public final class ClusterStateMachine {
         try {
             newCatalog = validateTransaction(commit);
         } catch (RuntimeException exception) {
- // Validation changes nothing. A malformed commit must fail alone, not stop every manager at each replay.
- SqlError error = SqlError.fromThrowable(exception);
- tickets.closeWrites(commit.writeIds(), error);
- sendReply(coordinatorId, commit.requestId(), error);
+            // Validation changes nothing. A malformed commit must fail alone, not stop every manager at each replay.
+            SqlError error = SqlError.fromThrowable(exception);
+            tickets.closeWrites(commit.writeIds(), error);
+            sendReply(coordinatorId, commit.requestId(), error);
             return;
         }
         tickets.closeWrites(commit.writeIds(), null);

@@ -1,6 +1,5 @@
 package gangway.simulator.cluster;
 
-import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import gangway.columnar.SqlError;
@@ -18,12 +17,10 @@ import gangway.control.ticket.QueryRequest;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Hosts a {@link CoordinatorController}, and runs the attempts of model queries. */
@@ -52,7 +49,8 @@ final class SimulatedCoordinator extends SimulatedNode {
     private final Map<Long, SimulatedAttempt> commitsByRequestId = new HashMap<>();
     private final Map<Long, Long> ticketIdsByReadId = new HashMap<>();
     /** For each pending request, the committed catalog version at its start. */
-private final Map<Long, Long> minVersionsByRequestId = new HashMap<>();
+    private final Map<Long, Long> minVersionsByRequestId = new HashMap<>();
+
     private final Deque<CoordinatorEffect> pendingEffects = new ArrayDeque<>();
     private @Nullable CoordinatorController controller;
 
@@ -180,9 +178,10 @@ private final Map<Long, Long> minVersionsByRequestId = new HashMap<>();
             case CoordinatorEffect.QueryEnded ended -> removeQuery(ended.queryId());
             case CoordinatorEffect.RequestCompleted completed -> {
                 long minVersion = requireNonNull(minVersionsByRequestId.remove(completed.requestId()));
-if (getController().getCatalog().version() < minVersion && completed.error() == null) {
-throw new PromiseViolation("P6", name + " completed a request without catalog version " + minVersion);
-}
+                if (getController().getCatalog().version() < minVersion && completed.error() == null) {
+                    throw new PromiseViolation(
+                            "P6", name + " completed a request without catalog version " + minVersion);
+                }
                 SimulatedAttempt write = commitsByRequestId.remove(completed.requestId());
                 if (write != null) {
                     simulation.storageChecker.onCommitAnswered(write.grant.grantIndex(), completed.error());

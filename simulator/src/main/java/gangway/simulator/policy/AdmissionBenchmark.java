@@ -75,8 +75,8 @@ public final class AdmissionBenchmark {
     public double measureGrantRate(int releasesPerEntry, Duration duration) {
         long grantCount = 0;
         ThreadMXBean threads = ManagementFactory.getThreadMXBean();
-long startNanos = threads.getCurrentThreadCpuTime();
-while (threads.getCurrentThreadCpuTime() - startNanos < duration.toNanos()) {
+        long startNanos = threads.getCurrentThreadCpuTime();
+        while (threads.getCurrentThreadCpuTime() - startNanos < duration.toNanos()) {
             List<LogRecord> records = new ArrayList<>();
             for (int index = 0; index < releasesPerEntry && !heldGrants.isEmpty(); index++) {
                 Grant grant = heldGrants.remove();

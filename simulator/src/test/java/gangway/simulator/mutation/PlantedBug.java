@@ -22,7 +22,7 @@ enum PlantedBug {
     NO_EARMARK,
     UNRESTRICTED_BACKFILL,
     COMMIT_WITHOUT_INTENT,
-STALE_CATALOG_AFTER_EXPIRY,
+    STALE_CATALOG_AFTER_EXPIRY,
     UNCOMMITTED_FILES_DELETED,
     PINNED_FILES_DELETED;
 
@@ -90,7 +90,7 @@ STALE_CATALOG_AFTER_EXPIRY,
             case COMMIT_WITHOUT_INTENT ->
                 createEdit("state/ClusterStateMachine", "tickets::canCommitWrite", "_ -> true");
             case STALE_CATALOG_AFTER_EXPIRY -> createEdit("coordinator/RequestTracker", "isLeaseExpired = true;", "");
-case UNCOMMITTED_FILES_DELETED ->
+            case UNCOMMITTED_FILES_DELETED ->
                 createEdit("worker/StorageReconciler", "openWriteIds.contains(file.writeId())", "false");
             case PINNED_FILES_DELETED ->
                 createEdit("worker/StorageReconciler", "manifest.oldestGrantIndex() > sinceIndex", "true");
