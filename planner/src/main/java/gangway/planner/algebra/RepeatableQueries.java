@@ -1,8 +1,9 @@
 package gangway.planner.algebra;
 
+import gangway.columnar.TypeKind;
 import gangway.expression.Expression;
-import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expressions;
+import gangway.planner.algebra.QueryNode.Aggregate;
 import gangway.planner.algebra.QueryNode.Sort;
 import gangway.planner.algebra.QueryNode.Window;
 import java.util.ArrayList;
@@ -34,8 +35,27 @@ public final class RepeatableQueries {
             when sort.isLimited() ->
                 new Sort(sort.input(), extendOrder(sort.keys(), sort.input()), sort.offset(), sort.limit());
             case Window window -> rewriteWindow(window);
+            case Aggregate aggregate ->
+                new Aggregate(
+                        aggregate.input(),
+                        aggregate.keys(),
+                        Definition.mapValues(aggregate.aggregates(), RepeatableQueries::orderArguments));
             default -> node;
         };
+    }
+
+    /** Orders the input of an aggregate whose result depends on it, as the rounding of a floating-point sum does. */
+    private static Aggregation orderArguments(Aggregation call) {
+        boolean dependsOnOrder = switch (call.function()) {
+            case STRING_AGG, ARRAY_AGG, ANY_VALUE -> true;
+            case MIN, MAX, MODE, PERCENTILE_CONT, PERCENTILE_DISC -> false;
+            default -> call.type().getRepresentation() == TypeKind.Representation.DOUBLE;
+        };
+        if (!dependsOnOrder) {
+            return call;
+        }
+        List<OrderKey> keys = appendKeys(call.orderBy(), call.arguments());
+        return new Aggregation(call.function(), call.arguments(), call.isDistinct(), call.filter(), keys, call.type());
     }
 
     private QueryNode rewriteWindow(Window window) {
@@ -56,11 +76,18 @@ public final class RepeatableQueries {
     }
 
     private List<OrderKey> extendOrder(List<OrderKey> keys, QueryNode input) {
+        return appendKeys(
+                keys,
+                QueryNodes.getOutputColumns(input).stream()
+                        .filter(column -> usedIds.get(column.index()))
+                        .toList());
+    }
+
+    private static List<OrderKey> appendKeys(List<OrderKey> keys, List<? extends Expression> values) {
         List<OrderKey> extended = new ArrayList<>(keys);
-        for (ColumnReference column : QueryNodes.getOutputColumns(input)) {
-            if (usedIds.get(column.index())
-                    && keys.stream().noneMatch(key -> key.expression().equals(column))) {
-                extended.add(new OrderKey(column, false, false));
+        for (Expression value : values) {
+            if (extended.stream().noneMatch(key -> key.expression().equals(value))) {
+                extended.add(new OrderKey(value, false, false));
             }
         }
         return extended;

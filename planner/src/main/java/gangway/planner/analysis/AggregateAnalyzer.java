@@ -7,6 +7,7 @@ import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.expression.AggregateFunction;
 import gangway.expression.Expression;
+import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expressions;
 import gangway.expression.function.CoercionContext;
 import gangway.expression.function.FunctionKind;
@@ -22,6 +23,7 @@ import gangway.planner.syntax.SqlExpression.RowValue;
 import gangway.planner.syntax.SqlExpression.Star;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 
 /** Resolves calls of aggregate functions and of {@code GROUPING}. */
 final class AggregateAnalyzer {
@@ -116,10 +118,14 @@ final class AggregateAnalyzer {
         List<Expression> operands =
                 ImmutableList.copyOf(Iterables.concat(resolved.arguments(), sortValues, List.of(aggregation.filter())));
         operands.forEach(context.parameters::recordInferredTypes);
-        return findAggregatingScope(operands)
-                .calls()
-                .aggregates
-                .computeIfAbsent(aggregation, _ -> context.allocator.createColumn(resolved.type()));
+        Map<Aggregation, ColumnReference> aggregates =
+                findAggregatingScope(operands).calls().aggregates;
+        // Equal calls are computed once, unless their operands are volatile.
+        return aggregates.computeIfAbsent(
+                aggregates.containsKey(aggregation)
+                        ? aggregation.mapExpressions(context::shareIfVolatile)
+                        : aggregation,
+                _ -> context.allocator.createColumn(resolved.type()));
     }
 
     /** Returns the scope of the query that computes an aggregate: the innermost one whose columns it uses. */
