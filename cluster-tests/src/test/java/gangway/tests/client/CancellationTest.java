@@ -116,6 +116,28 @@ class CancellationTest extends ClientTestBase {
     }
 
     @Test
+    void doesNotCountTheClientsPausesTowardTheStatementTimeout() throws Exception {
+        try (WireClient wire = WireClient.openSession(getSqlPort(0), team)) {
+            wire.runQuery("SET statement_timeout = '2s'");
+            short none = 0;
+            wire.sendMessage('P', "", "SHOW role", none);
+            client.execute("SELECT pg_sleep(2.5)");
+            wire.sendMessage('B', "", "", none, none, none);
+            wire.sendMessage('S');
+            assertThat(wire.readReplies()).containsExactly("1", "2", "Z:I");
+        }
+    }
+
+    @Test
+    void disconnectsASessionThatIsIdleInATransaction() throws IOException {
+        try (WireClient wire = WireClient.openSession(getSqlPort(0), team)) {
+            assertThat(wire.runQuery("BEGIN; SET idle_in_transaction_session_timeout = 100"))
+                    .endsWith("Z:T");
+            assertThat(wire.readReplies()).containsExactly("E:25P03");
+        }
+    }
+
+    @Test
     void runsAWriteOnceForOneRequestId() throws SQLException {
         analyst.execute("CREATE TABLE posted (a int)");
         try (SqlClient retry = connect(1, team)) {

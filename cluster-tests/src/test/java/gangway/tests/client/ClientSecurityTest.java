@@ -143,7 +143,10 @@ class ClientSecurityTest {
             dashboard.assertRows("TABLE ledger.salaries", "100");
             admin.assertRows("SELECT team FROM gangway.tickets WHERE user_name = 'dashboard'", "finance");
 
+            dashboard.execute("BEGIN", "ALTER USER dashboard PASSWORD 'changed'");
             admin.execute("REVOKE finance FROM dashboard");
+            dashboard.execute("COMMIT");
+            connect("dashboard", "changed", "verify-full").close();
             dashboard.assertError("42501", "TABLE ledger.salaries");
             admin.execute("DROP USER dashboard");
             dashboard.assertError("28000", "SELECT 1");

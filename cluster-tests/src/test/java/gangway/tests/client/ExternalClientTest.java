@@ -3,6 +3,7 @@ package gangway.tests.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gangway.tests.fixture.GangwayCommand;
+import gangway.tests.fixture.PostgresServer;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -13,10 +14,7 @@ class ExternalClientTest extends ClientTestBase {
     @ParameterizedTest
     @ValueSource(strings = {"test_psql.py", "test_psycopg.py", "test_sqlalchemy.py", "test_dbt_statements.py"})
     void passesPythonModule(String moduleName) {
-        String installerOutput = GangwayCommand.runProcess(new ProcessBuilder(
-                        GangwayCommand.HOME.resolve("bin/find-test-tools").toString()))
-                .requireSuccess();
-        Path programDirectory = Path.of(installerOutput.lines().toList().getLast());
+        Path programDirectory = PostgresServer.findProgramDirectory();
         ProcessBuilder pytest = new ProcessBuilder(
                         programDirectory.resolve("python").toString(),
                         "-m",

@@ -54,6 +54,24 @@ class SchemaChangeTest extends ClientTestBase {
     }
 
     @Test
+    void bindsAViewToTheTableThatItsNameHadAtCreation() throws SQLException {
+        client.execute(
+                "CREATE SCHEMA front",
+                "CREATE TABLE source AS SELECT 'original' AS kind",
+                "SET search_path = front, public",
+                "CREATE VIEW bound AS SELECT source.kind FROM source",
+                "CREATE TABLE front.source AS SELECT 'hiding' AS kind");
+        client.assertRows("TABLE bound", "original");
+
+        client.execute(
+                "ALTER TABLE public.source RENAME TO backup",
+                "CREATE TABLE public.source AS SELECT 'new' AS kind",
+                "ALTER SCHEMA front RENAME TO back");
+        otherClient.assertRows("TABLE back.bound", "original");
+        client.assertError("2BP01", "DROP TABLE backup");
+    }
+
+    @Test
     void resolvesNamesThroughTheSearchPath() throws SQLException {
         client.execute(
                 "CREATE SCHEMA \"Ledger\"",

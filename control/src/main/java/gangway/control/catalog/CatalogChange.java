@@ -88,6 +88,9 @@ public sealed interface CatalogChange {
 
     record AlterUser(User user) implements MembershipChange {}
 
+    /** Leaves the user's teams as they are at the commit, so that it cannot undo a concurrent revocation. */
+    record SetPassword(String userName, String passwordVerifier) implements MembershipChange {}
+
     record DropUser(String name) implements MembershipChange {}
 
     record RegisterWorker(Worker worker) implements MembershipChange {}

@@ -49,8 +49,7 @@ final class DefinitionEditor {
                 removeName(
                         view != null
                                 ? view.definition().name()
-                                : draft.requireTable(relationId).definition().name(),
-                        "drop");
+                                : draft.requireTable(relationId).definition().name());
                 draft.views.remove(relationId);
                 draft.tables.remove(relationId);
             }
@@ -81,9 +80,7 @@ final class DefinitionEditor {
                     QualifiedName movedName = new QualifiedName(newName, oldName.name());
                     View view = draft.views.get(id);
                     if (view != null) {
-                        ViewDefinition old = view.definition();
-                        alterView(new ViewDefinition(
-                                id, movedName, old.columns(), old.querySql(), old.searchPath(), old.dependencies()));
+                        alterView(view.definition().applyRename(oldName, movedName));
                     } else {
                         TableDefinition old = draft.requireTable(id).definition();
                         alterTable(new TableDefinition(
@@ -159,8 +156,15 @@ final class DefinitionEditor {
 
     private void renameRelation(QualifiedName oldName, QualifiedName newName, long relationId) {
         if (!oldName.equals(newName)) {
-            removeName(oldName, "rename");
             addName(newName, relationId);
+            for (View view : List.copyOf(draft.views.asMap().values())) {
+                if (view.definition().dependencies().contains(oldName)) {
+                    draft.views.put(
+                            view.definition().id(),
+                            new View(view.definition().applyRename(oldName, newName), view.attributes()));
+                }
+            }
+            removeName(oldName);
         }
     }
 
@@ -173,13 +177,13 @@ final class DefinitionEditor {
     }
 
     /** A view refers to relations by name, so a name that a view uses must stay. */
-    private void removeName(QualifiedName name, String action) {
+    private void removeName(QualifiedName name) {
         for (View view : draft.views.asMap().values()) {
             if (view.definition().dependencies().contains(name)) {
                 throw new SqlException(
                         SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-                        "cannot %s %s because view %s depends on it"
-                                .formatted(action, name, view.definition().name()));
+                        "cannot drop %s because view %s depends on it"
+                                .formatted(name, view.definition().name()));
             }
         }
         draft.relationIds.remove(name);

@@ -1,5 +1,7 @@
 package gangway.control.catalog;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -35,6 +37,11 @@ final class MembershipEditor {
             case CatalogChange.AlterUser(User user) -> {
                 checkUserExists(user.name());
                 putUser(user);
+            }
+            case CatalogChange.SetPassword(String name, String passwordVerifier) -> {
+                checkUserExists(name);
+                User user = requireNonNull(draft.users.get(name));
+                putUser(new User(name, passwordVerifier, user.teams(), user.isAdministrator()));
             }
             case CatalogChange.DropUser(String name) -> {
                 checkUserExists(name);

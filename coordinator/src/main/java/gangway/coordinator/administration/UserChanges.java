@@ -54,7 +54,11 @@ final class UserChanges {
         if (!user.isAdministrator()) {
             protectAdministrator(user.name());
         }
-        return storeUser(user);
+        return changesOnlyOwnPassword
+                        && access.catalog().users().containsKey(user.name())
+                        && user.passwordVerifier() != null
+                ? new CatalogChange.SetPassword(user.name(), user.passwordVerifier())
+                : storeUser(user);
     }
 
     static CatalogChange dropUser(String name) {

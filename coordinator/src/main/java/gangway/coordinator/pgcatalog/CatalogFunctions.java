@@ -4,7 +4,6 @@ import com.google.common.base.Ascii;
 import com.google.common.base.Enums;
 import com.google.common.base.Splitter;
 import com.google.common.base.Suppliers;
-import com.google.common.collect.ImmutableList;
 import com.google.common.primitives.Ints;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
@@ -30,7 +29,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Evaluates the functions that look up catalog objects, for one statement. The function registry declares their signatures. */
 public final class CatalogFunctions {
-    private static final ImmutableList<String> SIZE_UNITS = ImmutableList.of("bytes", "kB", "MB", "GB", "TB", "PB");
 
     private final CatalogView view;
     private final CatalogObjects objects;
@@ -111,7 +109,6 @@ public final class CatalogFunctions {
                                 .anyMatch(privilege -> view.getAccess().hasSchemaPrivilege(schema, privilege)));
             case "pg_relation_size" ->
                 findRelation(arguments).filter(RelationEntry::isReadable).map(this::countStoredBytes);
-            case "pg_size_pretty" -> Optional.of(formatSize(arguments.getLong(0)));
             // No object of these kinds exists, and PostgreSQL returns NULL for an identifier that names none.
             case "pg_function_is_visible",
                     "pg_get_constraintdef",
@@ -227,15 +224,5 @@ public final class CatalogFunctions {
                         .toString()
                         .replaceFirst("( with(?:out)? time zone)(\\(\\d+\\))", "$2$1"))
                 .orElse(oid == 0 ? "-" : "???");
-    }
-
-    /** Uses the smallest unit in which the number is below 10,240. */
-    private static String formatSize(long byteCount) {
-        double size = (double) byteCount;
-        int unitIndex = 0;
-        for (; Math.round(Math.abs(size)) >= 10 * 1024 && unitIndex < SIZE_UNITS.size() - 1; unitIndex++) {
-            size /= 1024;
-        }
-        return Math.round(size) + " " + SIZE_UNITS.get(unitIndex);
     }
 }

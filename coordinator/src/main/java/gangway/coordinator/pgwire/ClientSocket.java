@@ -21,7 +21,6 @@ final class ClientSocket {
     private static final int MAX_READ_AHEAD_BYTES = 16 << 20;
 
     private final Socket tcpSocket;
-
     private final Queue<ByteBuffer> readAheadChunks = new ArrayDeque<>(0);
     private InputStream input;
     private OutputStream output;

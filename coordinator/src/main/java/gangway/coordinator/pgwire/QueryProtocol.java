@@ -59,6 +59,7 @@ final class QueryProtocol {
             writer.writeError(error);
             isSkippingToSync = true;
         }
+        session.suspendRequest();
         if (message.getType() == 'Q' || message.getType() == 'S') {
             isSkippingToSync = false;
             sendReadyForQuery();

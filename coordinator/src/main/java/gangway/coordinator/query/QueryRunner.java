@@ -16,6 +16,7 @@ import gangway.coordinator.state.SessionState;
 import gangway.expression.EvaluationContext;
 import gangway.plan.LocalPlan;
 import gangway.plan.catalog.Relation;
+import gangway.plan.catalog.VirtualTableDefinition;
 import gangway.plan.node.PlanNode;
 import gangway.planner.BoundQuery;
 import gangway.planner.PreparedQuery;
@@ -145,7 +146,7 @@ public final class QueryRunner {
     private RowStream openRows(QueryInvocation invocation) {
         LocalPlan localPlan = invocation.bound().findLocalPlan();
         if (localPlan != null) {
-            return new BatchRowStream(invocation.runLocalPlan(localPlan));
+            return new BatchRowStream(runLocalPlan(invocation, localPlan));
         }
         RowStream rows = tickets.awaitRows(tickets.submitQuery(invocation));
         try {
@@ -172,7 +173,7 @@ public final class QueryRunner {
                 return rowCount;
             }
         }
-        Batch rows = invocation.runLocalPlan(localPlan);
+        Batch rows = runLocalPlan(invocation, localPlan);
         if (session.hasRequestId()) {
             return tickets.insertRows(query.sql(), target.table(), rows);
         }
@@ -180,6 +181,16 @@ public final class QueryRunner {
             insertBuffer.appendRows(query.sql(), target.table(), rows);
         }
         return rows.rowCount();
+    }
+
+    private Batch runLocalPlan(QueryInvocation invocation, LocalPlan plan) {
+        // A local plan can come from a view, and has no grant that would reveal a newer definition.
+        if (!invocation.query().prepared().getReadRelations().stream()
+                .allMatch(VirtualTableDefinition.class::isInstance)) {
+            session.synchronizeCatalog();
+            revalidateInvocation(invocation);
+        }
+        return invocation.runLocalPlan(plan);
     }
 
     private void revalidateInvocation(QueryInvocation invocation) {

@@ -124,9 +124,15 @@ public final class Session implements AutoCloseable {
         return portal.resumeExecution(dispatcher);
     }
 
+    /** Stops {@code statement_timeout} while the client decides how its request continues. */
+    public void suspendRequest() {
+        state.stopTimeout();
+    }
+
     /** Commits the request's work, unless a transaction block is open. */
     public void finishRequest() {
         if (getTransactionStatus() == TransactionStatus.IDLE) {
+            state.startTimeout();
             transactionControl.commit();
         }
         state.endRequest();

@@ -138,8 +138,20 @@ public final class SessionState {
                 nowMicros,
                 transaction.getStartTimeMicros());
         cancellation.startRequest();
-        restartTimer(getSettings().getStatementTimeoutMillis(), () -> cancellation.cancelRequest(STATEMENT_TIMEOUT));
+        startTimeout();
         cancellation.throwIfCanceled();
+    }
+
+    /** Cancels the current request once {@code statement_timeout} has passed from now. */
+    public void startTimeout() {
+        restartTimer(getSettings().getStatementTimeoutMillis(), () -> cancellation.cancelRequest(STATEMENT_TIMEOUT));
+    }
+
+    public void stopTimeout() {
+        // Between requests the timer is that of idle_in_transaction_session_timeout.
+        if (cancellation.isActiveSince(System.nanoTime())) {
+            restartTimer(0, () -> {});
+        }
     }
 
     /** Marks the session as idle. */

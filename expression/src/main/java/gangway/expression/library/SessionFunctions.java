@@ -49,7 +49,6 @@ final class SessionFunctions {
             "pg_relation_is_publishable(oid) bool",
             "pg_relation_size(oid) int8",
             "pg_relation_size(text) int8",
-            "pg_size_pretty(int8) text",
             "pg_table_is_visible(oid) bool",
             "pg_type_is_visible(oid) bool",
             "regclassin(text) oid",
@@ -72,12 +71,15 @@ final class SessionFunctions {
     private static final ImmutableList<String> COMMAND_FUNCTIONS = ImmutableList.of(
             "set_config(text,text,bool) text", "pg_cancel_backend(int4) bool", "pg_terminate_backend(int4,int8?) bool");
 
+    private static final ImmutableList<String> SIZE_UNITS = ImmutableList.of("bytes", "kB", "MB", "GB", "TB", "PB");
+
     private SessionFunctions() {}
 
     static void defineFunctions(FunctionLibrary library) {
         defineClockFunctions(library);
         defineIdentityFunctions(library);
         CATALOG_FUNCTIONS.forEach(declaration -> defineServerFunction(library, declaration, Volatility.STABLE));
+        library.define("pg_size_pretty(int8) text", row -> formatSize(row.getLong(0)));
         library.defineAlias("pg_table_size", "pg_relation_size");
         library.defineAlias("pg_total_relation_size", "pg_relation_size");
         library.define(
@@ -165,6 +167,16 @@ final class SessionFunctions {
     private static long roundFraction(Row row, long timestamp) {
         return DateTimes.applyPrecision(
                 timestamp, new DataType(TypeKind.TIMESTAMP, Math.max(row.getInt(0, 6), 0), DataType.UNSPECIFIED, null));
+    }
+
+    /** Uses the smallest unit in which the number is below 10,240. */
+    private static String formatSize(long byteCount) {
+        double size = (double) byteCount;
+        int unitIndex = 0;
+        for (; Math.round(Math.abs(size)) >= 10 * 1024 && unitIndex < SIZE_UNITS.size() - 1; unitIndex++) {
+            size /= 1024;
+        }
+        return Long.signum(byteCount) * Math.round(Math.abs(size)) + " " + SIZE_UNITS.get(unitIndex);
     }
 
     private static String sleepSeconds(Row row, double seconds) {

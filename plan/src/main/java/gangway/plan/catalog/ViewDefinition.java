@@ -37,6 +37,10 @@ public record ViewDefinition(
         return index < 0 ? null : dependencies.get(index);
     }
 
+    public QualifiedName getOriginalName(QualifiedName dependency) {
+        return originalNames.get(dependencies.indexOf(dependency));
+    }
+
     /** Returns this view after a relation, which may be the view itself, is renamed. */
     public ViewDefinition applyRename(QualifiedName oldName, QualifiedName newName) {
         UnaryOperator<QualifiedName> rename = candidate -> candidate.equals(oldName) ? newName : candidate;

@@ -3,6 +3,7 @@ package gangway.planner.analysis;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.expression.Expression;
+import gangway.plan.catalog.ViewDefinition;
 import gangway.planner.syntax.Query;
 import gangway.planner.syntax.WindowSpecification;
 import java.util.List;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param calls collects the aggregates and similar calls of the query to which {@code namespace} belongs
  * @param commonTable the {@code WITH} item that this scope adds
  * @param isStoredText whether the text comes from the catalog, as for a view or default, and not from the statement
+ * @param view the view whose query this scope is part of
  */
 record Scope(
         @Nullable Scope parent,
@@ -24,10 +26,26 @@ record Scope(
         DeferredCalls calls,
         Query.@Nullable CommonTable commonTable,
         List<String> searchPath,
-        boolean isStoredText) {
+        boolean isStoredText,
+        @Nullable ViewDefinition view) {
     static Scope createRoot(List<String> searchPath, boolean isStoredText) {
+        return createRoot(searchPath, isStoredText, null);
+    }
+
+    static Scope createRoot(ViewDefinition view) {
+        return createRoot(view.searchPath(), true, view);
+    }
+
+    private static Scope createRoot(List<String> searchPath, boolean isStoredText, @Nullable ViewDefinition view) {
         return new Scope(
-                null, Namespace.EMPTY, Clause.DEFAULT, new DeferredCalls(Map.of()), null, searchPath, isStoredText);
+                null,
+                Namespace.EMPTY,
+                Clause.DEFAULT,
+                new DeferredCalls(Map.of()),
+                null,
+                searchPath,
+                isStoredText,
+                view);
     }
 
     Scope createChild(Namespace names, Clause childClause) {
@@ -35,15 +53,15 @@ record Scope(
     }
 
     Scope createChild(Namespace names, Clause childClause, Map<String, WindowSpecification> windows) {
-        return new Scope(this, names, childClause, new DeferredCalls(windows), null, searchPath, isStoredText);
+        return new Scope(this, names, childClause, new DeferredCalls(windows), null, searchPath, isStoredText, view);
     }
 
     Scope addCommonTable(Query.CommonTable table) {
-        return new Scope(this, Namespace.EMPTY, clause, calls, table, searchPath, isStoredText);
+        return new Scope(this, Namespace.EMPTY, clause, calls, table, searchPath, isStoredText, view);
     }
 
     Scope withClause(Clause newClause) {
-        return new Scope(parent, namespace, newClause, calls, commonTable, searchPath, isStoredText);
+        return new Scope(parent, namespace, newClause, calls, commonTable, searchPath, isStoredText, view);
     }
 
     /** Returns the innermost scope that satisfies {@code predicate}, or null. */

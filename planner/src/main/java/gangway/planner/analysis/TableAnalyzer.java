@@ -49,12 +49,9 @@ final class TableAnalyzer {
         }
         QueryResult result =
                 relation instanceof ViewDefinition view ? expandView(view) : createScan(relation, relation.columns());
-        return Source.ofQuery(
-                context.allocator,
-                result,
-                relation.name().schema(),
-                relation.name().name(),
-                alias);
+        QualifiedName writtenName =
+                scope.view() == null ? relation.name() : scope.view().getOriginalName(relation.name());
+        return Source.ofQuery(context.allocator, result, writtenName.schema(), writtenName.name(), alias);
     }
 
     Relation resolveRelation(gangway.planner.syntax.QualifiedName name) {
@@ -65,7 +62,10 @@ final class TableAnalyzer {
             schemas = QueryNodes.concatenate(List.of(SYSTEM_SCHEMA), schemas);
         }
         for (String schema : schemas) {
-            Relation relation = context.relations.apply(new QualifiedName(schema, name.getName()));
+            QualifiedName writtenName = new QualifiedName(schema, name.getName());
+            QualifiedName currentName =
+                    scope.view() == null ? writtenName : scope.view().findDependency(writtenName);
+            Relation relation = currentName == null ? null : context.relations.apply(currentName);
             if (relation != null) {
                 return relation;
             }
@@ -99,9 +99,7 @@ final class TableAnalyzer {
         QueryResult result;
         try {
             result = new QueryAnalyzer(context)
-                    .analyzeTypedQuery(
-                            (Query) SqlParser.parseStatement(view.querySql()),
-                            Scope.createRoot(view.searchPath(), true));
+                    .analyzeTypedQuery((Query) SqlParser.parseStatement(view.querySql()), Scope.createRoot(view));
         } catch (SqlException exception) {
             throw new SqlException(exception.getError().withPosition(0).withContext("view " + view.name()), exception);
         }

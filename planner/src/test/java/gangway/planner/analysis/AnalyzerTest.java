@@ -42,7 +42,13 @@ final class AnalyzerTest {
                 case "public.t", "public.u" ->
                     new TableDefinition(name.hashCode(), name, COLUMNS, new Distribution.Replicated());
                 case "public.v" ->
-                    new ViewDefinition(1, name, COLUMNS, "SELECT * FROM t WHERE a > 5", List.of("public"), List.of());
+                    new ViewDefinition(
+                            1,
+                            name,
+                            COLUMNS,
+                            "SELECT * FROM t WHERE a > 5",
+                            List.of("public"),
+                            List.of(new QualifiedName("public", "t")));
                 default -> null;
             };
         }
