@@ -41,11 +41,12 @@ def run_superset(directory, password):
         f"SECRET_KEY = '{password}'\nWTF_CSRF_ENABLED = False\nTALISMAN_ENABLED = False\nPUBLIC_ROLE_LIKE = 'Alpha'\n"
     )
     environment = {**os.environ, "SUPERSET_HOME": str(directory), "SUPERSET_CONFIG_PATH": str(config_file)}
+    environment["FLASK_APP"] = "superset.app:create_app()"
     create_admin = f"fab create-admin --username admin --firstname A --lastname A --email a@localhost --password {password}"
     for command in ["db upgrade", create_admin, "init"]:
         subprocess.run(["superset", *command.split()], env=environment, check=True)
     with socket.create_server(("127.0.0.1", 0)) as listener:
-        command = ["gunicorn", f"--bind=fd://{listener.fileno()}", "--threads=4", "--timeout=0", "superset.app:create_app()"]
+        command = ["gunicorn", f"--bind=fd://{listener.fileno()}", "--threads=4", "--timeout=0", environment["FLASK_APP"]]
         with subprocess.Popen(command, env=environment, pass_fds=[listener.fileno()]) as server:
             try:
                 yield f"http://127.0.0.1:{listener.getsockname()[1]}"
