@@ -103,6 +103,25 @@ final class TicketApiTest {
     }
 
     @Test
+    void movesTicketsOfPausedCoordinatorInOrder() throws Exception {
+        long running = submitQuery("SELECT pg_sleep(500) FROM items");
+        long queued = submitQuery("SELECT max(id) FROM items");
+
+        cluster.pauseNode("coordinator-0");
+        try {
+            waitUntilAsserted(() -> assertThat(
+                            sendRequest("GET", "/v1/queries/" + running).body())
+                    .contains("\"state\":\"running\"", "\"attempt\":2", "\"coordinator\":\"coordinator-1\""));
+            assertThat(sendRequest("GET", "/v1/queries/" + queued).body()).contains("\"state\":\"queued\"");
+        } finally {
+            cluster.resumeNode("coordinator-0");
+        }
+
+        sendRequest("DELETE", "/v1/queries/" + running);
+        assertThat(runQuery("SELECT max(id) FROM items")).endsWith("/" + queued);
+    }
+
+    @Test
     void hidesTicketsOfOtherTeams() throws Exception {
         String path = runQuery("SELECT count(*) FROM items");
 
