@@ -13,6 +13,7 @@ from pathlib import Path
 import psycopg2
 import requests
 
+APPLICATION = "superset.app:create_app()"
 SCHEMA = "superset_check"
 TIMEOUT_SECONDS = 300
 REVENUE = {"expressionType": "SIMPLE", "aggregate": "SUM", "column": {"column_name": "amount"}, "label": "revenue"}
@@ -35,19 +36,16 @@ def create_sample_table(database_url):
 
 @contextlib.contextmanager
 def run_superset(directory, password):
-    """Yields the base URL of a Superset on loopback. Its pages need no login, so that the browser can open them."""
+    """Yields the base URL of a new Superset on loopback."""
     config_file = directory / "superset_config.py"
-    config_file.write_text(
-        f"SECRET_KEY = '{password}'\nWTF_CSRF_ENABLED = False\nTALISMAN_ENABLED = False\nPUBLIC_ROLE_LIKE = 'Alpha'\n"
-    )
-    environment = {**os.environ, "SUPERSET_HOME": str(directory), "SUPERSET_CONFIG_PATH": str(config_file)}
-    environment["FLASK_APP"] = "superset.app:create_app()"
+    config_file.write_text(f"SECRET_KEY = '{password}'\nWTF_CSRF_ENABLED = False\nTALISMAN_ENABLED = False\n")
+    os.environ.update(SUPERSET_HOME=str(directory), SUPERSET_CONFIG_PATH=str(config_file), FLASK_APP=APPLICATION)
     create_admin = f"fab create-admin --username admin --firstname A --lastname A --email a@localhost --password {password}"
     for command in ["db upgrade", create_admin, "init"]:
-        subprocess.run(["superset", *command.split()], env=environment, check=True)
+        subprocess.run(["superset", *command.split()], check=True)
     with socket.create_server(("127.0.0.1", 0)) as listener:
-        command = ["gunicorn", f"--bind=fd://{listener.fileno()}", "--threads=4", "--timeout=0", environment["FLASK_APP"]]
-        with subprocess.Popen(command, env=environment, pass_fds=[listener.fileno()]) as server:
+        command = ["gunicorn", f"--bind=fd://{listener.fileno()}", "--threads=4", "--timeout=0", APPLICATION]
+        with subprocess.Popen(command, pass_fds=[listener.fileno()]) as server:
             try:
                 yield f"http://127.0.0.1:{listener.getsockname()[1]}"
             finally:
@@ -87,6 +85,13 @@ def create_chart(base_url, password, database_url):
     return call_api("chart/", {**chart, "viz_type": form["viz_type"], "params": json.dumps(form)})["id"]
 
 
+def allow_anonymous_access():
+    """Lets the browser open the temporary Superset's pages without a login."""
+    with open(os.environ["SUPERSET_CONFIG_PATH"], "a") as config_file:
+        config_file.write("PUBLIC_ROLE_LIKE = 'Alpha'\n")
+    subprocess.run(["superset", "init"], check=True)
+
+
 def take_screenshot(url, screenshot_file, profile_directory):
     options = ["--headless", "--disable-gpu", "--disable-background-networking", "--disable-component-update"]
     options += ["--no-sandbox"] if os.geteuid() == 0 else []
@@ -106,6 +111,7 @@ def main():
         run_superset(Path(directory), password) as base_url,
     ):
         chart_id = create_chart(base_url, password, arguments.database_url)
+        allow_anonymous_access()
         take_screenshot(f"{base_url}/explore/?slice_id={chart_id}", arguments.screenshot_file, f"{directory}/browser")
     print(f"Superset's answers are correct. Its chart is in {arguments.screenshot_file}.")
 
