@@ -1,0 +1,73 @@
+package gangway.manager;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gangway.control.protocol.LogEntry;
+import gangway.control.state.ClusterSnapshot;
+import gangway.manager.raft.Snapshot;
+import gangway.rpc.codec.Codec;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
+
+/** Compares the types in the Raft log and snapshot with {@code stored-format.txt}, which may gain lines but lose none. */
+final class StoredFormatTest {
+    private final Set<Type> visitedTypes = new HashSet<>();
+    private final Set<String> lines = new TreeSet<>();
+
+    @Test
+    void releasedComponentsAndCasesAreUnchanged() throws Exception {
+        describeType(Class.forName("gangway.manager.store.LogRecord$Block"));
+        describeType(Snapshot.class);
+        describeType(LogEntry.class);
+        describeType(ClusterSnapshot.class);
+        Files.write(Path.of("target/stored-format.txt"), lines);
+
+        assertThat(Files.readAllLines(Path.of("src/test/resources/stored-format.txt")))
+                .isNotEmpty()
+                .filteredOn(line -> !lines.contains(line))
+                .as("released lines that are missing from target/stored-format.txt")
+                .isEmpty();
+    }
+
+    private void describeType(Type type) {
+        if (type instanceof ParameterizedType generic) {
+            Arrays.stream(generic.getActualTypeArguments()).forEach(this::describeType);
+        } else if (type instanceof Class<?> plainType
+                && plainType.getName().startsWith("gangway.")
+                && visitedTypes.add(type)) {
+            describeClass(plainType);
+        }
+    }
+
+    private void describeClass(Class<?> type) {
+        if (type.isRecord()) {
+            RecordComponent[] components = type.getRecordComponents();
+            for (int index = 0; index < components.length; index++) {
+                Type componentType = components[index].getGenericType();
+                addLine(type, "%02d %s %s".formatted(index, componentType.getTypeName(), components[index].getName()));
+                describeType(componentType);
+            }
+        } else if (type.isEnum()) {
+            Arrays.stream(type.getEnumConstants())
+                    .forEach(constant -> addLine(type, "= " + ((Enum<?>) constant).name()));
+        } else {
+            assertThat(type).isSealed();
+            for (Class<?> subtype : Codec.listCases(type)) {
+                addLine(type, "= " + subtype.getSimpleName());
+                describeType(subtype);
+            }
+        }
+    }
+
+    private void addLine(Class<?> type, String description) {
+        lines.add((type.getName() + " " + description).replaceAll("\\b[a-z]+\\.", ""));
+    }
+}
