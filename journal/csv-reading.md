@@ -16,12 +16,15 @@ CPU time; three alternating runs after a warm-up, on a busy 32-core machine.
 | FastCSV 4.1.0, then our codecs into vectors | 1.60, 1.65, 1.60 |
 | Our byte scanner, then our codecs into vectors | 2.88, 3.47, 2.86 |
 
-The CPU seconds of the `gangway load` process, user plus system, in three runs. They include about 1.7 s of
+The CPU seconds of the `gangway load` process, user plus system, with three alternating runs. They include about 1.7 s of
 JVM and driver start-up. The load average was above 150, so they overstate the cost on an idle machine by an unknown factor.
 
 | Version | CSV, 3 million rows | Parquet, 8 million rows |
 | --- | --- | --- |
 | First version | 8.8, 8.1, 7.7 | 12.9, 12.3, 11.8 |
+| First pass on bytes; no escape scan of numbers and dates; decimals written without a division | 7.6, 7.6, 7.3 | 12.4, 11.8, 10.9 |
+
+The three changes were measured only together.
 
 ## Decision
 
@@ -32,3 +35,8 @@ The loader profiles every value before it loads any, because a sample can miss t
 parses on the client, so that errors name the file's own line, and sends `COPY` text. That gives 0.4 million CSV rows and
 0.7 million Parquet rows per client CPU second, short of the target of 1 million. Formatting text that the server parses
 again is over a third of the Parquet profile, so binary `COPY` with unboxed codecs is the next thing to try.
+
+## Wrong guesses
+
+- Creating strings in the first pass was a quarter of the CSV profile's samples, yet removing it, with two other changes,
+  saved only about 8% of the process's CPU time.

@@ -7,12 +7,14 @@ import gangway.columnar.DataType;
 import gangway.columnar.Interval;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.columnar.TypeKind;
 import gangway.columnar.Values;
 import gangway.columnar.Vector;
 import gangway.expression.SessionValues;
 import gangway.expression.text.ByteaText;
 import gangway.expression.text.OutputBuffer;
 import gangway.expression.text.TextCodec;
+import gangway.expression.text.TextRows;
 import gangway.expression.text.Utf8Text;
 import gangway.expression.value.DateTimes;
 import gangway.expression.value.Numerics;
@@ -41,7 +43,11 @@ public final class BinaryCodec {
     }
 
     public static void encodeRow(DataType type, Vector vector, int rowIndex, OutputBuffer output) {
-        encodeValue(type, requireNonNull(Values.getValue(type, vector, rowIndex)), output);
+        if (type.kind() == TypeKind.TEXT || type.kind() == TypeKind.VARCHAR) {
+            TextRows.of(vector).writeRow(rowIndex, output);
+        } else {
+            encodeValue(type, requireNonNull(Values.getValue(type, vector, rowIndex)), output);
+        }
     }
 
     /** Writes the length of {@code value}, which is -1 for NULL, and then the value. */

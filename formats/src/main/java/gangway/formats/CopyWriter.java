@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import gangway.columnar.Batch;
 import gangway.columnar.DataType;
+import gangway.columnar.TypeKind.Representation;
 import gangway.columnar.Values;
 import gangway.columnar.Vector;
 import gangway.expression.SessionValues;
@@ -15,11 +16,14 @@ import java.util.List;
 
 /** Formats rows for {@code COPY TO}. Not thread-safe. */
 public final class CopyWriter {
+    private static final String PLAIN_CHARACTERS = "0123456789+-.: BCtf";
+
     private final List<CopyColumn> columns;
     private final CopyOptions options;
     private final boolean isCsv;
     private final TextCodec[] codecs;
     private final boolean[] forcesQuotes;
+    private final boolean[] mayNeedEscaping;
     /** The bytes that make a field need quotes or backslashes. */
     private final boolean[] isSpecial = new boolean[256];
 
@@ -35,6 +39,16 @@ public final class CopyWriter {
         for (byte value :
                 (isCsv ? "\r\n" + (char) options.quote : DelimitedScanner.ESCAPED_CHARACTERS + '\\').getBytes(UTF_8)) {
             isSpecial[value] = true;
+        }
+        // Booleans, exact numbers and dates are never empty and use only PLAIN_CHARACTERS.
+        boolean arePlainTypesSafe = PLAIN_CHARACTERS.chars().noneMatch(character -> isSpecial[character])
+                && (options.nullText.length == 0 || PLAIN_CHARACTERS.indexOf(options.nullText[0]) < 0);
+        mayNeedEscaping = new boolean[codecs.length];
+        for (int index = 0; index < codecs.length; index++) {
+            Representation representation = columns.get(index).type().getRepresentation();
+            mayNeedEscaping[index] = forcesQuotes[index]
+                    || !arePlainTypesSafe
+                    || (representation != Representation.LONG && representation != Representation.NUMERIC);
         }
     }
 
@@ -72,7 +86,9 @@ public final class CopyWriter {
                 output.writeBytes(options.nullText);
             } else {
                 codecs[index].formatRow(column, rowIndex, output);
-                escapeField(start, forcesQuotes[index], output);
+                if (mayNeedEscaping[index]) {
+                    escapeField(start, forcesQuotes[index], output);
+                }
             }
         }
         endLine(lineStart, output);

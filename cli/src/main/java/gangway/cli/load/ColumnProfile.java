@@ -1,5 +1,7 @@
 package gangway.cli.load;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.ImmutableSet;
@@ -26,6 +28,7 @@ final class ColumnProfile {
     private static final Pattern IDENTIFIER = Pattern.compile("0\\d+|\\+[\\d ]{8,}|\\d+[eE]\\d+");
 
     private static final String ISO_SHAPE = "0000-00-00 00:00:00.000000";
+    private static final int ISO_DATE_LENGTH = ISO_SHAPE.indexOf(' ');
     private static final int MAX_BIGINT_DIGITS = 18;
 
     private enum Kind {
@@ -62,8 +65,16 @@ final class ColumnProfile {
         return kind != Kind.TEXT || valueCount < 2;
     }
 
-    void observeValue(String field, long lineNumber) {
-        Kind valueKind = field.isEmpty() ? Kind.EMPTY : classifyValue(field, lineNumber);
+    /** Records the UTF-8 field from {@code start} up to {@code end}. */
+    void observeValue(byte[] bytes, int start, int end, long lineNumber) {
+        Kind valueKind = classifyCommonValue(bytes, start, end);
+        if (valueKind == kind || valueKind == Kind.EMPTY) {
+            return;
+        }
+        String field = new String(bytes, start, end - start, UTF_8);
+        if (valueKind == null) {
+            valueKind = classifyValue(field, lineNumber);
+        }
         if (valueKind == Kind.EMPTY) {
             return;
         }
@@ -121,14 +132,22 @@ final class ColumnProfile {
                 : DataType.ofNumeric(ColumnMatching.NUMERIC_PRECISION, scale);
     }
 
-    private Kind classifyValue(String field, long lineNumber) {
-        if (isFamiliarDecimal(field)) {
+    /** Classifies the most frequent spellings without allocation, and returns null for any other. */
+    private @Nullable Kind classifyCommonValue(byte[] bytes, int start, int end) {
+        if (start == end) {
+            return Kind.EMPTY;
+        }
+        if (isFamiliarDecimal(bytes, start, end)) {
             return Kind.NUMBER;
         }
-        if (hasIsoShape(field)) {
-            hasTime |= field.indexOf(':') >= 0;
+        if (hasIsoShape(bytes, start, end - start)) {
+            hasTime |= end - start > ISO_DATE_LENGTH;
             return Kind.DATE;
         }
+        return null;
+    }
+
+    private Kind classifyValue(String field, long lineNumber) {
         String text = CharMatcher.whitespace().trimFrom(field);
         isCanonical &= text.length() == field.length();
         if (BOOLEANS.contains(Ascii.toLowerCase(text))) {
@@ -177,40 +196,39 @@ final class ColumnProfile {
         return !readings.isEmpty();
     }
 
-    /** Returns whether {@code text} is a plain decimal that would add nothing to the profile. This is the common case. */
-    private boolean isFamiliarDecimal(String text) {
-        int start = text.charAt(0) == '-' ? 1 : 0;
-        int point = text.length();
-        for (int index = start; index < text.length(); index++) {
-            char character = text.charAt(index);
-            if (character == '.' && point == text.length()) {
-                point = index;
-            } else if (character < '0' || character > '9') {
+    /** Returns whether the field is a plain decimal that would add nothing to the profile. */
+    private boolean isFamiliarDecimal(byte[] bytes, int start, int end) {
+        int firstDigit = bytes[start] == '-' ? start + 1 : start;
+        int point = end;
+        for (int offset = firstDigit; offset < end; offset++) {
+            if (bytes[offset] == '.' && point == end) {
+                point = offset;
+            } else if (!isDigit(bytes[offset])) {
                 return false;
             }
         }
-        int digitCount = point - start;
+        int digitCount = point - firstDigit;
         boolean isFamiliarInteger =
-                digitCount > 0 && (text.charAt(start) == '0' ? digitCount == 1 : digitCount <= maxIntegerDigitCount);
+                digitCount > 0 && (bytes[firstDigit] == '0' ? digitCount == 1 : digitCount <= maxIntegerDigitCount);
         return isFamiliarInteger
-                && (point == text.length()
-                        || (text.length() - point - 1 <= maxPointScale && !decimalMarks.isPossible(DecimalMark.COMMA)));
+                && (point == end || (end - point - 1 <= maxPointScale && !decimalMarks.isPossible(DecimalMark.COMMA)));
     }
 
-    private static boolean hasIsoShape(String text) {
-        int length = text.length();
-        if (length != ISO_SHAPE.indexOf(' ') && (length < ISO_SHAPE.indexOf('.') || length > ISO_SHAPE.length())) {
+    private static boolean hasIsoShape(byte[] bytes, int start, int length) {
+        if (length != ISO_DATE_LENGTH && (length < ISO_SHAPE.indexOf('.') || length > ISO_SHAPE.length())) {
             return false;
         }
         for (int index = 0; index < length; index++) {
-            char character = text.charAt(index);
+            byte actual = bytes[start + index];
             char expected = ISO_SHAPE.charAt(index);
-            if (expected == '0'
-                    ? (character < '0' || character > '9')
-                    : (character != expected && (character != 'T' || expected != ' '))) {
+            if (expected == '0' ? !isDigit(actual) : (actual != expected && (actual != 'T' || expected != ' '))) {
                 return false;
             }
         }
         return true;
+    }
+
+    private static boolean isDigit(byte value) {
+        return value >= '0' && value <= '9';
     }
 }

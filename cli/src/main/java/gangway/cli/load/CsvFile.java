@@ -115,7 +115,7 @@ final class CsvFile implements SourceFile {
     /** Visits the data rows. A repetition of a header of several columns, as in concatenated files, is not one. */
     private void visitRows(String verb, RowVisitor visitor) throws IOException {
         List<String> header = layout.firstRow().fields();
-        try (CsvRecords records = new CsvRecords(path, layout.delimiter(), options.encoding, verb)) {
+        try (CsvRecords records = new CsvRecords(path, layout.delimiter(), options, verb)) {
             RecordScanner scanner = records.getScanner();
             while (records.readRecord()) {
                 boolean isHeader = hasColumnNames()
@@ -140,13 +140,12 @@ final class CsvFile implements SourceFile {
     }
 
     private void profileRow(CsvRecords records) {
+        RecordScanner scanner = records.getScanner();
         for (int index = 0; index < profiles.size(); index++) {
-            if (profiles.get(index).needsValues()) {
-                String field = records.getField(index);
-                profiles.get(index)
-                        .observeValue(
-                                field.equals(options.nullText) ? "" : field,
-                                records.getScanner().getLineNumber());
+            ColumnProfile profile = profiles.get(index);
+            if (profile.needsValues() && !records.isMissing(index)) {
+                profile.observeValue(
+                        scanner.getBytes(), scanner.getStart(index), scanner.getEnd(index), scanner.getLineNumber());
             }
         }
     }

@@ -1,5 +1,7 @@
 package gangway.cli.load;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import gangway.columnar.TypeKind.Representation;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -98,7 +100,8 @@ record CsvLayout(char delimiter, Line firstRow) {
         Line header = sample.get(titles.size());
         for (String name : header.fields()) {
             ColumnProfile profile = new ColumnProfile();
-            profile.observeValue(name, header.number());
+            byte[] bytes = name.getBytes(UTF_8);
+            profile.observeValue(bytes, 0, bytes.length, header.number());
             if (profile.inferType(DecimalMark.POINT).getRepresentation() != Representation.TEXT
                     && !name.matches("\\s*\\pL+\\s*")) {
                 throw new LoadException(
@@ -116,7 +119,7 @@ record CsvLayout(char delimiter, Line firstRow) {
 
     private static List<Line> readSample(Path path, char delimiter, CsvOptions options) throws IOException {
         List<Line> sample = new ArrayList<>();
-        try (CsvRecords records = new CsvRecords(path, delimiter, options.encoding, "Sampling")) {
+        try (CsvRecords records = new CsvRecords(path, delimiter, options, "Sampling")) {
             while (sample.size() < SAMPLE_SIZE && records.readRecord()) {
                 long lineNumber = records.getScanner().getLineNumber();
                 if (lineNumber >= Objects.requireNonNullElse(options.headerLine, 1)) {

@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPInputStream;
@@ -25,11 +26,14 @@ final class CsvRecords implements AutoCloseable {
     private final CountingInputStream file;
     private final InputStream text;
     private final RecordScanner scanner;
+    private final byte[] nullText;
     private final byte[] chunk = new byte[64 << 10];
     private boolean isInputEnded;
 
     /** {@code verb} names the pass in progress reports. */
-    CsvRecords(Path path, char delimiter, Charset encoding, String verb) throws IOException {
+    CsvRecords(Path path, char delimiter, CsvOptions options, String verb) throws IOException {
+        Charset encoding = options.encoding;
+        nullText = options.nullText.getBytes(UTF_8);
         this.path = path;
         fileSize = Files.size(path);
         progress = new LoadProgress(verb, path);
@@ -80,6 +84,16 @@ final class CsvRecords implements AutoCloseable {
 
     String getLocation() {
         return path + ", line " + scanner.getLineNumber();
+    }
+
+    /** Returns whether the field is empty or is the text of {@code --null}. */
+    boolean isMissing(int index) {
+        int start = scanner.getStart(index);
+        int end = scanner.getEnd(index);
+        return scanner.isNull(index)
+                || start == end
+                || (end - start == nullText.length
+                        && Arrays.equals(scanner.getBytes(), start, end, nullText, 0, nullText.length));
     }
 
     String getField(int index) {

@@ -1,7 +1,5 @@
 package gangway.cli.load;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.base.CharMatcher;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
@@ -17,7 +15,6 @@ import gangway.expression.value.ValueErrors;
 import gangway.formats.CopyColumn;
 import gangway.formats.RecordScanner;
 import java.math.BigDecimal;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +26,6 @@ final class FieldConverter {
     private final @Nullable Convention convention;
     private final boolean isVerbatim;
     private final boolean isString;
-    private final byte[] nullText;
 
     /** With {@code isVerbatim}, fields go to the type's codec without being trimmed or normalized. */
     FieldConverter(CopyColumn target, @Nullable Convention convention, boolean isVerbatim, CsvOptions options) {
@@ -39,7 +35,6 @@ final class FieldConverter {
         isString = Casts.isString(target.type().kind());
         codec = TextCodec.forType(target.type(), new SessionValues(options.timeZone, 0, 0, "", "", List.of(), 0));
         builder = new VectorBuilder(target.type());
-        nullText = options.nullText.getBytes(UTF_8);
     }
 
     /** Returns the most fractional digits that {@code type} holds. */
@@ -53,16 +48,12 @@ final class FieldConverter {
 
     void appendField(CsvRecords records, int fieldIndex) throws LoadException {
         RecordScanner scanner = records.getScanner();
-        int start = scanner.getStart(fieldIndex);
-        int end = scanner.getEnd(fieldIndex);
+
         try {
-            if (scanner.isNull(fieldIndex)
-                    || start == end
-                    || (end - start == nullText.length
-                            && Arrays.equals(scanner.getBytes(), start, end, nullText, 0, nullText.length))) {
+            if (records.isMissing(fieldIndex)) {
                 appendEmpty();
             } else if (isVerbatim) {
-                codec.parseInto(scanner.getBytes(), start, end, builder);
+                codec.parseInto(scanner.getBytes(), scanner.getStart(fieldIndex), scanner.getEnd(fieldIndex), builder);
             } else {
                 appendText(CharMatcher.whitespace().trimFrom(records.getField(fieldIndex)));
             }

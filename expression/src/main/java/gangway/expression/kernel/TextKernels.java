@@ -82,8 +82,7 @@ public final class TextKernels {
             for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
                 if (nulls == null || !nulls[rowIndex]) {
                     for (TextRows rows : operands) {
-                        output.writeBytes(
-                                rows.bytes(), rows.getStart(rowIndex), rows.getEnd(rowIndex) - rows.getStart(rowIndex));
+                        rows.writeRow(rowIndex, output);
                     }
                     BoxedKernel.checkBatchTextLength(output.getLength());
                 }

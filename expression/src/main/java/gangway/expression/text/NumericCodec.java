@@ -55,19 +55,18 @@ final class NumericCodec extends TextCodec {
 
     @Override
     public void formatRow(Vector vector, int rowIndex, OutputBuffer output) {
-        if (!(vector instanceof LongVector longs) || type.scale() > Numerics.MAX_LONG_EXPONENT) {
+        if (!(vector instanceof LongVector longs)) {
             super.formatRow(vector, rowIndex, output);
             return;
         }
         long unscaled = longs.values()[rowIndex];
-        long unit = Numerics.getPowerOfTen(type.scale());
+
         if (unscaled < 0) {
             output.writeByte('-');
         }
-        output.writeDigits(unscaled / unit, 1);
+        output.writeDigits(unscaled, type.scale() + 1);
         if (type.scale() > 0) {
-            output.writeByte('.');
-            output.writeDigits(unscaled % unit, type.scale());
+            output.insertBeforeLast(type.scale(), '.');
         }
     }
 

@@ -85,6 +85,13 @@ public final class OutputBuffer {
         length += digitCount;
     }
 
+    /** Inserts {@code value} before the last {@code count} bytes, such as a decimal point before a fraction. */
+    public void insertBeforeLast(int count, char value) {
+        reserveBytes(1);
+        System.arraycopy(bytes, length - count, bytes, length - count + 1, count);
+        bytes[length++ - count] = (byte) value;
+    }
+
     public byte[] toByteArray() {
         return Arrays.copyOf(bytes, length);
     }

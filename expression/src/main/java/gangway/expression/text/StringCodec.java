@@ -59,8 +59,7 @@ final class StringCodec extends TextCodec {
         if (type.kind() == TypeKind.CHAR) {
             super.formatRow(vector, rowIndex, output);
         } else {
-            TextRows rows = TextRows.of(vector);
-            output.writeBytes(rows.bytes(), rows.getStart(rowIndex), rows.getEnd(rowIndex) - rows.getStart(rowIndex));
+            TextRows.of(vector).writeRow(rowIndex, output);
         }
     }
 

@@ -17,6 +17,11 @@ public record TextRows(byte[] bytes, int[] offsets, int @Nullable [] codes) {
                 vector instanceof DictionaryVector encoded ? encoded.codes() : null);
     }
 
+    public void writeRow(int rowIndex, OutputBuffer output) {
+        int start = getStart(rowIndex);
+        output.writeBytes(bytes, start, getEnd(rowIndex) - start);
+    }
+
     public int getStart(int rowIndex) {
         return offsets[codes == null ? rowIndex : codes[rowIndex]];
     }
