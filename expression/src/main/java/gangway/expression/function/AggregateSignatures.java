@@ -94,6 +94,11 @@ final class AggregateSignatures {
     /** Applies the rules that a declaration cannot express: a sum's scale, and numeric input for a variance. */
     static ResolvedCall<AggregateFunction> refineCall(
             AggregateFunction function, List<Expression> arguments, DataType type) {
+        if (type.kind() == TypeKind.VARCHAR
+                && (function == AggregateFunction.MIN || function == AggregateFunction.MAX)) {
+            return new ResolvedCall<>(
+                    function, List.of(TypeCoercion.coerceToKind(arguments.getFirst(), DataType.TEXT)), DataType.TEXT);
+        }
         if (type.kind() != TypeKind.NUMERIC) {
             return new ResolvedCall<>(function, arguments, type);
         }

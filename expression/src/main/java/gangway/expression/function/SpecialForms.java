@@ -57,6 +57,10 @@ public final class SpecialForms {
     public static Expression createNullIf(Expression left, Expression right) {
         Comparison equality = (Comparison) FunctionRegistry.resolveOperator("=", left, right);
         DataType type = equality.left().type();
+        if (type.kind() == TypeKind.VARCHAR) {
+            // The result has the type of the operator's left operand, and PostgreSQL compares varchar as text.
+            return createNullIf(TypeCoercion.coerceToKind(equality.left(), DataType.TEXT), equality.right());
+        }
         if (equality.left() instanceof ColumnReference) {
             return new Case(List.of(new Case.Branch(equality, new Constant(null, type))), equality.left(), type);
         }

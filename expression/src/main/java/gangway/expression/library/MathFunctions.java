@@ -37,7 +37,7 @@ final class MathFunctions {
                 row -> NumericPowers.computeLogarithm(row.getNumeric(0), row.getNumeric(1)));
         library.defineAlias("pow", "power");
         library.defineAlias("^", "power");
-        library.defineAlias("|/", "sqrt");
+        defineOnDouble(library, "|/", NumericPowers::checkSquareRootArgument, Math::sqrt);
         library.defineAlias("||/", "cbrt");
         defineTrigonometry(library);
         for (TypeKind kind : List.of(TypeKind.SMALLINT, TypeKind.INTEGER, TypeKind.BIGINT)) {
