@@ -1,5 +1,6 @@
 package gangway.cli;
 
+import gangway.benchmark.tpc.TpcCommand;
 import gangway.cli.cluster.ClusterCommand;
 import gangway.cli.demo.DemoCommand;
 import gangway.cli.load.LoadCommand;
@@ -20,6 +21,7 @@ import picocli.CommandLine.ScopeType;
         subcommands = {
             DemoCommand.class,
             ClusterCommand.class,
+            TpcCommand.class,
             LoadCommand.class,
             CredentialsCommand.class,
             RecoverCommand.class

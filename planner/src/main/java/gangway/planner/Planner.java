@@ -22,6 +22,8 @@ public final class Planner implements AutoCloseable {
     /** The total length of the cached keys. The size of a plan is roughly proportional to that of its statement. */
     private static final int MAX_CACHED_CHARACTERS = 1 << 20;
 
+    private static final int ENTRY_OVERHEAD_CHARACTERS = 256;
+
     /** A statement with more literals is nearly always a bulk {@code INSERT}, whose key will not recur. */
     private static final int MAX_CACHED_LITERAL_COUNT = 2000;
 
@@ -31,7 +33,8 @@ public final class Planner implements AutoCloseable {
     private final PlanningPool pool = new PlanningPool();
     private final LoadingCache<CacheKey, Variants<CachedStatement>> statements = Caffeine.newBuilder()
             .maximumWeight(MAX_CACHED_CHARACTERS)
-            .<CacheKey, Variants<CachedStatement>>weigher((key, _) -> key.normalizedSql.length())
+            .<CacheKey, Variants<CachedStatement>>weigher(
+                    (key, _) -> ENTRY_OVERHEAD_CHARACTERS + key.normalizedSql.length())
             .executor(Runnable::run)
             .build(_ -> new Variants<>());
 

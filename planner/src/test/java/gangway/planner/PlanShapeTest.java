@@ -76,6 +76,23 @@ class PlanShapeTest {
     }
 
     @Test
+    void evaluatesFallibleAggregateArgumentOnlyAfterJoin() {
+        DistributedPlan plan = planQuery(
+                "SELECT name, sum(lane_id / ship_day) FROM customers JOIN shipments USING (customer_id) GROUP BY name");
+
+        assertThat(PlanNodes.findNodes(findNodes(plan, Aggregate.class).getFirst(), Join.class))
+                .hasSize(1);
+    }
+
+    @Test
+    void gathersPartialHistogramOfCounts() {
+        DistributedPlan plan = planQuery(
+                "SELECT n, count(*) FROM (SELECT count(*) AS n FROM charges GROUP BY shipment_id) counts GROUP BY n");
+
+        assertThat(plan.stages()).noneMatch(stage -> stage.output() instanceof Partitioning.Hash);
+    }
+
+    @Test
     void spreadsHotKeyOfLargeJoin() {
         Distribution distribution = new Distribution.Hashed(List.of(0), 16);
         FakeCatalog.Column id = new FakeCatalog.Column("id", DataType.BIGINT, 4_000_000);

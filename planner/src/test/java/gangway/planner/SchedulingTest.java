@@ -121,6 +121,15 @@ class SchedulingTest {
     }
 
     @Test
+    void relaysWideWriteThroughFewWorkers() {
+        DistributedPlan plan = FakeCatalog.createFreight(400)
+                .planQuery(planner, "INSERT INTO charges SELECT shipment_id, delay FROM events");
+
+        assertThat(plan.stages()).hasSize(3);
+        assertThat(plan.stages().get(1).workers().length).isLessThanOrEqualTo(Costs.MAX_STREAM_COUNT / 400);
+    }
+
+    @Test
     void usesAvoidedWorkerOnlyForShardWithoutOtherReplica() {
         FakeCatalog catalog = FakeCatalog.createFreight(4);
         catalog.setReplicas("charges", 5, 2);

@@ -30,6 +30,8 @@ import picocli.CommandLine.Parameters;
         showDefaultValues = true,
         description = "Load, time and check a workload derived from TPC-H or TPC-DS.")
 public final class TpcCommand implements Callable<Integer> {
+    private static final int MAX_DRAW_COUNT = 30;
+
     private enum Suite {
         h,
         ds
@@ -68,7 +70,8 @@ public final class TpcCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, SQLException, ExecutionException, InterruptedException {
         ConnectionFactory database = () -> DriverManager.getConnection(url);
-        TpcWorkload workload = suite == Suite.h ? new TpchWorkload(scaleFactor) : new TpcdsWorkload(scaleFactor, seed);
+        TpcWorkload workload =
+                suite == Suite.h ? new TpchWorkload(scaleFactor) : new TpcdsWorkload(scaleFactor, seed, MAX_DRAW_COUNT);
         try (Connection connection = database.openConnection();
                 TpcRunner runner = new TpcRunner(workload, referenceFile)) {
             if (!skipsLoad) {

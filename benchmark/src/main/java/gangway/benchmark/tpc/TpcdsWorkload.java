@@ -18,10 +18,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 
-/** The 24 tables and 99 query templates of TPC-DS. Four templates have two queries each. */
-public record TpcdsWorkload(double scaleFactor, long seed) implements TpcWorkload {
+/**
+ * The 24 tables and 99 query templates of TPC-DS. Four templates have two queries each.
+ *
+ * @param maxDrawCount how often the parameters of a template may be drawn to find an answer that is not empty
+ */
+public record TpcdsWorkload(double scaleFactor, long seed, int maxDrawCount) implements TpcWorkload {
     private static final int TEMPLATE_COUNT = 99;
-    private static final int MAX_DRAW_COUNT = 30;
 
     /** Counts the generator's rows, each of which is a whole order in a sales table. */
     private static final int PART_ROW_COUNT = 100_000;
@@ -53,13 +56,12 @@ public record TpcdsWorkload(double scaleFactor, long seed) implements TpcWorkloa
         return queries;
     }
 
-    /** An empty answer checks little, so the parameters are drawn again, up to a limit, until the answers have values. */
-    private static List<String> drawStatements(TpcdsTemplate template, Connection reference) throws SQLException {
+    private List<String> drawStatements(TpcdsTemplate template, Connection reference) throws SQLException {
         for (int drawCount = 1; ; drawCount++) {
             List<String> statements = template.drawStatements().stream()
                     .map(TpcdsDialect::translateQuery)
                     .toList();
-            if (drawCount == MAX_DRAW_COUNT || statements.stream().allMatch(sql -> hasUsableAnswer(sql, reference))) {
+            if (drawCount == maxDrawCount || statements.stream().allMatch(sql -> hasUsableAnswer(sql, reference))) {
                 return statements;
             }
         }

@@ -14,7 +14,7 @@ import java.util.stream.Collectors;
  *
  * @param domainSize the number of values from which the column draws; unlike {@code distinctCount}, only a predicate on
  *     the column itself lowers it
- * @param sourceRowCount the unfiltered size of the table or aggregation that produced the column. Columns with the same
+ * @param sourceRowCount the unfiltered size of the table that the column is from. Columns with the same
  *     source have at most that many combinations of values.
  * @param minimum greater than {@code maximum} if the range is unknown
  * @param byteCount the mean size of a value
@@ -75,6 +75,11 @@ public record ColumnEstimate(
             share = Math.max(share, fraction);
         }
         return Math.min(1, share);
+    }
+
+    /** Returns whether the values are those of a stored column. */
+    public boolean hasStatistics() {
+        return sourceRowCount != Double.MAX_VALUE;
     }
 
     public boolean hasRange() {

@@ -27,6 +27,7 @@ public final class Selectivity {
     /** For a pattern match or any other boolean function. */
     private static final double FUNCTION = 0.08;
 
+    private static final double MIN_FUNCTION_MATCH = 0.005;
     private static final double UNKNOWN = 0.5;
     /** Statistics do not count the NULLs that an outer join adds. */
     private static final double MIN_NULL_FRACTION = 0.02;
@@ -113,9 +114,11 @@ public final class Selectivity {
                         - or.operands().stream()
                                 .mapToDouble(operand -> 1 - estimatePredicate(operand))
                                 .reduce(1, (left, right) -> left * right);
-            case InList inList -> Math.min(1, inList.members().size() / countValues(inList.operand()));
+            case InList inList -> Math.min(1, inList.members().size() * estimateMatch(inList.operand()));
             case Comparison comparison -> {
-                double equalFraction = 1 / Math.max(countValues(comparison.left()), countValues(comparison.right()));
+                double equalFraction = comparison.right() instanceof Constant
+                        ? estimateMatch(comparison.left())
+                        : 1 / Math.max(countValues(comparison.left()), countValues(comparison.right()));
                 yield switch (comparison.operator()) {
                     case EQUAL, NOT_DISTINCT -> equalFraction;
                     case NOT_EQUAL, DISTINCT -> Math.max(UNKNOWN, 1 - equalFraction);
@@ -125,6 +128,11 @@ public final class Selectivity {
             case Call _, IsNull _, ArrayComparison _ -> FUNCTION;
             default -> UNKNOWN;
         };
+    }
+
+    /** Returns the fraction of rows in which {@code operand} has a given value. A function may merge many values. */
+    private double estimateMatch(Expression operand) {
+        return Math.max(1 / countValues(operand), operand instanceof Call ? MIN_FUNCTION_MATCH : 0);
     }
 
     private double countValues(Expression expression) {

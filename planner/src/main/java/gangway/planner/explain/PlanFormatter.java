@@ -117,6 +117,10 @@ public final class PlanFormatter {
                     .computeIfAbsent(vector.getThreads(worker), _ -> new ArrayList<>())
                     .add(layout.getWorkerName(worker));
         }
+        namesByThreadCount
+                .values()
+                .forEach(names ->
+                        names.sort(Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder())));
         namesByThreadCount.forEach((threadCount, names) -> Lists.partition(names, MAX_LISTED_WORKER_COUNT)
                 .forEach(lineNames -> lines.add("  threads=" + threadCount + " on " + String.join(", ", lineNames))));
         return lines;

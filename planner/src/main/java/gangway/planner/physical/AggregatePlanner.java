@@ -58,8 +58,9 @@ final class AggregatePlanner {
         if (!input.locality().keepsGroupsTogether(keys)) {
             double stateCount = Cardinality.estimatePartialGroups(
                     groupCount, input.rowCount(), input.locality().taskCount());
-            // The estimate for several keys is only an upper bound, and small inputs are gathered.
+            // The estimate for several or computed keys is only an upper bound, and small inputs are gathered.
             boolean isPartialUseless = keys.size() == 1
+                    && input.context().estimateValues(keys.getFirst()).hasStatistics()
                     && stateCount > MAX_PARTIAL_FRACTION * input.rowCount()
                     && !fitsOneTask(input, aggregation, groupCount)
                     && !Costs.isHotKey(

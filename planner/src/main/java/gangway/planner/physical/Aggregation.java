@@ -2,6 +2,7 @@ package gangway.planner.physical;
 
 import com.google.common.collect.Lists;
 import gangway.columnar.DataType;
+import gangway.expression.AggregateFunction;
 import gangway.expression.Expression;
 import gangway.expression.Expression.ColumnReference;
 import gangway.plan.node.AggregateCall;
@@ -94,9 +95,12 @@ record Aggregation(List<Expression> keys, List<Measure> measures) {
             double rowCount) {
         Aggregate node = new Aggregate(input.node(), step, groupColumns, calls);
         List<ColumnReference> columns = new ArrayList<>(Lists.transform(groupColumns, input.columns()::get));
+        // The sum of n different counts is at least n * n / 2.
+        double countValueCount = Math.min(rowCount, Math.sqrt(2 * input.rowCount()));
         for (AggregateCall call : calls) {
             for (DataType type : step == Aggregate.Step.PARTIAL ? call.getStateTypes() : List.of(call.resultType())) {
-                columns.add(input.context().createColumn(type, rowCount));
+                columns.add(input.context()
+                        .createColumn(type, call.function() == AggregateFunction.COUNT ? countValueCount : rowCount));
             }
         }
         return input.addNode(

@@ -26,6 +26,9 @@ final class JoinEnumerator {
     /** Dynamic programming considers 3 to the power of this many splits. */
     private static final int MAX_EXHAUSTIVE_COUNT = 10;
 
+    /** Bounds the search in a dense graph. A star of 10 inputs has 2,304 connected splits. */
+    private static final int MAX_SPLIT_COUNT = 3100;
+
     private static final int MAX_TREES_PER_SET = 4;
 
     /** Aggregating below a join must be estimated to divide the row count by at least this. */
@@ -35,6 +38,7 @@ final class JoinEnumerator {
     private final PlanContext context;
     private final @Nullable Aggregation aggregation;
     private final Set<ColumnReference> outputColumns;
+    private final boolean canAggregateEarly;
 
     /** A set of inputs, with its estimated result and its best trees. */
     private record JoinedSet(long inputs, double rowCount, double rowBytes, List<JoinTree> trees) {}
@@ -47,6 +51,10 @@ final class JoinEnumerator {
         this.context = graph.getContext();
         this.aggregation = aggregation;
         outputColumns = Predicates.findColumns(graph.getOutputs());
+        canAggregateEarly = aggregation != null
+                && aggregation.isDecomposable()
+                && graph.isReorderable()
+                && aggregation.getCallInputs().stream().allMatch(Predicates::cannotFail);
     }
 
     JoinTree findBestTree() {
@@ -71,13 +79,14 @@ final class JoinEnumerator {
                                 : aggregation.estimateCost(context, tree.locality(), tree.rowCount()))));
     }
 
-    /** Returns null if there are too many sets, or if they cannot be joined without a cross product. */
+    /** Returns null if there are too many sets or splits, or if they cannot be joined without a cross product. */
     private @Nullable JoinedSet searchExhaustively(List<JoinedSet> sets) {
         if (sets.size() > MAX_EXHAUSTIVE_COUNT) {
             return null;
         }
         @Nullable JoinedSet[] setsByMask = new JoinedSet[1 << sets.size()];
-        for (int mask = 1; mask < setsByMask.length; mask++) {
+        int splitCount = 0;
+        for (int mask = 1; mask < setsByMask.length && splitCount <= MAX_SPLIT_COUNT; mask++) {
             List<Split> splits = new ArrayList<>();
             for (int leftMask = (mask - 1) & mask; leftMask > (mask ^ leftMask); leftMask = (leftMask - 1) & mask) {
                 Split split = findSplit(setsByMask[leftMask], setsByMask[mask ^ leftMask]);
@@ -89,6 +98,7 @@ final class JoinEnumerator {
                 setsByMask[mask] = sets.get(Integer.numberOfTrailingZeros(mask));
             } else if (!splits.isEmpty()) {
                 setsByMask[mask] = joinSets(splits);
+                splitCount += splits.size();
             }
         }
         return setsByMask[setsByMask.length - 1];
@@ -196,8 +206,7 @@ final class JoinEnumerator {
     /** A later join repeats or drops a row of states exactly as it would each of the rows that the states summarize. */
     private void addAggregatedTrees(JoinedSet set) {
         if (aggregation == null
-                || !aggregation.isDecomposable()
-                || !graph.isReorderable()
+                || !canAggregateEarly
                 || set.inputs == graph.getAllInputs()
                 || graph.isAttachedInput(set.inputs)
                 || !JoinGraph.contains(set.inputs, graph.findInputs(aggregation.getCallInputs()))) {

@@ -50,6 +50,10 @@ final class PlanContext {
         return layout.getRowCount(table.id());
     }
 
+    long getShardRowCount(TableDefinition table, int shard) {
+        return layout.getShardRowCount(table.id(), shard);
+    }
+
     int getWorkerCount() {
         return Math.max(1, layout.getLiveWorkers().length);
     }

@@ -135,7 +135,9 @@ final class SourcePlanner {
                         : List.of();
         int scheme =
                 assumesColocation ? table.getShardCount() : -1 - scan.template().scanId();
-        return Locality.createPartitioned(
-                scheme, keys, Math.clamp(scan.shards().cardinality(), 1, context.getWorkerCount()));
+        long shardCount = scan.shards().stream()
+                .filter(shard -> context.getShardRowCount(table, shard) > 0)
+                .count();
+        return Locality.createPartitioned(scheme, keys, Math.clamp(shardCount, 1, context.getWorkerCount()));
     }
 }

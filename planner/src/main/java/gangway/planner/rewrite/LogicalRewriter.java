@@ -18,7 +18,11 @@ import org.apache.calcite.rel.logical.LogicalFilter;
 import org.apache.calcite.rel.logical.LogicalJoin;
 import org.apache.calcite.rel.logical.LogicalProject;
 import org.apache.calcite.rel.logical.LogicalUnion;
-import org.apache.calcite.rel.rules.CoreRules;
+import org.apache.calcite.rel.rules.FilterJoinRule.FilterIntoJoinRule.FilterIntoJoinRuleConfig;
+import org.apache.calcite.rel.rules.FilterJoinRule.JoinConditionPushRule.JoinConditionPushRuleConfig;
+import org.apache.calcite.rel.rules.FilterMergeRule;
+import org.apache.calcite.rel.rules.FilterProjectTransposeRule;
+import org.apache.calcite.rel.rules.FilterSetOpTransposeRule;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexUtil;
 import org.apache.calcite.tools.RelBuilder;
@@ -34,19 +38,19 @@ public final class LogicalRewriter {
             RelBuilder.proto(Contexts.of(RelBuilder.Config.DEFAULT.withSimplify(false), (RelFactories.FilterFactory)
                     (input, condition, _) -> Rels.createFilter(input, condition)));
 
+    /** The rules are not taken from {@code CoreRules}, whose initializer loads all of Calcite's rules. */
     private static final HepProgram PUSHDOWN = HepProgram.builder()
             .addRuleCollection(List.of(
-                    configureRule(CoreRules.FILTER_INTO_JOIN.config, LogicalJoin.class),
-                    CoreRules.JOIN_CONDITION_PUSH
-                            .config
+                    configureRule(FilterIntoJoinRuleConfig.DEFAULT, LogicalJoin.class),
+                    JoinConditionPushRuleConfig.DEFAULT
                             .withRelBuilderFactory(BUILDER_FACTORY)
                             .withOperandSupplier(join -> join.operand(LogicalJoin.class)
                                     .predicate(Rels::isDeterministic)
                                     .anyInputs())
                             .toRule(),
-                    configureRule(CoreRules.FILTER_MERGE.config, LogicalFilter.class),
-                    configureRule(CoreRules.FILTER_PROJECT_TRANSPOSE.config, LogicalProject.class),
-                    configureRule(CoreRules.FILTER_SET_OP_TRANSPOSE.config, LogicalUnion.class),
+                    configureRule(FilterMergeRule.Config.DEFAULT, LogicalFilter.class),
+                    configureRule(FilterProjectTransposeRule.Config.DEFAULT, LogicalProject.class),
+                    configureRule(FilterSetOpTransposeRule.Config.DEFAULT, LogicalUnion.class),
                     new FilterPushdownRule()))
             .build();
 

@@ -1,8 +1,11 @@
 package gangway.planner.rewrite;
 
 import gangway.columnar.DataType;
+import gangway.columnar.TypeKind;
 import gangway.expression.Expression;
 import gangway.expression.Expression.And;
+import gangway.expression.Expression.ArrayComparison;
+import gangway.expression.Expression.Call;
 import gangway.expression.Expression.Cast;
 import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expression.Comparison;
@@ -30,6 +33,18 @@ public final class Predicates {
     /** Returns whether {@code expression} has one value for a whole execution. */
     public static boolean isInvariant(Expression expression) {
         return !Expressions.containsNode(expression, ColumnReference.class::isInstance) && !isVolatile(expression);
+    }
+
+    /** Returns whether {@code expression} has a value for any row, so that it may be evaluated for unneeded rows. */
+    public static boolean cannotFail(Expression expression) {
+        boolean isNodeSafe = switch (expression) {
+            case Call call ->
+                call.type().kind() == TypeKind.NUMERIC && Set.of("+", "-", "*").contains(call.getName());
+            case Cast cast -> !cast.isExplicit();
+            case ArrayComparison _ -> false;
+            default -> true;
+        };
+        return isNodeSafe && Expressions.getChildren(expression).stream().allMatch(Predicates::cannotFail);
     }
 
     /** Returns false for a type with equal values that a function can tell apart, such as 0.0 and -0.0. */

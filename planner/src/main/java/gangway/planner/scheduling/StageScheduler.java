@@ -86,11 +86,10 @@ public final class StageScheduler {
 
     private @Nullable Schedule scheduleWrite(BoundPlan plan, WriteTemplate write, BitSet insertedShards) {
         addTable(write.table());
-        WriteStages stages = WriteStages.create(plan, write, insertedShards, layout);
+        WriteStages writeStages = WriteStages.create(plan, write, insertedShards, layout);
         plan.stages().subList(0, plan.stages().size() - 1).forEach(stage -> addDraft(stage, plan));
-        addDraft(stages.source(), plan);
-        addDraft(stages.writer(), plan);
-        drafts.getLast().accesses.add(stages.access());
+        writeStages.stages().forEach(stage -> addDraft(stage, plan));
+        drafts.getLast().accesses.add(writeStages.access());
         return scheduleDrafts();
     }
 

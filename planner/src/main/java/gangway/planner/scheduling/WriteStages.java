@@ -17,7 +17,9 @@ import gangway.plan.node.PlanNode.ExchangeSource;
 import gangway.plan.node.PlanNode.Expand;
 import gangway.plan.node.PlanNode.TableWrite;
 import gangway.plan.node.ShardRule;
+import gangway.planner.cost.Costs;
 import gangway.planner.template.BoundPlan;
+import gangway.planner.template.BoundScan;
 import gangway.planner.template.StageTemplate;
 import gangway.planner.template.WriteTemplate;
 import java.util.ArrayList;
@@ -26,13 +28,12 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * The two stages that end a write.
+ * The stages that end a write.
  *
- * @param source computes the rows and their shards
- * @param writer runs where the shards are
+ * @param stages the first computes the rows and their shards, and the last runs where the shards are
  * @param access the shards that may receive rows
  */
-record WriteStages(StageTemplate source, StageTemplate writer, ShardAccess access) {
+record WriteStages(List<StageTemplate> stages, ShardAccess access) {
     /** An unkeyed table takes another shard into use for each this many rows. */
     private static final int SHARD_FILL_ROW_COUNT = 1 << 17;
 
@@ -58,33 +59,75 @@ record WriteStages(StageTemplate source, StageTemplate writer, ShardAccess acces
             rows = new AssignShard(
                     rows, new ShardRule.ByKey(table.getDistributionColumnIndexes(), table.getShardCount()));
         } else {
-            ShardRule.RoundRobin rule = createRoundRobin(table, query, layout);
+            ShardRule.RoundRobin rule = createRoundRobin(table, plan, layout);
             rule.shards().forEach(shards::set);
             rows = new AssignShard(rows, rule);
         }
         if (write.operation() == TableWrite.Operation.UPDATE) {
             rows = splitUpdates(rows, write);
         }
-        TableWrite tableWrite = new TableWrite(
-                new ExchangeSource(plan.stages().size() - 1, rows.getOutputTypes()), table, write.operation());
-        Partitioning byShard = new Partitioning.ByShard(tableWrite.getShardColumn(), new int[0]);
-        double writeWork = BYTE_WORK * query.rowCount() * query.rowBytes();
         return new WriteStages(
-                new StageTemplate(
-                        rows, byShard, query.hasFreeWidth(), query.work(), query.rowCount(), query.rowBytes()),
-                new StageTemplate(tableWrite, new Partitioning.Result(), false, writeWork, 0, 0),
+                createStages(plan, rows, write, needsRelay(plan, shards, layout)),
                 new ShardAccess(ShardAccess.WRITE, table, shards));
+    }
+
+    /** Returns whether direct streams from every scanning worker to every writing worker would be too many. */
+    private static boolean needsRelay(BoundPlan plan, BitSet writtenShards, DataLayout layout) {
+        int workerCount = layout.getLiveWorkers().length;
+        int scannedShardCount = plan.scans().stream()
+                .mapToInt(scan -> scan.shards().cardinality())
+                .max()
+                .orElse(1);
+        return Math.min(scannedShardCount, workerCount) * Math.min(writtenShards.cardinality(), workerCount)
+                > Costs.MAX_STREAM_COUNT;
+    }
+
+    private static List<StageTemplate> createStages(
+            BoundPlan plan, PlanNode rows, WriteTemplate write, boolean hasRelay) {
+        StageTemplate query = plan.stages().getLast();
+        int queryStageId = plan.stages().size() - 1;
+        List<DataType> types = rows.getOutputTypes();
+        TableWrite tableWrite = new TableWrite(
+                new ExchangeSource(hasRelay ? queryStageId + 1 : queryStageId, types),
+                write.table(),
+                write.operation());
+        Partitioning toWriters = new Partitioning.ByShard(tableWrite.getShardColumn(), new int[0]);
+        Partitioning toRelay = new Partitioning.Hash(List.of(tableWrite.getShardColumn()), new int[0]);
+
+        List<StageTemplate> stages = new ArrayList<>();
+        stages.add(new StageTemplate(
+                rows,
+                hasRelay ? toRelay : toWriters,
+                query.hasFreeWidth(),
+                query.work(),
+                query.rowCount(),
+                query.rowBytes()));
+        if (hasRelay) {
+            double work = 2 * Costs.estimateTransfer(query.rowCount(), query.rowBytes());
+            stages.add(new StageTemplate(
+                    new ExchangeSource(queryStageId, types),
+                    toWriters,
+                    true,
+                    work,
+                    query.rowCount(),
+                    query.rowBytes()));
+        }
+        stages.add(new StageTemplate(
+                tableWrite, new Partitioning.Result(), false, BYTE_WORK * query.rowCount() * query.rowBytes(), 0, 0));
+        return stages;
     }
 
     /**
      * Continues at the shard that the table's size indicates. One producer fills a shard before it takes the next, so a
      * stream of unknown length uses few shards if it is short. Parallel producers alternate between the shards.
      */
-    private static ShardRule.RoundRobin createRoundRobin(
-            TableDefinition table, StageTemplate query, DataLayout layout) {
+    private static ShardRule.RoundRobin createRoundRobin(TableDefinition table, BoundPlan plan, DataLayout layout) {
+        StageTemplate query = plan.stages().getLast();
+        // Too few shards would slow every later scan, and the estimate of a join can be far too low.
+        double rowCount = plan.scans().stream().mapToDouble(BoundScan::rowCount).reduce(query.rowCount(), Math::max);
         int shardCount = table.getShardCount();
         int firstShard = (int) (layout.getRowCount(table.id()) / SHARD_FILL_ROW_COUNT % shardCount);
-        int usedShardCount = Math.clamp((long) Math.ceil(query.rowCount() / SHARD_FILL_ROW_COUNT), 1, shardCount);
+        int usedShardCount = Math.clamp((long) Math.ceil(rowCount / SHARD_FILL_ROW_COUNT), 1, shardCount);
         List<Integer> shards = IntStream.range(0, usedShardCount)
                 .mapToObj(index -> (firstShard + index) % shardCount)
                 .toList();
