@@ -51,6 +51,10 @@ A pass checks every team's head, so each head caches whether it fits its team's 
 capacity. A head that is still blocked then costs one comparison, whatever its width. The caches' gain was not measured
 separately.
 
+Caching each team's share and the blocked thread count, and dropping blocked heads in bulk once the earmark is set, changed
+no decision in `bin/simulate compare`. In three alternating pairs of `bin/simulate benchmark`, at a load average near
+100, the medians rose from 11,800, 18,400 and 15,300 to 17,700, 22,100 and 16,400 grants per CPU second.
+
 ## Wrong guesses
 
 - **"Leave room for the head" can mean the same in backfill as in the earmark.** A head that waits for its team's limit

@@ -47,6 +47,8 @@ public final class AdmissionRequest {
     boolean fitsTeamLimit;
     /** Cache: the worker that lacked capacity at the latest check, which probably still does; or -1. */
     int blockingWorker = -1;
+    /** Cache: the threads that the request needs on {@link #blockingWorker}. */
+    int blockedThreadCount;
 
     AdmissionRequest(long ticketId, TeamQueue team, long sequence) {
         this.ticketId = ticketId;

@@ -57,6 +57,7 @@ public final class AdmissionScheduler {
 
     private @Nullable AdmissionRequest earmarkHolder;
     private ResourceVector earmarkedVector = ResourceVector.EMPTY;
+    private long oldestBlockedSinceMillis;
     private int queuedCount;
     private long agedTicketId;
     private long nextAgingAtMillis;
@@ -111,24 +112,23 @@ public final class AdmissionScheduler {
             addCandidate(team, nowMillis, candidates);
         }
         setEarmark(null);
+        oldestBlockedSinceMillis = AdmissionRequest.NOT_HEAD;
         List<AdmissionRequest> admitted = new ArrayList<>();
         AdmissionRequest agedHead = selectAgedHead(candidates, nowMillis);
         candidates.remove(agedHead);
         Queue<AdmissionRequest> candidatesByShare = new PriorityQueue<>(SHARE_ORDER);
         candidatesByShare.addAll(candidates);
-        long oldestBlockedSinceMillis = AdmissionRequest.NOT_HEAD;
 
         for (AdmissionRequest head = agedHead != null ? agedHead : candidatesByShare.poll();
                 head != null;
                 head = candidatesByShare.poll()) {
-            if (ledger.fitsCapacity(head, earmarkedThreads)) {
+            if (!isBlocked(head)) {
                 grantRequest(head, lastIndex, admitted);
                 addCandidate(head.team, nowMillis, candidatesByShare);
-            } else {
-                oldestBlockedSinceMillis = Math.min(oldestBlockedSinceMillis, head.headSinceMillis);
-                if (earmarkHolder == null) {
-                    setEarmark(head);
-                }
+            } else if (earmarkHolder == null) {
+                setEarmark(head);
+                // Free threads only decrease during a pass, so the heads that do not fit now need no sorting.
+                candidatesByShare.removeIf(this::isBlocked);
             }
         }
         if (agedHead != null && !agedHead.isQueued) {
@@ -200,6 +200,15 @@ public final class AdmissionScheduler {
                     requests.put(request.ticketId, request);
                 });
         return requests;
+    }
+
+    /** Returns whether the candidate lacks capacity, and records its age if so. */
+    private boolean isBlocked(AdmissionRequest candidate) {
+        if (ledger.fitsCapacity(candidate, earmarkedThreads)) {
+            return false;
+        }
+        oldestBlockedSinceMillis = Math.min(oldestBlockedSinceMillis, candidate.headSinceMillis);
+        return true;
     }
 
     private static void addCandidate(TeamQueue team, long nowMillis, Collection<AdmissionRequest> candidates) {

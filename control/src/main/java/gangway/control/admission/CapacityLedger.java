@@ -92,14 +92,14 @@ public final class CapacityLedger {
 
     /** Returns whether the request fits on each of its workers, with {@code earmarkedThreads} left free. */
     boolean fitsCapacity(AdmissionRequest request, ThreadCounts earmarkedThreads) {
-        ResourceVector vector = request.requireVector();
         int cachedWorker = request.blockingWorker;
         if (cachedWorker >= 0
-                && vector.getThreads(cachedWorker) + earmarkedThreads.get(cachedWorker)
-                        > getFreeThreads(cachedWorker)) {
+                && request.blockedThreadCount + earmarkedThreads.get(cachedWorker) > getFreeThreads(cachedWorker)) {
             return false;
         }
+        ResourceVector vector = request.requireVector();
         request.blockingWorker = findFullWorker(vector, earmarkedThreads);
+        request.blockedThreadCount = vector.getThreads(request.blockingWorker);
         return request.blockingWorker < 0;
     }
 

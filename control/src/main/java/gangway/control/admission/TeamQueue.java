@@ -19,13 +19,15 @@ final class TeamQueue {
     /** Changes whenever {@link #reservedThreads} or the limit does. */
     private long ledgerVersion;
 
+    private double share;
+
     TeamQueue(Team definition) {
         this.definition = definition;
     }
 
     void setDefinition(Team newDefinition) {
         definition = newDefinition;
-        ledgerVersion++;
+        onLedgerChanged();
     }
 
     int getThreadLimit() {
@@ -33,7 +35,7 @@ final class TeamQueue {
     }
 
     double getShare() {
-        return reservedThreads.getTotal() / definition.settings().weight();
+        return share;
     }
 
     /** Returns the first request, or null if there is none, it has no vector or the team is paused. */
@@ -73,7 +75,7 @@ final class TeamQueue {
             backfilledThreads.add(request.requireVector());
         }
         grantCount++;
-        ledgerVersion++;
+        onLedgerChanged();
     }
 
     void releaseThreads(AdmissionRequest request) {
@@ -82,6 +84,11 @@ final class TeamQueue {
             backfilledThreads.subtract(request.requireVector());
         }
         grantCount--;
+        onLedgerChanged();
+    }
+
+    private void onLedgerChanged() {
         ledgerVersion++;
+        share = reservedThreads.getTotal() / definition.settings().weight();
     }
 }
