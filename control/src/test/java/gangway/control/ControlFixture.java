@@ -35,7 +35,7 @@ final class ControlFixture {
     static final SqlError WORKER_LOST = new SqlError(SqlState.SERIALIZATION_FAILURE, "worker lost");
     private static final String MANAGER_ADDRESS = "manager";
 
-    final ManagerController manager = new ManagerController("manager-0");
+    final ManagerController manager = new ManagerController("manager-0", _ -> {});
     /** The workers that send heartbeats. */
     final List<WorkerIdentity> workers = new ArrayList<>();
 

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** Connects a {@link ManagerController} to the network, the clock and the encoded Raft log. */
 final class ControllerHost implements RaftHost {
@@ -27,7 +28,7 @@ final class ControllerHost implements RaftHost {
     private final LongSupplier clock;
 
     ControllerHost(String name, RpcEndpoint endpoint, PeerNetwork peers, LongSupplier clock) {
-        controller = new ManagerController(name);
+        controller = new ManagerController(name, LoggerFactory.getLogger(ManagerController.class)::warn);
         this.endpoint = endpoint;
         this.peers = peers;
         this.clock = clock;

@@ -120,6 +120,12 @@ final class CoordinatorMonitor {
             Progress progress = getProgress(coordinator, timeMillis);
             long silenceMillis = timeMillis - Math.min(progress.heardAtMillis, progress.awaitedSinceMillis);
             if (context.isLeader() && coordinator.hasLease() && silenceMillis >= Timeouts.LEASE_DURATION_MILLIS) {
+                context.warnings.accept(
+                        "expiring the lease of %s: no renewal for %s ms, no event acknowledgement for %s ms"
+                                .formatted(
+                                        coordinator.getIdentity().name(),
+                                        timeMillis - progress.heardAtMillis,
+                                        timeMillis - progress.awaitedSinceMillis));
                 context.proposals.add(
                         new LogRecord.ExpireLease(coordinator.getCoordinatorId(), coordinator.getLeaseIndex()));
             }

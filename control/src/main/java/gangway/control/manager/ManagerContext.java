@@ -6,17 +6,23 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** What the parts of one {@link ManagerController} share. */
 final class ManagerContext {
     static final long NOT_LEADER = -1;
 
+    final Consumer<String> warnings;
     final SilenceClock silenceClock = new SilenceClock();
     final Deque<LogRecord> proposals = new ArrayDeque<>();
     final List<OutboundMessage> messages = new ArrayList<>();
 
     ClusterStateMachine state = new ClusterStateMachine();
     long leaderTerm = NOT_LEADER;
+
+    ManagerContext(Consumer<String> warnings) {
+        this.warnings = warnings;
+    }
 
     boolean isLeader() {
         return leaderTerm != NOT_LEADER;

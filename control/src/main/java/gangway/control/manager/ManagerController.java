@@ -12,6 +12,7 @@ import gangway.control.state.ClusterStateMachine;
 import gangway.control.state.CoordinatorRecord;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,9 +27,9 @@ public final class ManagerController {
     private static final int MAX_DEFERRED_RECORD_COUNT = 32;
 
     private final CoordinatorMessage.RenewalReply renewalReply;
-    private final ManagerContext context = new ManagerContext();
-    private final CoordinatorMonitor coordinatorMonitor = new CoordinatorMonitor(context);
-    private final WorkerMonitor workerMonitor = new WorkerMonitor(context);
+    private final ManagerContext context;
+    private final CoordinatorMonitor coordinatorMonitor;
+    private final WorkerMonitor workerMonitor;
 
     /** Cluster time minus local time. Followers track it too, so cluster time continues through an election. */
     private long clusterTimeOffsetMillis = Long.MIN_VALUE;
@@ -36,7 +37,11 @@ public final class ManagerController {
     private long nextLivenessCheckAtMillis = Long.MIN_VALUE;
     private boolean isTimerEntryDue;
 
-    public ManagerController(String name) {
+    /** Creates a controller that tells {@code warnings} why it proposes each expiry and each worker's death. */
+    public ManagerController(String name, Consumer<String> warnings) {
+        context = new ManagerContext(warnings);
+        coordinatorMonitor = new CoordinatorMonitor(context);
+        workerMonitor = new WorkerMonitor(context);
         renewalReply = new CoordinatorMessage.RenewalReply(name);
     }
 

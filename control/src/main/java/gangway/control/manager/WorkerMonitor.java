@@ -14,6 +14,7 @@ import gangway.control.state.ClusterStateMachine;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -82,7 +83,7 @@ final class WorkerMonitor {
 
     /** A killed process closes its connections, which is seconds faster than a timeout. A heartbeat reverts a mistake. */
     void onConnectionLost(String address) {
-        markDead(worker -> worker.getAddress().equals(address));
+        markDead(worker -> worker.getAddress().equals(address), _ -> "its connection was lost");
     }
 
     void checkWorkers(long timeMillis) {
@@ -90,7 +91,9 @@ final class WorkerMonitor {
         if (!context.isLeader()) {
             return;
         }
-        markDead(worker -> timeMillis - heardAtMillis.get(worker.index()) >= Timeouts.WORKER_TIMEOUT_MILLIS);
+        markDead(
+                worker -> timeMillis - heardAtMillis.get(worker.index()) >= Timeouts.WORKER_TIMEOUT_MILLIS,
+                worker -> "no heartbeat for " + (timeMillis - heardAtMillis.get(worker.index())) + " ms");
         if (timeMillis >= nextRepairAtMillis) {
             nextRepairAtMillis = timeMillis + REPAIR_INTERVAL_MILLIS;
             proposeRepairs(timeMillis);
@@ -139,10 +142,11 @@ final class WorkerMonitor {
                                 : null));
     }
 
-    private void markDead(Predicate<Worker> isDead) {
+    private void markDead(Predicate<Worker> isDead, Function<Worker, String> describeCause) {
         List<CatalogChange> changes = new ArrayList<>();
         for (Worker worker : context.state.getCatalog().workers()) {
-            if (worker.isAlive() && isDead.test(worker)) {
+            if (context.isLeader() && worker.isAlive() && isDead.test(worker)) {
+                context.warnings.accept("marking " + worker.getName() + " dead: " + describeCause.apply(worker));
                 changes.add(new CatalogChange.SetWorkerAlive(worker.index(), worker.registrationIndex(), false));
             }
         }

@@ -21,12 +21,12 @@ final class SimulatedManager extends SimulatedNode {
 
     SimulatedManager(Simulation simulation, String name) {
         super(simulation, name);
-        controller = new ManagerController(name);
+        controller = new ManagerController(name, warning -> simulation.traceEvent(name, warning));
     }
 
     @Override
     void onStart() {
-        controller = new ManagerController(name);
+        controller = new ManagerController(name, warning -> simulation.traceEvent(name, warning));
         appliedCount = 0;
         leaderTerm = 0;
         hasEntryInFlight = false;
