@@ -6,6 +6,8 @@ import gangway.control.protocol.ManagerMessage;
 import gangway.manager.raft.RaftReplica.Status;
 import gangway.rpc.RpcEndpoint;
 import gangway.rpc.node.NodeConfig;
+import gangway.transport.NodeAddress;
+import gangway.transport.Transport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -29,6 +31,7 @@ public final class ManagerNode implements AutoCloseable {
     private final PeerNetwork peers;
     private @Nullable ManagerReplica openReplica;
     private @Nullable Status loggedStatus;
+    private boolean isProposalScheduled;
     private volatile boolean isClosed;
 
     private ManagerNode(NodeConfig config) throws IOException {
@@ -39,9 +42,7 @@ public final class ManagerNode implements AutoCloseable {
         peers.onPacket(
                 (packet, sender) -> handleEvent(replica -> replica.raft().onPacket(sender, packet, getTimeMillis())));
         peers.onConnectionLost(member -> handleEvent(replica -> replica.raft().onConnectionLost(member)));
-        endpoint.onMessage(
-                ManagerMessage.class,
-                (sender, message) -> handleEvent(replica -> replica.controller().onMessage(sender, message)));
+        endpoint.onMessage(ManagerMessage.class, this::handleMessage);
         endpoint.onConnectionLost(
                 peer -> handleEvent(replica -> replica.controller().onConnectionLost(peer)));
     }
@@ -69,14 +70,34 @@ public final class ManagerNode implements AutoCloseable {
         }
     }
 
-    private synchronized void handleEvent(Consumer<ManagerReplica> event) {
+    /**
+     * Proposes only after all messages that have been read. A lone manager commits synchronously, so it would otherwise
+     * sync its log once per message, and renewals would wait behind all of those syncs.
+     */
+    private synchronized void handleMessage(NodeAddress sender, ManagerMessage message) {
+        applyToReplica(replica -> replica.controller().onMessage(sender, message));
+        if (!isProposalScheduled) {
+            isProposalScheduled = true;
+            Transport.runAfterReads(this::runScheduledProposal);
+        }
+    }
+
+    private synchronized void runScheduledProposal() {
+        isProposalScheduled = false;
+        applyToReplica(ManagerReplica::proposeCommands);
+    }
+
+    private void handleEvent(Consumer<ManagerReplica> event) {
+        applyToReplica(event.andThen(ManagerReplica::proposeCommands));
+    }
+
+    private synchronized void applyToReplica(Consumer<ManagerReplica> event) {
         ManagerReplica replica = openReplica;
         if (replica == null) {
             return;
         }
         try {
             event.accept(replica);
-            replica.proposeCommands();
         } catch (RuntimeException exception) {
             closeReplica();
             if (Throwables.getRootCause(exception) instanceof IOException cause) {

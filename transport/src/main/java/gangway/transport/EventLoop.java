@@ -1,5 +1,7 @@
 package gangway.transport;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -20,6 +22,8 @@ final class EventLoop implements AutoCloseable {
     /** Listeners decode nested messages recursively on this thread. */
     private static final long STACK_BYTES = 16 << 20;
 
+    private static final ThreadLocal<EventLoop> CURRENT = new ThreadLocal<>();
+
     private final Selector selector = Selector.open();
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final ByteBuffer readBuffer = ByteBuffer.allocate(READ_BUFFER_BYTES);
@@ -36,6 +40,11 @@ final class EventLoop implements AutoCloseable {
                 .stackSize(STACK_BYTES)
                 .unstarted(this::runLoop);
         thread.start();
+    }
+
+    /** Returns the loop of the calling I/O thread. */
+    static EventLoop getCurrent() {
+        return requireNonNull(CURRENT.get(), "the caller is not an I/O thread");
     }
 
     /** Returns whether a task submitted now is likely to run without a thread wake-up. */
@@ -60,6 +69,7 @@ final class EventLoop implements AutoCloseable {
     }
 
     private void runLoop() {
+        CURRENT.set(this);
         long lastTickNanos = System.nanoTime();
         try (selector) {
             while (!isClosed) {

@@ -89,6 +89,11 @@ public final class Transport implements AutoCloseable {
         connection.sendFrame(frame);
     }
 
+    /** Runs {@code task} on the calling I/O thread, once that has delivered the frames that it has already read. */
+    public static void runAfterReads(Runnable task) {
+        EventLoop.getCurrent().submitTask(task);
+    }
+
     /** Blocks while more than 1 MiB is queued for {@code peer}. */
     public void awaitWritable(NodeAddress peer) throws InterruptedException {
         Connection connection = connections.get(peer);

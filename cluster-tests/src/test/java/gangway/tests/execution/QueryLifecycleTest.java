@@ -102,6 +102,23 @@ class QueryLifecycleTest {
     }
 
     @Test
+    void repeatsUnreadQueryUnderNewTicketAfterLeaseExpiry() throws Exception {
+        Future<List<String>> query =
+                cluster.startQuery(1, "expiring", "SELECT id, pg_sleep(5) FROM shipments WHERE id = 1");
+        cluster.waitForBusyWorker("expiring");
+        nodes.pauseNode("coordinator-1");
+        try {
+            cluster.waitUntilIdle();
+        } finally {
+            nodes.resumeNode("coordinator-1");
+        }
+
+        assertThat(query.get()).containsExactly("1|");
+        cluster.waitForRows(
+                "SELECT state FROM gangway.tickets WHERE team = 'expiring' ORDER BY sequence", "failed", "succeeded");
+    }
+
+    @Test
     void runsShuffleJoinInPhasesOnOneThreadPerWorker() throws Exception {
         nodes.executeSql("CREATE TEAM serial WITH (thread_limit = 1)");
 

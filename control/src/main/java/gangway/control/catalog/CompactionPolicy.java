@@ -8,7 +8,7 @@ public final class CompactionPolicy {
     /** The size from which a segment scans at full speed, so that merging it gains nothing. */
     private static final long LARGE_SEGMENT_ROW_COUNT = 1 << 18;
 
-    private static final int MAX_DELETING_SEGMENT_COUNT = 32;
+    private static final int MAX_UNMERGEABLE_SEGMENT_COUNT = 32;
     private static final int DELETED_FRACTION_DIVISOR = 5;
 
     private CompactionPolicy() {}
@@ -22,12 +22,14 @@ public final class CompactionPolicy {
         List<Segment> segments = shard.segments();
         long storedRowCount = segments.stream().mapToLong(Segment::rowCount).sum();
         long deletedRowCount = storedRowCount - shard.getRowCount();
-        long deletingSegmentCount = segments.stream()
-                .filter(segment -> segment.deletedRowCount() > 0)
+        // A partial merge stops at the newest deletion, so only a whole one reaches the small segments up to it.
+        long unmergeableSegmentCount = segments.reversed().stream()
+                .dropWhile(segment -> segment.deletedRowCount() == 0)
+                .filter(segment -> segment.deletedRowCount() > 0 || segment.rowCount() < LARGE_SEGMENT_ROW_COUNT)
                 .count();
         int selectedCount = 0;
         if (deletedRowCount * DELETED_FRACTION_DIVISOR > storedRowCount
-                || deletingSegmentCount >= MAX_DELETING_SEGMENT_COUNT) {
+                || unmergeableSegmentCount >= MAX_UNMERGEABLE_SEGMENT_COUNT) {
             // A compaction conflicts with concurrent updates, so a small shard waits until it has enough segments.
             selectedCount = segments.size() >= MIN_SEGMENT_COUNT || deletedRowCount >= LARGE_SEGMENT_ROW_COUNT
                     ? segments.size()

@@ -20,6 +20,7 @@ import gangway.plan.ResourceVector;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * A coordinator's side of the control protocol. The host plans and runs queries; this class decides everything that
@@ -42,7 +43,7 @@ public final class CoordinatorController {
 
     private final List<Grant> longRunningGrants = new ArrayList<>();
     private Catalog catalog = Catalog.INITIAL;
-    private long lastId;
+    private final AtomicLong lastId = new AtomicLong();
     private long lastObjectNumber;
     private long nextWorkerHeartbeatAtMillis = Long.MIN_VALUE;
 
@@ -53,9 +54,9 @@ public final class CoordinatorController {
         requests = new RequestTracker(bootId, channel, effects::add);
     }
 
-    /** Returns a new query id or request id. */
+    /** Returns a new query id or request id. Unlike the other methods, it is thread-safe. */
     public long allocateId() {
-        return ++lastId;
+        return lastId.incrementAndGet();
     }
 
     /** Returns an id for a new table or view that is unique in the cluster. The coordinator must be registered. */

@@ -13,28 +13,50 @@ import gangway.control.protocol.CoordinatorIdentity;
 import gangway.control.protocol.CoordinatorMessage;
 import gangway.control.protocol.ReadRequest;
 import gangway.control.protocol.ReadResult;
+import gangway.control.protocol.Timeouts;
 import gangway.rpc.RpcEndpoint;
 import gangway.rpc.node.NodeConfig;
 import gangway.rpc.query.NodeTimer;
 import gangway.transport.NodeAddress;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedTransferQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 
 /**
  * The catalog replica, commits and reads of the managers' state. It performs the I/O of a {@link CoordinatorController}.
  * Thread-safe.
  *
- * <p>No method blocks. A future waits for as long as the managers have no leader, completes on an I/O thread, and fails
+ * <p>Only platform threads take the controller's lock. A virtual thread that waited for it would next wait for a carrier,
+ * behind thousands of others in a burst, and would delay the lease renewal.
+ *
+ * <p>A future waits for as long as the managers have no leader, completes on an I/O thread, and fails
  * only with {@link SqlException}. Cancelling it does not withdraw the request.
  */
 public final class ControlPlane {
+    private final NodeTimer renewalTimer = new NodeTimer("coordinator-renewal");
+
+    /** Its queue is lock-free, so that it does not wait for virtual threads there either. */
+    private final ExecutorService controlThread = new ThreadPoolExecutor(
+            1,
+            1,
+            0,
+            TimeUnit.SECONDS,
+            new LinkedTransferQueue<>(),
+            Thread.ofPlatform().name("coordinator-control").daemon().factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
+
     private final RpcEndpoint endpoint;
     private final CoordinatorController controller;
     private final Consumer<CoordinatorEffect> queryEffects;
@@ -91,7 +113,7 @@ public final class ControlPlane {
     /** Rolls back writes. Their tickets end with {@code error}. */
     public void abortWrites(List<Long> writeIds, SqlError error) {
         if (!writeIds.isEmpty()) {
-            runStep(_ -> controller.abortWrites(writeIds, error));
+            enqueueStep(_ -> controller.abortWrites(writeIds, error));
         }
     }
 
@@ -107,15 +129,15 @@ public final class ControlPlane {
     }
 
     /** Returns a cluster-wide unique id for a new table or view. The coordinator must be registered. */
-    public synchronized long allocateObjectId() {
-        return controller.allocateObjectId();
+    public long allocateObjectId() {
+        return callController(controller::allocateObjectId);
     }
 
-    public synchronized List<ManagerStatus> listManagers() {
-        return controller.listManagers(NodeTimer.readClockMillis());
+    public List<ManagerStatus> listManagers() {
+        return callController(() -> controller.listManagers(NodeTimer.readClockMillis()));
     }
 
-    synchronized long allocateQueryId() {
+    long allocateQueryId() {
         return controller.allocateId();
     }
 
@@ -123,12 +145,34 @@ public final class ControlPlane {
         runStep(_ -> controller.onMessage(sender.toString(), message, NodeTimer.readClockMillis()));
     }
 
-    void onTick() {
-        runStep(_ -> controller.onTick(NodeTimer.readClockMillis()));
+    void start() {
+        renewalTimer.schedulePeriodic(
+                Duration.ofMillis(Timeouts.TICK_INTERVAL_MILLIS),
+                () -> runStep(_ -> controller.onTick(NodeTimer.readClockMillis())));
+    }
+
+    void stop() {
+        renewalTimer.close();
+        controlThread.shutdown();
+    }
+
+    /** Runs {@code step} on the control thread, after the steps that were enqueued before it. */
+    void enqueueStep(Function<CoordinatorController, List<CoordinatorEffect>> step) {
+        controlThread.execute(() -> runStep(step));
+    }
+
+    private <T> T callController(Supplier<T> call) {
+        return Blocking.awaitFuture(CompletableFuture.supplyAsync(
+                () -> {
+                    synchronized (this) {
+                        return call.get();
+                    }
+                },
+                controlThread));
     }
 
     /** Calls the controller and performs its effects. Futures complete after the lock is released. */
-    void runStep(Function<CoordinatorController, List<CoordinatorEffect>> step) {
+    private void runStep(Function<CoordinatorController, List<CoordinatorEffect>> step) {
         List<Runnable> completions = new ArrayList<>();
         synchronized (this) {
             for (CoordinatorEffect effect : step.apply(controller)) {
@@ -141,7 +185,7 @@ public final class ControlPlane {
     private <T> CompletableFuture<T> sendRequest(
             Map<Long, CompletableFuture<T>> pending, LongFunction<List<CoordinatorEffect>> step) {
         CompletableFuture<T> future = new CompletableFuture<>();
-        runStep(_ -> {
+        enqueueStep(_ -> {
             long requestId = controller.allocateId();
             pending.put(requestId, future);
             return step.apply(requestId);

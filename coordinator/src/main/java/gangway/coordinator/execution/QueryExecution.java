@@ -10,13 +10,16 @@ import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.protocol.Outcome;
+import gangway.control.state.TicketRegistry;
 import gangway.control.ticket.Grant;
+import gangway.control.ticket.QueryRequest;
 import gangway.plan.DistributedPlan;
 import gangway.plan.ResourceVector;
 import gangway.plan.node.PlanNode;
 import gangway.rpc.query.QueryFailure;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
@@ -55,6 +58,12 @@ final class QueryExecution implements Attempt.Listener {
     private @Nullable SqlError cancellation;
     private @Nullable Future<?> timeout;
     private @Nullable Thread joinThread;
+
+    /** Set while the attempt of a lost ticket is being stopped. */
+    private @Nullable SqlError ticketLoss;
+
+    private boolean hasLostTicket;
+    private int attemptCount;
     private long planDelayMillis;
     private boolean isResultPublished;
     private boolean isEnded;
@@ -90,9 +99,10 @@ final class QueryExecution implements Attempt.Listener {
                         .vector();
     }
 
-    /** Returns the table from which the planned statement deletes rows, or 0. */
-    long getDeletedTableId() {
-        return plans == null ? 0 : plans.getDeletedTableId();
+    void requestTicket(ResourceVector vector) {
+        QueryRequest request =
+                specification.request().withDeletedTableId(plans == null ? 0 : plans.getDeletedTableId());
+        controlPlane.enqueueStep(controller -> controller.submitQuery(queryId, request, vector));
     }
 
     void startTimeout() {
@@ -122,14 +132,15 @@ final class QueryExecution implements Attempt.Listener {
         } else if (attempt == null) {
             try {
                 ResourceVector vector = planVector();
-                controlPlane.runStep(controller -> controller.updatePlan(queryId, vector));
+                controlPlane.enqueueStep(controller -> controller.updatePlan(queryId, vector));
             } catch (SqlException exception) {
-                controlPlane.runStep(controller -> controller.failPlan(queryId, exception.getError()));
+                controlPlane.enqueueStep(controller -> controller.failPlan(queryId, exception.getError()));
             }
         }
     }
 
     void onGranted(Grant grant, Catalog committedCatalog) {
+        attemptCount = grant.attempt();
         try {
             if (specification.work() instanceof QuerySpecification.LocalWork work) {
                 runLocalWork(grant, work);
@@ -187,10 +198,27 @@ final class QueryExecution implements Attempt.Listener {
         });
     }
 
+    /** A statement that lost its ticket to a lease expiry gets one new ticket, if its client can't tell. */
+    void onTicketEnded(SqlError error) {
+        boolean isLeaseExpiry =
+                error.state() == SqlState.SERIALIZATION_FAILURE && attemptCount < TicketRegistry.MAX_ATTEMPT_COUNT;
+        if (!isLeaseExpiry || hasLostTicket || specification.retainsResult() || !isRepeatable()) {
+            cancelQuery(error);
+            return;
+        }
+        hasLostTicket = true;
+        if (attempt == null) {
+            requestTicket(planVector());
+        } else {
+            ticketLoss = error;
+            attempt.fail(new QueryFailure(error));
+        }
+    }
+
     /** Ends the query with {@code error}. A running attempt first collects its workers' confirmations. */
     void cancelQuery(SqlError error) {
         if (attempt == null) {
-            controlPlane.runStep(controller -> controller.cancelQuery(queryId, error));
+            controlPlane.enqueueStep(controller -> controller.cancelQuery(queryId, error));
             failQuery(error);
         } else if (cancellation == null) {
             cancellation = error;
@@ -201,7 +229,9 @@ final class QueryExecution implements Attempt.Listener {
     @Override
     public void onLargeResult(Attempt source) {
         enqueueEvent(() -> {
-            if (source.equals(attempt) && !specification.request().isDetached()) {
+            if (source.equals(attempt)
+                    && ticketLoss == null
+                    && !specification.request().isDetached()) {
                 isResultPublished = true;
                 handle.publishSpool(source.getSpool());
             }
@@ -215,6 +245,17 @@ final class QueryExecution implements Attempt.Listener {
 
     private void finishAttempt(Attempt ended, Attempt.Result result) {
         attempt = null;
+        SqlError loss = ticketLoss;
+        if (loss != null) {
+            ticketLoss = null;
+            ended.getSpool().close();
+            if (isRepeatable()) {
+                requestTicket(planVector());
+            } else {
+                failQuery(Objects.requireNonNullElse(cancellation, loss));
+            }
+            return;
+        }
         Grant grant = ended.getGrant();
         QueryStatistics statistics = new QueryStatistics(ended.getPlan(), ended.getCatalog(), result.reports());
         QueryFailure failure = cancellation == null ? result.failure() : new QueryFailure(cancellation);
@@ -258,12 +299,13 @@ final class QueryExecution implements Attempt.Listener {
                 .toList();
     }
 
-    private Outcome chooseOutcome(Grant grant, QueryFailure failure) {
+    private boolean isRepeatable() {
         InputBuffer input = specification.findInput();
-        if (cancellation != null
-                || !failure.isRetryable()
-                || isResultPublished
-                || (input != null && !input.isReplayable())) {
+        return cancellation == null && !isResultPublished && (input == null || input.isReplayable());
+    }
+
+    private Outcome chooseOutcome(Grant grant, QueryFailure failure) {
+        if (!failure.isRetryable() || !isRepeatable()) {
             return new Outcome.Failed(failure.error());
         }
         LOG.info(
@@ -310,7 +352,7 @@ final class QueryExecution implements Attempt.Listener {
     }
 
     private void releaseGrant(Grant grant, List<Integer> unconfirmedWorkers, long cpuMillis, Outcome outcome) {
-        controlPlane.runStep(controller ->
+        controlPlane.enqueueStep(controller ->
                 controller.releaseGrant(queryId, grant.grantIndex(), unconfirmedWorkers, cpuMillis, outcome));
         if (outcome instanceof Outcome.Failed(SqlError error)) {
             failQuery(error);

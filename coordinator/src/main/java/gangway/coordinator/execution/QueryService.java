@@ -9,7 +9,6 @@ import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.Worker;
 import gangway.control.coordinator.CoordinatorEffect;
 import gangway.control.protocol.CoordinatorMessage;
-import gangway.control.protocol.Timeouts;
 import gangway.control.ticket.Grant;
 import gangway.control.ticket.QueryRequest;
 import gangway.control.ticket.QueueStatus;
@@ -25,7 +24,6 @@ import gangway.rpc.query.SpoolSpace;
 import gangway.rpc.query.StreamMessage;
 import gangway.rpc.query.WorkerStatus;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -85,7 +83,7 @@ public final class QueryService implements AutoCloseable {
     public void start(Function<QueryRequest, QuerySpecification> analyzer) {
         detachedAnalyzer = analyzer;
         timer.schedulePeriodic(Compactor.CHECK_INTERVAL, compactor::startPass);
-        timer.schedulePeriodic(Duration.ofMillis(Timeouts.TICK_INTERVAL_MILLIS), services.controlPlane()::onTick);
+        services.controlPlane().start();
         timer.schedulePeriodic(SilenceDetector.TICK_INTERVAL, () -> {
             attempts.values().forEach(Attempt::onTick);
             services.workers().checkProbes();
@@ -103,9 +101,9 @@ public final class QueryService implements AutoCloseable {
         Mailbox mailbox = new Mailbox();
         QueryExecution execution = createExecution(queryId, specification, mailbox);
         ResourceVector vector = execution.planVector();
-        QueryRequest request = specification.request().withDeletedTableId(execution.getDeletedTableId());
+
         mailboxesByQueryId.put(queryId, mailbox);
-        services.controlPlane().runStep(controller -> controller.submitQuery(queryId, request, vector));
+        execution.requestTicket(vector);
         execution.startTimeout();
         return execution.getHandle();
     }
@@ -139,6 +137,7 @@ public final class QueryService implements AutoCloseable {
     /** Stops renewing the lease. The managers then hand the queued detached tickets to another coordinator. */
     @Override
     public void close() {
+        services.controlPlane().stop();
         timer.close();
         compactor.close();
     }
@@ -168,7 +167,7 @@ public final class QueryService implements AutoCloseable {
             case CoordinatorEffect.TicketGranted(long queryId, Grant grant, Catalog catalog) ->
                 routeToQuery(queryId, query -> query.onGranted(grant, catalog));
             case CoordinatorEffect.QueryEnded(long queryId, SqlError error) ->
-                routeToQuery(queryId, query -> query.cancelQuery(error));
+                routeToQuery(queryId, query -> query.onTicketEnded(error));
             case CoordinatorEffect.TicketAdopted adopted -> adoptTicket(adopted.queryId(), adopted.request());
             case CoordinatorEffect.WorkerLost(int workerIndex) ->
                 notifyAttempts(attempt -> attempt.onWorkerLost(workerIndex));
@@ -186,7 +185,7 @@ public final class QueryService implements AutoCloseable {
             } catch (RuntimeException exception) {
                 mailboxesByQueryId.remove(queryId);
                 services.controlPlane()
-                        .runStep(controller -> controller.cancelQuery(queryId, SqlError.fromThrowable(exception)));
+                        .enqueueStep(controller -> controller.cancelQuery(queryId, SqlError.fromThrowable(exception)));
             }
         });
     }
