@@ -196,6 +196,9 @@ public final class RpcEndpoint implements AutoCloseable {
     private static Frame encodeFrame(int kind, long requestId, Object message) {
         MessageType type = MessageType.of(message);
         ByteWriter writer = new ByteWriter(Frame.HEADER_BYTES);
+        if (message instanceof BulkMessage bulk) {
+            writer.ensureCapacity(Math.toIntExact(bulk.countBytes()));
+        }
         writer.writeByte(kind);
         writer.writeUnsigned(requestId);
         writer.writeFixedInt(type.id());

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gangway.tests.fixture.TestCluster;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -107,6 +109,22 @@ class WorkerFailureTest {
         }
 
         assertThat(nodes.queryRows("SELECT count(*), sum(id) FROM payments")).containsExactly("100|5050");
+    }
+
+    @Test
+    void commitsWriteWhileOneDiskRefusesFiles() throws Exception {
+        nodes.executeSql("CREATE TABLE invoices (id int) WITH (shards = 8) DISTRIBUTED BY (id)");
+        Path directory = cluster.listSegmentFiles("worker-2").getFirst().getParent();
+        Path movedDirectory = Files.move(directory, directory.resolveSibling("unmounted"));
+        try {
+            nodes.executeSql("INSERT INTO invoices SELECT generate_series(1, 100000)");
+            assertThat(nodes.queryRows("SELECT DISTINCT worker FROM gangway.shards WHERE state <> 'in_sync'"))
+                    .containsExactly("worker-2");
+            assertThat(nodes.queryRows("SELECT count(*), sum(id) FROM invoices"))
+                    .containsExactly("100000|5000050000");
+        } finally {
+            Files.move(movedDirectory, directory);
+        }
     }
 
     /** Returns a checksum query whose scans sleep for about 2 s per worker when they reach {@code firstSlowId}. */

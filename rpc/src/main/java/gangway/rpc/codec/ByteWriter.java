@@ -68,7 +68,8 @@ public final class ByteWriter {
         length += source.length;
     }
 
-    private void ensureCapacity(int additionalBytes) {
+    /** Makes room for at least {@code additionalBytes}. */
+    public void ensureCapacity(int additionalBytes) {
         if (additionalBytes > bytes.length - length) {
             int requiredCapacity = Math.addExact(length + INITIAL_CAPACITY, additionalBytes);
             bytes = Arrays.copyOf(bytes, Math.max(requiredCapacity, 2 * bytes.length));

@@ -1,5 +1,6 @@
 package gangway.rpc.query;
 
+import gangway.rpc.BulkMessage;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +14,8 @@ public sealed interface StreamMessage {
             long firstPageIndex,
             List<byte[]> pages,
             long rowCount,
-            @Nullable EndMarker endMarker) implements StreamMessage {
+            @Nullable EndMarker endMarker) implements StreamMessage, BulkMessage {
+        @Override
         public long countBytes() {
             long byteCount = 0;
             for (byte[] page : pages) {
