@@ -130,7 +130,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>-Xmx3g --enable-native-access=ALL-UNNAMED</argLine>
+          <argLine>-Xmx3g --enable-native-access=ALL-UNNAMED --add-modules=jdk.incubator.vector</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <systemPropertyVariables>
             <gangway.home>${maven.multiModuleProjectDirectory}</gangway.home>
@@ -174,7 +174,7 @@
             <artifactId>maven-compiler-plugin</artifactId>
             <configuration>
               <compilerArgs>
-                <arg>-Xlint:all,-processing,-serial,-path,-classfile,-try</arg>
+                <arg>-Xlint:all,-incubating,-processing,-serial,-path,-classfile,-try</arg>
                 <arg>-Werror</arg>
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>--should-stop=ifError=FLOW</arg>

@@ -9,4 +9,15 @@
 
   <artifactId>gangway-columnar</artifactId>
   <description>Data types, column vectors and batches.</description>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-compiler-plugin</artifactId>
+        <configuration>
+          <compilerArgument>--add-modules=jdk.incubator.vector</compilerArgument>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -1,6 +1,7 @@
 package gangway.columnar;
 
 import com.google.common.io.ByteStreams;
+import gangway.columnar.simd.FlagLoops;
 import java.io.DataInput;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -64,11 +65,7 @@ public final class BatchDecoder {
 
         private boolean[] readNulls(ByteBuffer input, int rowCount) {
             nulls = Buffers.ensureCapacity(nulls, rowCount);
-            byte[] bytes = input.array();
-            int offset = skipBytes(input, Math.ceilDiv(rowCount, Byte.SIZE));
-            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-                nulls[rowIndex] = ((bytes[offset + (rowIndex >> 3)] >> (rowIndex & 7)) & 1) != 0;
-            }
+            FlagLoops.unpackFlags(input.array(), skipBytes(input, Math.ceilDiv(rowCount, Byte.SIZE)), rowCount, nulls);
             return nulls;
         }
 

@@ -2,6 +2,7 @@ package gangway.columnar;
 
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
+import gangway.columnar.simd.FlagLoops;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -79,13 +80,8 @@ public final class BatchEncoder {
         if (nulls == null) {
             return;
         }
-        for (int firstRow = 0; firstRow < rowCount; firstRow += Byte.SIZE) {
-            int bits = 0;
-            for (int bit = 0; bit < Byte.SIZE; bit++) {
-                bits |= (nulls[Math.min(firstRow + bit, rowCount - 1)] ? 1 : 0) << bit;
-            }
-            buffer.put((byte) bits);
-        }
+        FlagLoops.packFlags(nulls, rowCount, buffer.array(), buffer.position());
+        buffer.position(buffer.position() + Math.ceilDiv(rowCount, Byte.SIZE));
     }
 
     private void writeLongs(long[] values, int count) {

@@ -2,6 +2,7 @@ package gangway.columnar;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import gangway.columnar.simd.WidthLoops;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
@@ -33,17 +34,21 @@ public final class PackedIntegers {
         switch (width) {
             case 0 -> {}
             case 1 -> {
-                for (int index = 0; index < count; index++) {
+                for (int index = WidthLoops.narrowToBytes(values, count, base, target, offset);
+                        index < count;
+                        index++) {
                     target[offset + index] = (byte) (values[index] - base);
                 }
             }
             case 2 -> {
-                for (int index = 0; index < count; index++) {
+                for (int index = WidthLoops.narrowToShorts(values, count, base, target, offset);
+                        index < count;
+                        index++) {
                     CHAR_VIEW.set(target, offset + index * 2, (char) (values[index] - base));
                 }
             }
             case 4 -> {
-                for (int index = 0; index < count; index++) {
+                for (int index = WidthLoops.narrowToInts(values, count, base, target, offset); index < count; index++) {
                     INT_VIEW.set(target, offset + index * 4, (int) (values[index] - base));
                 }
             }
@@ -59,17 +64,17 @@ public final class PackedIntegers {
         switch (width) {
             case 0 -> Arrays.fill(values, 0, count, base);
             case 1 -> {
-                for (int index = 0; index < count; index++) {
+                for (int index = WidthLoops.widenBytes(source, offset, count, base, values); index < count; index++) {
                     values[index] = base + (source[offset + index] & 0xFF);
                 }
             }
             case 2 -> {
-                for (int index = 0; index < count; index++) {
+                for (int index = WidthLoops.widenShorts(source, offset, count, base, values); index < count; index++) {
                     values[index] = base + (char) CHAR_VIEW.get(source, offset + index * 2);
                 }
             }
             case 4 -> {
-                for (int index = 0; index < count; index++) {
+                for (int index = WidthLoops.widenInts(source, offset, count, base, values); index < count; index++) {
                     values[index] = base + (int) INT_VIEW.get(source, offset + index * 4);
                 }
             }
@@ -86,17 +91,17 @@ public final class PackedIntegers {
         switch (width) {
             case 0 -> Arrays.fill(distances, 0, count, 0);
             case 1 -> {
-                for (int index = 0; index < count; index++) {
+                for (int index = WidthLoops.widenBytes(source, offset, count, distances); index < count; index++) {
                     distances[index] = source[offset + index] & 0xFF;
                 }
             }
             case 2 -> {
-                for (int index = 0; index < count; index++) {
+                for (int index = WidthLoops.widenShorts(source, offset, count, distances); index < count; index++) {
                     distances[index] = (char) CHAR_VIEW.get(source, offset + index * 2);
                 }
             }
             default -> {
-                for (int index = 0; index < count; index++) {
+                for (int index = WidthLoops.widenInts(source, offset, count, distances); index < count; index++) {
                     distances[index] = (int) INT_VIEW.get(source, offset + index * 4);
                 }
             }

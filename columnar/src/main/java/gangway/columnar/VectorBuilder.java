@@ -130,6 +130,8 @@ public final class VectorBuilder {
             when layout == Layout.LONGS -> System.arraycopy(vector.values(), startIndex, longs, firstRow, count);
             case DoubleVector vector -> System.arraycopy(vector.values(), startIndex, doubles, firstRow, count);
             case TextVector vector -> copyTextRange(vector, startIndex, count);
+            case DictionaryVector vector ->
+                copySelectedText(vector.dictionary().getEntries(), vector.codes(), startIndex, count);
             default -> {
                 for (int index = 0; index < count; index++) {
                     appendRow(source, startIndex + index);
@@ -155,6 +157,12 @@ public final class VectorBuilder {
                 Gatherer.gatherLongs(vector.values(), selection, offset, count, longs, firstRow);
             case DoubleVector vector ->
                 Gatherer.gatherDoubles(vector.values(), selection, offset, count, doubles, firstRow);
+            case TextVector vector -> copySelectedText(vector, selection, offset, count);
+            case DictionaryVector vector -> {
+                // The offsets that are about to be written hold the entry indexes until then.
+                Gatherer.gatherInts(vector.codes(), selection, offset, count, offsets, firstRow + 1);
+                copySelectedText(vector.dictionary().getEntries(), offsets, firstRow + 1, count);
+            }
             default -> {
                 for (int index = 0; index < count; index++) {
                     appendRow(source, selection[offset + index]);
@@ -257,6 +265,19 @@ public final class VectorBuilder {
         System.arraycopy(source.bytes(), sourceStart, bytes, start, length);
         for (int index = 1; index <= count; index++) {
             offsets[rowCount + index] = sourceOffsets[startIndex + index] - sourceStart + start;
+        }
+    }
+
+    private void copySelectedText(TextVector source, int[] selection, int offset, int count) {
+        int[] sourceOffsets = source.offsets();
+        int start = offsets[rowCount];
+        for (int index = 0; index < count; index++) {
+            int sourceRow = selection[offset + index];
+            int length = sourceOffsets[sourceRow + 1] - sourceOffsets[sourceRow];
+            reserveBytes(Math.addExact(start, length));
+            System.arraycopy(source.bytes(), sourceOffsets[sourceRow], bytes, start, length);
+            start += length;
+            offsets[rowCount + index + 1] = start;
         }
     }
 

@@ -3,6 +3,7 @@ package gangway.storage;
 import gangway.columnar.Buffers;
 import gangway.columnar.Gatherer;
 import gangway.columnar.PackedIntegers;
+import gangway.columnar.simd.FlagLoops;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes the selected rows of integer blocks. Each result is valid until the next call. Not thread-safe. */
@@ -15,14 +16,21 @@ final class IntegerBlockReader {
 
     /** Returns the distances of a block that is not wide. The caller may overwrite them. */
     int[] readDistances(SegmentFile file, IntegerBlock block, RowSelection selection) {
-        loadBlock(file, block);
-        int count = selection.getCount();
-        distances = Buffers.ensureCapacity(distances, count);
-        if (selection.isWholeBlock()) {
-            PackedIntegers.unpackDistances(packed, 0, block.width(), count, distances);
+        if (selection.isSparse()) {
+            loadBlock(file, block);
+            distances = Buffers.ensureCapacity(distances, selection.getCount());
+            PackedIntegers.gatherDistances(packed, block.width(), selection.getRows(), selection.getCount(), distances);
         } else {
-            PackedIntegers.gatherDistances(packed, block.width(), selection.getRows(), count, distances);
+            selection.compactValues(readBlockDistances(file, block, selection.getBlockRowCount()));
         }
+        return distances;
+    }
+
+    /** Like {@link #readDistances}, for all {@code rowCount} rows of the block. */
+    int[] readBlockDistances(SegmentFile file, IntegerBlock block, int rowCount) {
+        loadBlock(file, block);
+        distances = Buffers.ensureCapacity(distances, rowCount);
+        PackedIntegers.unpackDistances(packed, 0, block.width(), rowCount, distances);
         return distances;
     }
 
@@ -50,11 +58,7 @@ final class IntegerBlockReader {
             return null;
         }
         nulls = Buffers.ensureCapacity(nulls, count);
-        long nullMarker = block.nullMarker();
-        for (int index = 0; index < count; index++) {
-            long difference = values[index] - nullMarker;
-            nulls[index] = (int) ((difference | -difference) >>> 63) == 0; // Compiles without a branch.
-        }
+        FlagLoops.flagEqual(values, count, block.nullMarker(), nulls);
         return nulls;
     }
 
@@ -64,10 +68,7 @@ final class IntegerBlockReader {
             return null;
         }
         nulls = Buffers.ensureCapacity(nulls, count);
-        int nullDistance = block.getDistance(block.nullMarker());
-        for (int index = 0; index < count; index++) {
-            nulls[index] = (distances[index] ^ nullDistance) == 0; // Compiles without a branch.
-        }
+        FlagLoops.flagEqual(distances, count, block.getDistance(block.nullMarker()), nulls);
         return nulls;
     }
 

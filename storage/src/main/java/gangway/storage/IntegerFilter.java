@@ -5,6 +5,8 @@ import java.util.Arrays;
 /** Evaluates an {@link IntegerDomain} on a block's stored distances, without decoding them. Not thread-safe. */
 final class IntegerFilter {
     private static final int FLAG_COUNT = 4096;
+    /** Up to this many members, one vector loop for each is faster than one lookup for each row. */
+    private static final int MAX_COMPARED_MEMBER_COUNT = 10;
 
     private final IntegerBlockReader reader;
     /** All zero between calls. */
@@ -25,8 +27,12 @@ final class IntegerFilter {
         int end = block.maximum() == Long.MAX_VALUE
                 ? members.length
                 : IntegerDomain.findFirstAtLeast(members, block.maximum() + 1);
-        if (end - start == 1) {
-            filterRange(file, block, members[start], members[start], selection);
+        if (!block.isWide() && end - start <= MAX_COMPARED_MEMBER_COUNT) {
+            int[] distances = reader.readBlockDistances(file, block, selection.getBlockRowCount());
+            for (int index = start; index < end; index++) {
+                markRange(distances, block, members[index], members[index], selection);
+            }
+            selection.retainMarked();
             return;
         }
         if (!block.isWide() && end - start <= FLAG_COUNT) {
@@ -45,10 +51,16 @@ final class IntegerFilter {
     void filterNulls(SegmentFile file, IntegerBlock block, RowSelection selection) {
         long nullMarker = block.nullMarker();
         if (block.isWide()) {
-            selection.retainLongsBetween(reader.readValues(file, block, selection), nullMarker, nullMarker, false, 0);
+            long[] values = reader.readValues(file, block, selection);
+            selection.retainIf(index -> values[index] == nullMarker);
         } else {
-            int nullDistance = block.getDistance(nullMarker);
-            selection.retainBetween(reader.readDistances(file, block, selection), nullDistance, nullDistance);
+            markRange(
+                    reader.readBlockDistances(file, block, selection.getBlockRowCount()),
+                    block,
+                    nullMarker,
+                    nullMarker,
+                    selection);
+            selection.retainMarked();
         }
     }
 
@@ -58,12 +70,22 @@ final class IntegerFilter {
         if (block.isWide()) {
             long nullMarker = block.nullMarker();
             boolean spansNullMarker = block.hasNulls() && first <= nullMarker && nullMarker <= last;
-            selection.retainLongsBetween(
-                    reader.readValues(file, block, selection), first, last, spansNullMarker, nullMarker);
+            long[] values = reader.readValues(file, block, selection);
+            selection.retainIf(index -> Long.compareUnsigned(values[index] - first, last - first) <= 0
+                    && !(spansNullMarker && values[index] == nullMarker));
         } else {
-            int[] distances = reader.readDistances(file, block, selection);
-            selection.retainBetween(distances, block.getDistance(first - 1) + 1, block.getDistance(last));
+            markRange(
+                    reader.readBlockDistances(file, block, selection.getBlockRowCount()),
+                    block,
+                    first,
+                    last,
+                    selection);
+            selection.retainMarked();
         }
+    }
+
+    private static void markRange(int[] distances, IntegerBlock block, long first, long last, RowSelection selection) {
+        selection.markBetween(distances, block.getDistance(first - 1) + 1, block.getDistance(last));
     }
 
     private void setFlags(IntegerBlock block, long[] members, int start, int end, byte flag) {

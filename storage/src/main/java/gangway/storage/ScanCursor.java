@@ -53,7 +53,7 @@ public final class ScanCursor {
     public @Nullable Batch readBatch(Runnable checkpoint) {
         while (true) {
             Morsel current = morsel;
-            if (current == null || nextBlockIndex == current.rowGroup().getBlockCount()) {
+            if (current == null || nextBlockIndex == current.endBlockIndex()) {
                 current = takeMatchingMorsel();
                 if (current == null) {
                     return null;
@@ -63,7 +63,7 @@ public final class ScanCursor {
             if (mayMatchBlock(blockIndex)) {
                 selectRows(current, blockIndex);
                 if (selection.getCount() > 0) {
-                    return decodeRows(current.rowGroup(), blockIndex);
+                    return decodeRows(current.source().rowGroup, blockIndex);
                 }
                 checkpoint.run();
             }
@@ -76,11 +76,14 @@ public final class ScanCursor {
     }
 
     private @Nullable Morsel takeMatchingMorsel() {
-        nextBlockIndex = 0;
-        do {
-            morsel = scan.takeMorsel();
-        } while (morsel != null && !mayMatchRowGroup(morsel.rowGroup()));
-        return morsel;
+        for (morsel = scan.takeMorsel(); morsel != null; morsel = scan.takeMorsel()) {
+            if (mayMatchRowGroup(morsel.source().rowGroup)) {
+                nextBlockIndex = morsel.startBlockIndex();
+                return morsel;
+            }
+            morsel.source().isExcluded = true;
+        }
+        return null;
     }
 
     private boolean mayMatchRowGroup(RowGroup rowGroup) {
@@ -106,7 +109,7 @@ public final class ScanCursor {
     }
 
     private void selectRows(Morsel current, int blockIndex) {
-        RowGroup rowGroup = current.rowGroup();
+        RowGroup rowGroup = current.source().rowGroup;
         int blockRowCount = rowGroup.getBlockRowCount(blockIndex);
         scannedRowCount += blockRowCount;
         selection.selectAll(blockRowCount);
@@ -116,7 +119,7 @@ public final class ScanCursor {
                 filters[index].filterRows(rowGroup, chunk, blockIndex, selection);
             }
         }
-        RoaringBitmap deletedRows = current.deletedRows();
+        RoaringBitmap deletedRows = current.source().deletedRows;
         int firstRowIndex = rowGroup.getFirstRowIndex(blockIndex);
         if (deletedRows != null && deletedRows.intersects(firstRowIndex, (long) firstRowIndex + blockRowCount)) {
             int[] rows = selection.getRows();

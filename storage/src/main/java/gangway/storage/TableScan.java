@@ -1,25 +1,49 @@
 package gangway.storage;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * One pass over some shards of a table. Its cursors take row groups from a shared queue, so together they return each
- * live, matching row exactly once; a single cursor returns them in write order. Thread-safe.
+ * One pass over some shards of a table. Its cursors take morsels from a shared queue, so together they return each
+ * live, matching row exactly once; a single cursor returns each shard's rows in write order. Thread-safe.
+ *
+ * <p>The shards advance in step. Rows that were loaded together tend to have nearby keys, so the parts of join and group
+ * tables that one shard's morsel brings into the CPU cache serve the other shards' too.
  */
 public final class TableScan {
-    /** A row group, and the indexes in its segment of the rows that the scanned version has deleted. */
-    record Morsel(RowGroup rowGroup, @Nullable RoaringBitmap deletedRows) {}
+    private static final int BLOCKS_PER_MORSEL = 4;
+
+    /** The blocks of a row group that no cursor has taken yet. */
+    static final class PendingRowGroup {
+        final RowGroup rowGroup;
+        /** The indexes in the segment of the rows that the scanned version has deleted. */
+        final @Nullable RoaringBitmap deletedRows;
+        /** Set when the zone maps have shown that no row can match. */
+        volatile boolean isExcluded;
+
+        private int nextBlockIndex;
+
+        private PendingRowGroup(RowGroup rowGroup, @Nullable RoaringBitmap deletedRows) {
+            this.rowGroup = rowGroup;
+            this.deletedRows = deletedRows;
+        }
+    }
+
+    /** The blocks from {@code startBlockIndex} up to {@code endBlockIndex}. */
+    record Morsel(PendingRowGroup source, int startBlockIndex, int endBlockIndex) {}
 
     private final List<StoredColumn> columns;
     private final List<ColumnFilter> filters;
-    private final List<Morsel> morsels = new ArrayList<>();
-    private final AtomicInteger nextMorselIndex = new AtomicInteger();
+    /** Element {@code i} holds each shard's row group {@code i}. */
+    private final List<Queue<PendingRowGroup>> rounds = new ArrayList<>();
+
+    private int roundIndex;
 
     TableScan(List<List<Segment>> segmentsByShard, List<StoredColumn> columns, List<ColumnFilter> filters) {
         this.columns = columns;
@@ -32,10 +56,21 @@ public final class TableScan {
         return new ScanCursor(this, columns, filters);
     }
 
-    @Nullable
-    Morsel takeMorsel() {
-        int index = nextMorselIndex.getAndIncrement();
-        return index < morsels.size() ? morsels.get(index) : null;
+    synchronized @Nullable Morsel takeMorsel() {
+        while (roundIndex < rounds.size()) {
+            Queue<PendingRowGroup> round = rounds.get(roundIndex);
+            PendingRowGroup pending = round.poll();
+            if (pending == null) {
+                roundIndex++;
+            } else if (!pending.isExcluded && pending.nextBlockIndex < pending.rowGroup.getBlockCount()) {
+                int startBlockIndex = pending.nextBlockIndex;
+                pending.nextBlockIndex =
+                        Math.min(startBlockIndex + BLOCKS_PER_MORSEL, pending.rowGroup.getBlockCount());
+                round.add(pending);
+                return new Morsel(pending, startBlockIndex, pending.nextBlockIndex);
+            }
+        }
+        return null;
     }
 
     private void addShard(List<Segment> segments) {
@@ -45,11 +80,15 @@ public final class TableScan {
                     .forEach((writeId, rows) ->
                             deletionsByWriteId.merge(writeId, rows, (left, right) -> RoaringBitmap.or(left, right)));
         }
+        int rowGroupIndex = 0;
         for (Segment segment : segments) {
             RoaringBitmap deletedRows =
                     deletionsByWriteId.get(segment.file().getId().writeId());
             for (RowGroup rowGroup : segment.rowGroups()) {
-                morsels.add(new Morsel(rowGroup, deletedRows));
+                if (rowGroupIndex == rounds.size()) {
+                    rounds.add(new ArrayDeque<>());
+                }
+                rounds.get(rowGroupIndex++).add(new PendingRowGroup(rowGroup, deletedRows));
             }
         }
     }

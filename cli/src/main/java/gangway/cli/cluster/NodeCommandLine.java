@@ -42,6 +42,9 @@ final class NodeCommandLine {
     private void addJvmOptions() {
         Path configDirectory = Path.of(System.getProperty("gangway.home"), "conf");
         addWords(Path.of(System.getProperty("java.home"), "bin", "java"), "@" + configDirectory.resolve("jvm.options"));
+        if (node.role() == NodeRole.WORKER) {
+            addWords("@" + configDirectory.resolve("worker-jvm.options"));
+        }
         addWords(
                 "-XX:ActiveProcessorCount=" + Math.max(2, resources.coreCount()),
                 resources.coreCount() > 2 ? "-XX:+UseParallelGC" : "-XX:+UseSerialGC",

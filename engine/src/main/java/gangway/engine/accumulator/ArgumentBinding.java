@@ -2,14 +2,14 @@ package gangway.engine.accumulator;
 
 import com.google.common.primitives.Ints;
 import gangway.columnar.Batch;
+import gangway.columnar.Buffers;
 import gangway.columnar.DataType;
 import gangway.columnar.Gatherer;
 import gangway.columnar.LongVector;
 import gangway.columnar.Vector;
+import gangway.columnar.simd.SelectionLoops;
 import gangway.engine.vector.BatchGatherer;
 import gangway.engine.vector.Columns;
-import gangway.engine.vector.Scratch;
-import gangway.engine.vector.Selections;
 import gangway.plan.node.AggregateCall;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,14 +47,10 @@ public final class ArgumentBinding {
         if (gatherer == null) {
             gatherer = new BatchGatherer(getArgumentTypes());
         }
-        selection = Scratch.ensureLength(selection, rowCount);
-        selectedGroups = Scratch.ensureLength(selectedGroups, rowCount);
+        selection = Buffers.ensureCapacity(selection, rowCount);
+        selectedGroups = Buffers.ensureCapacity(selectedGroups, rowCount);
         LongVector condition = (LongVector) batch.getColumn(filterColumn);
-        int selectedCount = 0;
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            selection[selectedCount] = rowIndex;
-            selectedCount += (int) (condition.values()[rowIndex] & Selections.getValueMask(condition.isNull(rowIndex)));
-        }
+        int selectedCount = SelectionLoops.selectTrue(condition.values(), condition.nulls(), rowCount, selection);
         Gatherer.gatherInts(groups, selection, 0, selectedCount, selectedGroups, 0);
         accumulator.addValues(
                 selectedGroups,

@@ -32,11 +32,7 @@ final class CountAccumulator implements MergeableAccumulator {
 
     @Override
     public void addStates(int[] groups, Vector[] partialStates, int rowCount) {
-        long[] counts = states.getValues();
-        long[] partialCounts = ((LongVector) partialStates[0]).values();
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            counts[groups[rowIndex]] += partialCounts[rowIndex];
-        }
+        states.addValues(groups, ((LongVector) partialStates[0]).values(), rowCount);
     }
 
     @Override

@@ -1,20 +1,21 @@
 package gangway.engine.accumulator;
 
+import com.google.common.math.LongMath;
 import gangway.columnar.DataType;
 import gangway.columnar.LongVector;
 import gangway.columnar.ObjectVector;
 import gangway.columnar.TypeKind;
 import gangway.columnar.Vector;
-import gangway.engine.vector.Selections;
 import gangway.expression.value.ValueErrors;
 import java.math.BigDecimal;
-import org.jspecify.annotations.Nullable;
 
 /** Sums integers or fixed-scale numerics in 64 bits. Whatever exceeds 64 bits is carried exactly in a boxed sum. */
 final class ExactSumAccumulator extends PrimitiveAccumulator {
     private final DataType resultType;
     private final int scale;
     private final FoldAccumulator excess;
+    /** The magnitude that can still be added to any 64-bit sum without an overflow. */
+    private long headroom = Long.MAX_VALUE;
 
     ExactSumAccumulator(DataType resultType) {
         super(0);
@@ -33,24 +34,16 @@ final class ExactSumAccumulator extends PrimitiveAccumulator {
             excess.addValues(groups, arguments, rowCount);
             return;
         }
-        long[] values = input.values();
-        boolean[] nulls = input.nulls();
+        presence.markGroups(groups, input.nulls(), rowCount);
+        long[] values = replaceNulls(input.values(), input.nulls(), rowCount, 0);
         long[] sums = states.getValues();
-        presence.markGroups(groups, nulls, rowCount);
-        int rowIndex = 0;
-        while (true) {
-            if (states.getGroupCount() == 1) {
-                rowIndex = addToOnlyGroup(sums, values, nulls, rowIndex, rowCount);
-            } else if (nulls == null) {
-                rowIndex = addNonNull(sums, groups, values, rowIndex, rowCount);
-            } else {
-                rowIndex = addNullable(sums, groups, values, nulls, rowIndex, rowCount);
-            }
-            if (rowIndex == rowCount) {
-                return;
-            }
-            excess.addValue(groups[rowIndex], BigDecimal.valueOf(sums[groups[rowIndex]], scale));
-            sums[groups[rowIndex]] = 0;
+        headroom -= Math.min(headroom, LongMath.saturatedMultiply(computeMagnitudeBound(values, rowCount), rowCount));
+        if (headroom == 0) {
+            addChecked(sums, groups, values, rowCount);
+        } else if (states.getGroupCount() == 1) {
+            sums[0] += sumValues(values, rowCount);
+        } else {
+            states.addValues(groups, values, rowCount);
         }
     }
 
@@ -70,6 +63,7 @@ final class ExactSumAccumulator extends PrimitiveAccumulator {
     public void clear() {
         super.clear();
         excess.clear();
+        headroom = Long.MAX_VALUE;
     }
 
     @Override
@@ -77,44 +71,31 @@ final class ExactSumAccumulator extends PrimitiveAccumulator {
         return super.getRetainedBytes() + excess.getRetainedBytes();
     }
 
-    /** Returns the index of the first row whose addition would overflow, or {@code rowCount}. So do the next two. */
-    private static int addNonNull(long[] sums, int[] groups, long[] values, int startRow, int rowCount) {
-        for (int rowIndex = startRow; rowIndex < rowCount; rowIndex++) {
+    private void addChecked(long[] sums, int[] groups, long[] values, int rowCount) {
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             int group = groups[rowIndex];
             if (isOverflow(sums[group], values[rowIndex])) {
-                return rowIndex;
+                excess.addValue(group, BigDecimal.valueOf(sums[group], scale));
+                sums[group] = 0;
             }
             sums[group] += values[rowIndex];
         }
-        return rowCount;
     }
 
-    private static int addNullable(
-            long[] sums, int[] groups, long[] values, boolean[] nulls, int startRow, int rowCount) {
-        for (int rowIndex = startRow; rowIndex < rowCount; rowIndex++) {
-            int group = groups[rowIndex];
-            long value = values[rowIndex] & Selections.getValueMask(nulls[rowIndex]);
-            if (isOverflow(sums[group], value)) {
-                return rowIndex;
-            }
-            sums[group] += value;
+    private static long computeMagnitudeBound(long[] values, int rowCount) {
+        long allBits = 0;
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            allBits |= values[rowIndex] ^ (values[rowIndex] >> 63);
         }
-        return rowCount;
+        return LongMath.saturatedAdd(allBits, 1);
     }
 
-    private static int addToOnlyGroup(
-            long[] sums, long[] values, boolean @Nullable [] nulls, int startRow, int rowCount) {
-        long sum = sums[0];
-        int rowIndex = startRow;
-        for (; rowIndex < rowCount; rowIndex++) {
-            long value = nulls == null ? values[rowIndex] : values[rowIndex] & Selections.getValueMask(nulls[rowIndex]);
-            if (isOverflow(sum, value)) {
-                break;
-            }
-            sum += value;
+    private static long sumValues(long[] values, int rowCount) {
+        long sum = 0;
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            sum += values[rowIndex];
         }
-        sums[0] = sum;
-        return rowIndex;
+        return sum;
     }
 
     private static boolean isOverflow(long left, long right) {

@@ -1,12 +1,12 @@
 package gangway.engine.accumulator;
 
+import gangway.columnar.Buffers;
 import gangway.columnar.DataType;
 import gangway.columnar.DoubleVector;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.columnar.TypeKind;
 import gangway.columnar.Vector;
-import gangway.engine.vector.Scratch;
 import gangway.engine.vector.Selections;
 
 /** Sums floats in double precision. The state is the bits of the sum, starting from -0.0, the additive identity. */
@@ -48,7 +48,7 @@ final class FloatSumAccumulator extends PrimitiveAccumulator {
 
     @Override
     public Vector getResults(int startGroup, int count) {
-        results = Scratch.ensureLength(results, count);
+        results = Buffers.ensureCapacity(results, count);
         long[] sums = states.getValues();
         for (int index = 0; index < count; index++) {
             double sum = Double.longBitsToDouble(sums[startGroup + index]);

@@ -1,6 +1,6 @@
 package gangway.engine.accumulator;
 
-import gangway.engine.vector.Scratch;
+import gangway.columnar.Buffers;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +42,7 @@ final class GroupPresence {
         if (startGroup + count <= firstEmptyGroup) {
             return null;
         }
-        nullSlice = Scratch.ensureLength(nullSlice, count);
+        nullSlice = Buffers.ensureCapacity(nullSlice, count);
         for (int index = 0; index < count; index++) {
             nullSlice[index] = !hasValue[startGroup + index];
         }

@@ -1,6 +1,6 @@
 package gangway.engine.accumulator;
 
-import gangway.engine.vector.Scratch;
+import gangway.columnar.Buffers;
 import java.util.Arrays;
 
 /** One long for each group. */
@@ -39,9 +39,17 @@ final class LongStates {
         groupCount = newGroupCount;
     }
 
+    /** Adds each addend to the state of its group, without an overflow check. */
+    void addValues(int[] groups, long[] addends, int rowCount) {
+        long[] sums = values;
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            sums[groups[rowIndex]] += addends[rowIndex];
+        }
+    }
+
     /** Copies the states of {@code count} groups to the start of a reused array. */
     long[] copyRange(int startGroup, int count) {
-        slice = Scratch.ensureLength(slice, count);
+        slice = Buffers.ensureCapacity(slice, count);
         System.arraycopy(values, startGroup, slice, 0, count);
         return slice;
     }

@@ -1,12 +1,12 @@
 package gangway.engine.accumulator;
 
+import gangway.columnar.Buffers;
 import gangway.columnar.DataType;
 import gangway.columnar.DoubleVector;
 import gangway.columnar.LongVector;
 import gangway.columnar.TypeKind;
 import gangway.columnar.Values;
 import gangway.columnar.Vector;
-import gangway.engine.vector.Scratch;
 import gangway.engine.vector.Selections;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +40,7 @@ final class PrimitiveExtremumAccumulator extends PrimitiveAccumulator {
         if (arguments[0] instanceof LongVector longs) {
             addImages(groups, longs.values(), longs.nulls(), rowCount);
         } else if (arguments[0] instanceof DoubleVector doubles) {
-            floatImages = Scratch.ensureLength(floatImages, rowCount);
+            floatImages = Buffers.ensureCapacity(floatImages, rowCount);
             for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
                 floatImages[rowIndex] = invertIfNegative(Double.doubleToLongBits(doubles.values()[rowIndex]));
             }
@@ -64,7 +64,7 @@ final class PrimitiveExtremumAccumulator extends PrimitiveAccumulator {
         if (type.getRepresentation() != TypeKind.Representation.DOUBLE) {
             return boxedExtrema.combineResults(startGroup, count, new LongVector(images, nulls));
         }
-        floatResults = Scratch.ensureLength(floatResults, count);
+        floatResults = Buffers.ensureCapacity(floatResults, count);
         for (int index = 0; index < count; index++) {
             floatResults[index] = Double.longBitsToDouble(invertIfNegative(images[index]));
         }
@@ -85,12 +85,9 @@ final class PrimitiveExtremumAccumulator extends PrimitiveAccumulator {
     private void addImages(int[] groups, long[] images, boolean @Nullable [] nulls, int rowCount) {
         long[] maxima = states.getValues();
         presence.markGroups(groups, nulls, rowCount);
+        long[] values = replaceNulls(images, nulls, rowCount, Long.MIN_VALUE ^ inversion);
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            long image = images[rowIndex] ^ inversion;
-            if (nulls != null) {
-                image = ((image ^ Long.MIN_VALUE) & Selections.getValueMask(nulls[rowIndex])) ^ Long.MIN_VALUE;
-            }
-            maxima[groups[rowIndex]] = Math.max(maxima[groups[rowIndex]], image);
+            maxima[groups[rowIndex]] = Math.max(maxima[groups[rowIndex]], values[rowIndex] ^ inversion);
         }
     }
 

@@ -1,6 +1,7 @@
 package gangway.engine.aggregate;
 
 import gangway.columnar.Batch;
+import gangway.columnar.Buffers;
 import gangway.columnar.Vector;
 import gangway.engine.accumulator.Accumulator;
 import gangway.engine.accumulator.Accumulators;
@@ -14,7 +15,6 @@ import gangway.engine.pipeline.Driver;
 import gangway.engine.pipeline.Pipeline;
 import gangway.engine.pipeline.RangeReader;
 import gangway.engine.vector.Columns;
-import gangway.engine.vector.Scratch;
 import gangway.engine.vector.Selections;
 import gangway.plan.node.AggregateCall;
 import java.util.Arrays;
@@ -67,6 +67,15 @@ final class GroupTable {
             ((MergeableAccumulator) accumulators[callIndex])
                     .addStates(groups, Columns.selectColumns(batch, layout.stateColumns[callIndex]), batch.rowCount());
         }
+    }
+
+    /** Returns how many of the {@code rowCount} rows that were added last have a group below {@code groupLimit}. */
+    int countRowsBelow(int groupLimit, int rowCount) {
+        int count = 0;
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            count += (groups[rowIndex] - groupLimit) >>> 31;
+        }
+        return count;
     }
 
     /** Returns one state row for each input row. A table that is used for this must hold no groups. */
@@ -127,7 +136,7 @@ final class GroupTable {
     }
 
     private void assignGroups(Batch batch, int[] keyColumns) {
-        groups = Scratch.ensureLength(groups, batch.rowCount());
+        groups = Buffers.ensureCapacity(groups, batch.rowCount());
         if (keyColumns.length > 0) {
             keys.insertKeys(Columns.selectColumns(batch, keyColumns), batch.rowCount(), groups);
             for (Accumulator accumulator : accumulators) {

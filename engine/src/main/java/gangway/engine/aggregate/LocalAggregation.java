@@ -8,8 +8,9 @@ import gangway.engine.pipeline.Pipeline;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Aggregates one driver's rows for a later merge. It flushes its groups as state rows when memory is refused, and stops
- * grouping if that does not reduce the row count.
+ * Aggregates one driver's rows for a later merge. It flushes its groups as state rows when memory is refused, or
+ * when they outgrow the CPU caches and later batches rarely revisit them. If keys do not repeat within batches either,
+ * it stops grouping.
  */
 abstract class LocalAggregation implements Operator {
     private static final int MIN_SAMPLED_GROUP_COUNT = 1 << 14;
@@ -21,6 +22,9 @@ abstract class LocalAggregation implements Operator {
     private final Driver driver;
     private @Nullable GroupTable table;
     private long tableRowCount;
+    /** The rows whose group was created by an earlier batch. */
+    private long revisitCount;
+
     private boolean isBypassed;
 
     LocalAggregation(AggregationLayout layout, Driver driver, OperatorFactory consumer) {
@@ -37,21 +41,25 @@ abstract class LocalAggregation implements Operator {
         if (table == null) {
             table = new GroupTable(layout, driver);
             tableRowCount = 0;
+            revisitCount = 0;
         }
         if (isBypassed) {
             stateConsumer.processBatch(table.convertToStateRows(batch));
             return;
         }
+        int previousGroupCount = table.getGroupCount();
         table.addInput(batch);
         tableRowCount += batch.rowCount();
-        boolean isFull = !table.tryReserveMemory();
         long groupCount = table.getGroupCount();
-        long repeatedCount = tableRowCount - groupCount;
-        // By the birthday bound, n rows drawn from d keys repeat about n * n / (2 * d) times.
-        boolean exceedsCache = groupCount >= MIN_SAMPLED_GROUP_COUNT
-                && tableRowCount * groupCount > 2 * repeatedCount * MAX_CACHED_GROUP_COUNT;
-        isBypassed = repeatedCount < tableRowCount / 4 && (isFull || (exceedsCache && isMergeExpected()));
-        if (isFull || isBypassed) {
+        revisitCount += groupCount == previousGroupCount
+                ? batch.rowCount()
+                : table.countRowsBelow(previousGroupCount, batch.rowCount());
+        // By the birthday bound, n draws from d keys repeat about n * n / (2 * d) times.
+        boolean isRarelyRevisited = groupCount >= MIN_SAMPLED_GROUP_COUNT
+                && revisitCount < groupCount / 3
+                && (groupCount + revisitCount) * groupCount > 2 * revisitCount * MAX_CACHED_GROUP_COUNT;
+        if (!table.tryReserveMemory() || (isRarelyRevisited && isMergeExpected())) {
+            isBypassed = tableRowCount - groupCount < tableRowCount / 4;
             flushGroups();
         }
     }

@@ -2,6 +2,7 @@ package gangway.engine.aggregate;
 
 import com.google.common.primitives.Longs;
 import gangway.columnar.Batch;
+import gangway.columnar.Buffers;
 import gangway.columnar.DataType;
 import gangway.columnar.LongVector;
 import gangway.columnar.Vector;
@@ -15,7 +16,6 @@ import gangway.engine.sort.RowComparator;
 import gangway.engine.vector.BatchBuffer;
 import gangway.engine.vector.BatchGatherer;
 import gangway.engine.vector.Columns;
-import gangway.engine.vector.Scratch;
 import gangway.expression.AggregateFunction;
 import gangway.plan.node.AggregateCall;
 import gangway.plan.node.SortKey;
@@ -78,8 +78,8 @@ final class SortedInputAccumulator implements Accumulator {
     @Override
     public void addValues(int[] groups, Vector[] arguments, int rowCount) {
         boolean skipsNulls = argumentCount > 0 && call.function() != AggregateFunction.ARRAY_AGG;
-        rowValues = Scratch.ensureLength(rowValues, rowCount);
-        selection = Scratch.ensureLength(selection, rowCount);
+        rowValues = Buffers.ensureCapacity(rowValues, rowCount);
+        selection = Buffers.ensureCapacity(selection, rowCount);
         int selectedCount = 0;
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             if (!skipsNulls || !arguments[0].isNull(rowIndex)) {
@@ -124,9 +124,9 @@ final class SortedInputAccumulator implements Accumulator {
     /** Passes on the next rows of the {@code count} groups, and returns whether that exhausted {@code batch}. */
     private boolean addSortedRows(Batch batch, int startGroup, int count) {
         long[] groups = ((LongVector) batch.getColumn(rowTypes.size() - 1)).values();
-        selection = Scratch.ensureLength(selection, batch.rowCount());
-        selectedGroups = Scratch.ensureLength(selectedGroups, batch.rowCount());
-        rowValues = Scratch.ensureLength(rowValues, batch.rowCount());
+        selection = Buffers.ensureCapacity(selection, batch.rowCount());
+        selectedGroups = Buffers.ensureCapacity(selectedGroups, batch.rowCount());
+        rowValues = Buffers.ensureCapacity(rowValues, batch.rowCount());
         int selectedCount = 0;
         for (; currentRow < batch.rowCount() && groups[currentRow] < (long) startGroup + count; currentRow++) {
             if (!call.isDistinct() || !isDuplicate(batch, currentRow)) {

@@ -1,9 +1,11 @@
 package gangway.engine.join;
 
+import gangway.columnar.Batch;
 import gangway.columnar.LongVector;
 import gangway.columnar.Vector;
 import gangway.engine.key.CodeRange;
 import gangway.engine.key.KeyFinder;
+import java.util.List;
 
 /**
  * Numbers integer keys by their rank in a bitmap of their range. A lookup is one load and a population count, with no
@@ -24,18 +26,22 @@ final class BitmapKeyIndex implements KeyFinder {
     private final long[] words;
     private final int keyCount;
 
-    BitmapKeyIndex(long[] keys, int rowCount, CodeRange range) {
+    BitmapKeyIndex(List<Batch> batches, int keyColumn, CodeRange range) {
         minimum = range.getMinimum();
         absentOffset = range.getSpan() + 1;
         words = new long[(int) (absentOffset / Integer.SIZE) + 1];
-        setBits(words, minimum, keys, rowCount);
+        for (Batch batch : batches) {
+            setBits(words, minimum, ((LongVector) batch.getColumn(keyColumn)).values(), batch.rowCount());
+        }
         keyCount = storeRanks(words);
     }
 
     static boolean isSuitable(CodeRange range, int rowCount) {
-        return Long.compareUnsigned(
-                        range.getSpan(), Math.min(Integer.MAX_VALUE, MIN_MAX_SPAN + MAX_SPAN_PER_KEY * rowCount))
-                < 0;
+        return !range.isNullable()
+                && Long.compareUnsigned(
+                                range.getSpan(),
+                                Math.min(Integer.MAX_VALUE, MIN_MAX_SPAN + MAX_SPAN_PER_KEY * rowCount))
+                        < 0;
     }
 
     int getKeyCount() {

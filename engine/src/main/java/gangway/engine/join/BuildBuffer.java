@@ -19,7 +19,7 @@ final class BuildBuffer {
     /** Copies {@code batch}, and returns whether there is memory for more. */
     boolean appendBatch(Batch batch) {
         rows.appendBatch(batch);
-        // Building concatenates the batches, so two copies exist for a moment.
+        // Building repacks the rows, so two copies exist for a moment.
         return memory.tryResize(2 * rows.getRetainedBytes() + JoinTable.INDEX_BYTES_PER_ROW * rows.getRowCount());
     }
 

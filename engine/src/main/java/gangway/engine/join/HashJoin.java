@@ -1,6 +1,7 @@
 package gangway.engine.join;
 
 import gangway.columnar.Batch;
+import gangway.columnar.Buffers;
 import gangway.columnar.ValueDomain;
 import gangway.engine.memory.MemoryReservation;
 import gangway.engine.memory.TaskResources;
@@ -10,14 +11,15 @@ import gangway.engine.pipeline.Operator;
 import gangway.engine.pipeline.OperatorFactory;
 import gangway.engine.pipeline.Pipeline;
 import gangway.engine.pipeline.Step;
-import gangway.engine.vector.BatchBuffer;
 import gangway.engine.vector.BatchGatherer;
-import gangway.engine.vector.Scratch;
 import gangway.engine.vector.Selections;
 import gangway.plan.node.JoinKey;
+import gangway.plan.node.JoinType;
 import gangway.plan.node.PlanNode;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -38,6 +40,7 @@ public final class HashJoin {
     private final MemoryReservation tableMemory;
     private final Queue<BuildBuffer> finishedBuffers = new ConcurrentLinkedQueue<>();
     private volatile @Nullable SpilledSides spilled;
+    private final Map<JoinKey, @Nullable ValueDomain> probeDomains = new HashMap<>();
     private @Nullable JoinTable table;
 
     public HashJoin(PlanNode.Join node, TaskResources resources) {
@@ -65,11 +68,19 @@ public final class HashJoin {
             rowBytes += buffer.rows.getRetainedBytes();
             batches.addAll(buffer.rows.removeBatches());
         }
-        Batch rows = BatchBuffer.concatenateBatches(layout.buildTypes, batches);
-        batches.clear();
-        table = new JoinTable(layout, layout.keys, rows, driver::checkpoint);
+        table = new JoinTable(layout, layout.keys, batches, driver::checkpoint);
+        for (JoinKey key : layout.keys) {
+            if (!key.nullsEqual() && !layout.type.emitsUnmatchedProbeRows()) {
+                probeDomains.put(
+                        key,
+                        KeyDomains.computeDomain(layout.buildTypes.get(key.buildColumn()), batches, key.buildColumn()));
+            }
+        }
         finishedBuffers.forEach(buffer -> tableMemory.absorbReservation(buffer.memory));
-        tableMemory.resize(rowBytes + table.getIndexBytes());
+        tableMemory.resize(
+                layout.type == JoinType.NULL_AWARE_MARK
+                        ? rowBytes + 2 * table.getRetainedBytes()
+                        : table.getRetainedBytes());
     }
 
     /**
@@ -77,13 +88,7 @@ public final class HashJoin {
      * Valid after {@link #finishBuild}.
      */
     public @Nullable ValueDomain computeProbeDomain(JoinKey key) {
-        if (table == null || key.nullsEqual() || layout.type.emitsUnmatchedProbeRows()) {
-            return null;
-        }
-        return KeyDomains.computeDomain(
-                layout.buildTypes.get(key.buildColumn()),
-                table.rows.getColumn(key.buildColumn()),
-                table.rows.rowCount());
+        return probeDomains.get(key);
     }
 
     public Operator createProbe(OperatorFactory consumer, Driver driver) {
@@ -173,7 +178,7 @@ public final class HashJoin {
             if (gatherer == null) {
                 gatherer = new BatchGatherer(layout.buildTypes);
             }
-            selection = Scratch.ensureLength(selection, batch.rowCount());
+            selection = Buffers.ensureCapacity(selection, batch.rowCount());
             Batch rows = gatherer.gatherRows(
                     batch.columns(), selection, Selections.selectFlags(nulls, batch.rowCount(), false, selection));
             rows.columns()[key.buildColumn()] =

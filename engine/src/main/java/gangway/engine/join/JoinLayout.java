@@ -11,6 +11,7 @@ import gangway.plan.node.JoinKey;
 import gangway.plan.node.JoinType;
 import gangway.plan.node.PlanNode;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,8 @@ final class JoinLayout {
     final int[] residualColumns;
 
     final @Nullable Expression residual;
+    /** The build columns that the output or the residual reads. */
+    final int[] payloadColumns;
 
     JoinLayout(PlanNode.Join node) {
         type = node.type();
@@ -44,6 +47,12 @@ final class JoinLayout {
         residualColumns = columns;
         residual =
                 condition == null ? null : Expressions.remapColumns(condition, index -> Ints.indexOf(columns, index));
+        BitSet usedColumns = new BitSet();
+        for (int column : Ints.concat(outputColumns, residualColumns)) {
+            usedColumns.set(column);
+        }
+        payloadColumns = usedColumns.get(probeTypes.size(), probeTypes.size() + buildTypes.size()).stream()
+                .toArray();
         for (JoinKey key : keys) {
             DataType probeType = probeTypes.get(key.probeColumn());
             DataType buildType = buildTypes.get(key.buildColumn());

@@ -16,12 +16,14 @@ final class JoinProjection {
     private final int[] columns;
     private final int probeColumnCount;
     private final int markColumn;
+    private final BuildPayload.Reader build;
     private final DataType[] types;
     private final Gatherer[] gatherers;
     private final @Nullable VectorBuilder[] nullColumns;
 
     /** {@code columns} indexes the probe columns, followed by the build columns, followed by the mark. */
-    JoinProjection(JoinLayout layout, int[] columns) {
+    JoinProjection(JoinLayout layout, JoinTable table, int[] columns) {
+        build = table.payload.createReader();
         this.columns = columns;
         probeColumnCount = layout.probeTypes.size();
         markColumn = probeColumnCount + layout.buildTypes.size();
@@ -36,12 +38,13 @@ final class JoinProjection {
     }
 
     /** A null {@code probeRows} stands for the first {@code count} rows. */
-    Batch projectPairs(Batch probe, int @Nullable [] probeRows, Batch build, int[] buildRows, int count) {
+    Batch projectPairs(Batch probe, int @Nullable [] probeRows, int[] buildRows, int count) {
+        build.loadRows(buildRows, count);
         Vector[] vectors = new Vector[columns.length];
         for (int index = 0; index < columns.length; index++) {
             vectors[index] = columns[index] < probeColumnCount
                     ? gatherProbeColumn(index, probe, probeRows, count)
-                    : gatherBuildColumn(index, build, buildRows, count);
+                    : build.getColumn(columns[index] - probeColumnCount);
         }
         return new Batch(count, vectors);
     }
@@ -60,12 +63,13 @@ final class JoinProjection {
     }
 
     /** Pads the probe columns with NULL. */
-    Batch projectBuildRows(Batch build, int[] buildRows, int count) {
+    Batch projectBuildRows(int[] buildRows, int count) {
+        build.loadRows(buildRows, count);
         Vector[] vectors = new Vector[columns.length];
         for (int index = 0; index < columns.length; index++) {
             vectors[index] = columns[index] < probeColumnCount
                     ? getNullColumn(index, count)
-                    : gatherBuildColumn(index, build, buildRows, count);
+                    : build.getColumn(columns[index] - probeColumnCount);
         }
         return new Batch(count, vectors);
     }
@@ -73,10 +77,6 @@ final class JoinProjection {
     private Vector gatherProbeColumn(int index, Batch probe, int @Nullable [] probeRows, int count) {
         Vector column = probe.getColumn(columns[index]);
         return probeRows == null ? column : gatherers[index].gather(column, probeRows, count);
-    }
-
-    private Vector gatherBuildColumn(int index, Batch build, int[] buildRows, int count) {
-        return gatherers[index].gather(build.getColumn(columns[index] - probeColumnCount), buildRows, count);
     }
 
     private Vector getNullColumn(int index, int count) {

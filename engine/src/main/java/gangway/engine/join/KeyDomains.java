@@ -1,12 +1,12 @@
 package gangway.engine.join;
 
+import gangway.columnar.Batch;
 import gangway.columnar.DataType;
-import gangway.columnar.LongVector;
 import gangway.columnar.TypeKind;
 import gangway.columnar.ValueDomain;
 import gangway.columnar.Values;
-import gangway.columnar.Vector;
 import gangway.engine.key.CodeRange;
+import gangway.engine.vector.Columns;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -18,27 +18,28 @@ final class KeyDomains {
 
     private KeyDomains() {}
 
-    /** Returns a domain that contains every non-null value of {@code key}, or null if there is no useful one. */
-    static @Nullable ValueDomain computeDomain(DataType type, Vector key, int rowCount) {
+    /** Returns a domain that contains every non-null value of the column, or null if there is no useful one. */
+    static @Nullable ValueDomain computeDomain(DataType type, List<Batch> batches, int keyColumn) {
         TypeKind.Representation representation = type.getRepresentation();
         if (representation != TypeKind.Representation.LONG && representation != TypeKind.Representation.TEXT) {
             return null;
         }
-        if (rowCount <= MAX_LISTED_ROW_COUNT) {
+        if (Columns.countRows(batches) <= MAX_LISTED_ROW_COUNT) {
             Set<Object> members = new HashSet<>();
-            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-                Object member = Values.getValue(type, key, rowIndex);
-                if (member != null) {
-                    members.add(member);
+            for (Batch batch : batches) {
+                for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
+                    Object member = Values.getValue(type, batch.getColumn(keyColumn), rowIndex);
+                    if (member != null) {
+                        members.add(member);
+                    }
                 }
             }
             return new ValueDomain.AnyOf(List.copyOf(members));
         }
-        if (!(key instanceof LongVector values)) {
+        if (representation != TypeKind.Representation.LONG) {
             return null;
         }
-        CodeRange range = new CodeRange();
-        range.includeCodes(values, rowCount);
+        CodeRange range = CodeRange.measureColumn(batches, keyColumn);
         return new ValueDomain.Range(
                 Values.boxLong(type, range.getMinimum()), true, Values.boxLong(type, range.getMaximum()), true);
     }

@@ -1,12 +1,12 @@
 package gangway.engine.join;
 
 import gangway.columnar.Batch;
+import gangway.columnar.Buffers;
 import gangway.columnar.LongVector;
 import gangway.columnar.Vector;
 import gangway.engine.pipeline.Driver;
 import gangway.engine.pipeline.Operator;
 import gangway.engine.pipeline.StreamingOperator;
-import gangway.engine.vector.Scratch;
 import gangway.engine.vector.Selections;
 import gangway.plan.node.JoinType;
 import java.util.Arrays;
@@ -24,7 +24,7 @@ final class ProbeOperator extends StreamingOperator {
         ProbeFlags(JoinLayout layout, int rowCount) {
             this(
                     new boolean[layout.tracksProbeRows() ? rowCount : 0],
-                    new boolean[layout.type == JoinType.NULL_AWARE_MARK ? rowCount : 0]);
+                    new boolean[layout.tracksProbeRows() ? rowCount : 0]);
         }
     }
 
@@ -44,7 +44,7 @@ final class ProbeOperator extends StreamingOperator {
         this.layout = layout;
         this.table = table;
         this.driver = driver;
-        output = new JoinProjection(layout, layout.outputColumns);
+        output = new JoinProjection(layout, table, layout.outputColumns);
         matcher = new RowMatcher(layout, table, driver, layout.emitsPairs() ? this::emitPairs : null);
         reusedFlags = new ProbeFlags(layout, Batch.MAX_ROW_COUNT);
     }
@@ -59,7 +59,7 @@ final class ProbeOperator extends StreamingOperator {
 
     @Override
     public boolean needsInput() {
-        return (table.rows.rowCount() > 0 || layout.type.emitsUnmatchedProbeRows()) && super.needsInput();
+        return (table.rowCount > 0 || layout.type.emitsUnmatchedProbeRows()) && super.needsInput();
     }
 
     /** Emits the matching pairs, and adds what it learns about the probe rows to {@code flags}. */
@@ -92,7 +92,7 @@ final class ProbeOperator extends StreamingOperator {
             downstream.processBatch(output.projectProbeRows(probe, null, createMarks(flags, rowCount), rowCount));
             return;
         }
-        selection = Scratch.ensureLength(selection, rowCount);
+        selection = Buffers.ensureCapacity(selection, rowCount);
         int count = Selections.selectFlags(flags.isMatched(), rowCount, layout.type == JoinType.SEMI, selection);
         if (count > 0) {
             downstream.processBatch(output.projectProbeRows(probe, count == rowCount ? null : selection, null, count));
@@ -104,30 +104,30 @@ final class ProbeOperator extends StreamingOperator {
         boolean emitsMatched = layout.type == JoinType.RIGHT_SEMI;
         while (layout.tracksBuildRows() && downstream.needsInput()) {
             int startRow = nextBuildRow.getAndAdd(Batch.MAX_ROW_COUNT);
-            int endRow = Math.min(table.rows.rowCount(), startRow + Batch.MAX_ROW_COUNT);
+            int endRow = Math.min(table.rowCount, startRow + Batch.MAX_ROW_COUNT);
             if (startRow >= endRow) {
                 return;
             }
-            selection = Scratch.ensureLength(selection, endRow - startRow);
+            selection = Buffers.ensureCapacity(selection, endRow - startRow);
             int count = 0;
             for (int rowIndex = startRow; rowIndex < endRow; rowIndex++) {
                 selection[count] = rowIndex;
                 count += table.isMatched(rowIndex) == emitsMatched ? 1 : 0;
             }
             if (count > 0) {
-                downstream.processBatch(output.projectBuildRows(table.rows, selection, count));
+                downstream.processBatch(output.projectBuildRows(selection, count));
             }
             driver.checkpoint();
         }
     }
 
     private boolean emitPairs(Batch probe, int @Nullable [] probeRows, int[] buildRows, int count) {
-        downstream.processBatch(output.projectPairs(probe, probeRows, table.rows, buildRows, count));
+        downstream.processBatch(output.projectPairs(probe, probeRows, buildRows, count));
         return downstream.needsInput();
     }
 
     private Vector createMarks(ProbeFlags flags, int rowCount) {
-        marks = Scratch.ensureLength(marks, rowCount);
+        marks = Buffers.ensureCapacity(marks, rowCount);
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             marks[rowIndex] = flags.isMatched()[rowIndex] ? 1 : 0;
         }

@@ -1,14 +1,14 @@
 package gangway.engine.join;
 
-import static java.util.Objects.requireNonNull;
-
 import gangway.columnar.Batch;
+import gangway.columnar.Buffers;
 import gangway.columnar.Gatherer;
 import gangway.columnar.Vector;
+import gangway.columnar.simd.FlagLoops;
+import gangway.columnar.simd.SelectionLoops;
 import gangway.engine.key.KeyFinder;
 import gangway.engine.pipeline.Driver;
 import gangway.engine.vector.Columns;
-import gangway.engine.vector.Scratch;
 import gangway.engine.vector.Selections;
 import gangway.expression.evaluation.Filter;
 import gangway.plan.node.JoinKey;
@@ -45,7 +45,7 @@ final class RowMatcher {
         probeKeyColumns = JoinLayout.getColumns(table.keys, JoinKey::probeColumn);
         finder = table.createFinder();
         residual = layout.residual == null ? null : Filter.compile(layout.residual, driver.context());
-        residualInput = new JoinProjection(layout, layout.residualColumns);
+        residualInput = new JoinProjection(layout, table, layout.residualColumns);
     }
 
     /**
@@ -60,10 +60,10 @@ final class RowMatcher {
         for (int rowIndex = 0; eligibleFlags != null && rowIndex < rowCount; rowIndex++) {
             keyIds[rowIndex] |= eligibleFlags[rowIndex] ? 0 : -1;
         }
-        probeRows = Scratch.ensureLength(probeRows, rowCount);
-        buildRows = Scratch.ensureLength(buildRows, rowCount);
+        probeRows = Buffers.ensureCapacity(probeRows, rowCount);
+        buildRows = Buffers.ensureCapacity(buildRows, rowCount);
         if (table.keyOffsets != null) {
-            matchDuplicateKeys(probe, probeFlags, table.keyOffsets, requireNonNull(table.rowsByKey));
+            matchDuplicateKeys(probe, probeFlags, table.keyOffsets);
             return;
         }
         // If pairs are not needed, a key id stands for all rows with that key.
@@ -72,39 +72,35 @@ final class RowMatcher {
         if (hasNegative(keyIds, rowCount)) {
             count = Selections.selectNonNegative(keyIds, rowCount, probeRows);
             matches = buildRows;
-            Gatherer.gatherInts(keyIds, probeRows, 0, count, matches, 0);
+            SelectionLoops.selectBetween(keyIds, keyIds, rowCount, 0, Integer.MAX_VALUE, matches, 0);
         } else {
             System.arraycopy(Selections.getIdentity(), 0, probeRows, 0, count);
         }
-        if (table.rowsByKey != null) {
-            Gatherer.gatherInts(table.rowsByKey, matches, 0, count, matches, 0);
-        }
+
         processCandidates(probe, probeFlags, matches, count);
     }
 
     private void findKeys(Batch probe) {
         int rowCount = probe.rowCount();
-        keyIds = Scratch.ensureLength(keyIds, rowCount);
+        keyIds = Buffers.ensureCapacity(keyIds, rowCount);
         int[] ids = keyIds;
         Vector[] keys = Columns.selectColumns(probe, probeKeyColumns);
         finder.findKeys(keys, rowCount, ids);
         for (int keyIndex = 0; keyIndex < keys.length; keyIndex++) {
             boolean[] nulls = keys[keyIndex].nulls();
             if (nulls != null && !table.keys.get(keyIndex).nullsEqual()) {
-                for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-                    ids[rowIndex] |= (int) ~Selections.getValueMask(nulls[rowIndex]);
-                }
+                FlagLoops.replaceFlagged(ids, nulls, rowCount, -1, ids);
             }
         }
     }
 
-    private void matchDuplicateKeys(Batch probe, boolean @Nullable [] probeFlags, int[] keyOffsets, int[] rowsByKey) {
-        int capacity = (int) Math.min(Batch.MAX_ROW_COUNT, (long) probe.rowCount() * rowsByKey.length);
-        this.probeRows = Scratch.ensureLength(this.probeRows, capacity);
+    private void matchDuplicateKeys(Batch probe, boolean @Nullable [] probeFlags, int[] keyOffsets) {
+        int capacity = (int) Math.min(Batch.MAX_ROW_COUNT, (long) probe.rowCount() * table.rowCount);
+        this.probeRows = Buffers.ensureCapacity(this.probeRows, capacity);
         int[] probeRows = this.probeRows;
-        this.buildRows = Scratch.ensureLength(this.buildRows, capacity);
+        this.buildRows = Buffers.ensureCapacity(this.buildRows, capacity);
         int[] buildRows = this.buildRows;
-        candidateRows = Scratch.ensureLength(candidateRows, probe.rowCount());
+        candidateRows = Buffers.ensureCapacity(candidateRows, probe.rowCount());
         int candidateCount = Selections.selectNonNegative(keyIds, probe.rowCount(), candidateRows);
         boolean needsAllMatches = consumer != null || layout.tracksBuildRows();
         int count = 0;
@@ -113,7 +109,7 @@ final class RowMatcher {
             int endOffset = keyOffsets[keyIds[probeRow] + 1];
             for (int offset = keyOffsets[keyIds[probeRow]]; offset < endOffset; offset++) {
                 probeRows[count] = probeRow;
-                buildRows[count++] = rowsByKey[offset];
+                buildRows[count++] = offset;
                 if (count == capacity) {
                     if (!processCandidates(probe, probeFlags, buildRows, count)) {
                         return;
@@ -133,10 +129,9 @@ final class RowMatcher {
     private boolean processCandidates(Batch probe, boolean @Nullable [] probeFlags, int[] matches, int candidateCount) {
         int count = candidateCount;
         if (residual != null && count > 0) {
-            acceptedPairs = Scratch.ensureLength(acceptedPairs, count);
+            acceptedPairs = Buffers.ensureCapacity(acceptedPairs, count);
             count = residual.selectRows(
-                    residualInput.projectPairs(probe, getProbeSelection(probe, count), table.rows, matches, count),
-                    acceptedPairs);
+                    residualInput.projectPairs(probe, getProbeSelection(probe, count), matches, count), acceptedPairs);
             Gatherer.gatherInts(probeRows, acceptedPairs, 0, count, probeRows, 0);
             Gatherer.gatherInts(matches, acceptedPairs, 0, count, matches, 0);
         }

@@ -2,18 +2,16 @@ package gangway.engine.join;
 
 import gangway.columnar.Batch;
 import gangway.engine.context.BatchReader;
-import gangway.engine.memory.MemoryReservation;
 import gangway.engine.memory.TaskResources;
 import gangway.engine.partition.Partition;
 import gangway.engine.partition.PartitionedRows;
 import gangway.engine.pipeline.Driver;
 import gangway.engine.pipeline.Operator;
 import gangway.engine.pipeline.Pipeline;
-import gangway.engine.vector.BatchBuffer;
 import gangway.plan.node.JoinKey;
-import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Joins partitions that are on disk, one at a time. Confined to one driver.
@@ -77,15 +75,14 @@ final class SpilledJoin {
             return false;
         }
         long remainingCount = build.getRowCount() - chunk.rows.getRowCount();
-        MemoryReservation flagMemory = driver.resources().createReservation();
-        flagMemory.resize(remainingCount > 0 && layout.tracksProbeRows() ? probe.getRowCount() : 0);
-        Queue<ProbeOperator.ProbeFlags> flags = joinChunk(chunk, probe, new ArrayDeque<>(), remainingCount == 0);
-        while (remainingCount > 0 && output.needsInput()) {
-            loadChunk(buildReader, chunk);
-            remainingCount -= chunk.rows.getRowCount();
-            flags = joinChunk(chunk, probe, flags, remainingCount == 0);
+        try (ProbeFlagQueue flags = new ProbeFlagQueue(layout, driver.resources())) {
+            joinChunk(chunk, probe, null, remainingCount == 0 ? null : flags);
+            while (remainingCount > 0 && output.needsInput()) {
+                loadChunk(buildReader, chunk);
+                remainingCount -= chunk.rows.getRowCount();
+                joinChunk(chunk, probe, flags, remainingCount == 0 ? null : flags);
+            }
         }
-        flagMemory.release();
         return true;
     }
 
@@ -96,27 +93,29 @@ final class SpilledJoin {
         }
     }
 
-    /** Empties {@code chunk}. Takes the flags of each probe batch from the earlier chunks, and returns them updated. */
-    private Queue<ProbeOperator.ProbeFlags> joinChunk(
-            BuildBuffer chunk, Partition probe, Queue<ProbeOperator.ProbeFlags> earlierFlags, boolean isLastChunk) {
-        Batch buildRows = BatchBuffer.concatenateBatches(layout.buildTypes, chunk.rows.removeBatches());
+    /** Empties {@code chunk}. {@code earlierFlags} is null for the first chunk, and {@code laterFlags} for the last. */
+    private void joinChunk(
+            BuildBuffer chunk,
+            Partition probe,
+            @Nullable ProbeFlagQueue earlierFlags,
+            @Nullable ProbeFlagQueue laterFlags) {
+        List<Batch> buildRows = chunk.rows.removeBatches();
         ProbeOperator operator = new ProbeOperator(
                 layout, new JoinTable(layout, layout.keys, buildRows, driver::checkpoint), driver, output);
-        Queue<ProbeOperator.ProbeFlags> updatedFlags = new ArrayDeque<>();
+
         BatchReader reader = probe.openReader(driver);
         for (Batch batch = reader.readBatch(); batch != null && operator.needsInput(); batch = reader.readBatch()) {
-            ProbeOperator.ProbeFlags flags = earlierFlags.isEmpty()
+            ProbeOperator.ProbeFlags flags = earlierFlags == null
                     ? new ProbeOperator.ProbeFlags(layout, batch.rowCount())
-                    : earlierFlags.remove();
+                    : earlierFlags.removeFlags();
             operator.matchRows(batch, flags);
-            if (isLastChunk) {
+            if (laterFlags == null) {
                 operator.emitProbeRows(batch, flags);
             } else {
-                updatedFlags.add(flags);
+                laterFlags.addFlags(flags, batch.rowCount());
             }
         }
         operator.emitBuildRows(new AtomicInteger());
         chunk.memory.release();
-        return updatedFlags;
     }
 }

@@ -1,11 +1,12 @@
 package gangway.engine.key;
 
+import gangway.columnar.Buffers;
+import gangway.engine.vector.Selections;
+
 /** Uses a packed key of few bits as an array index. */
 final class ArrayKeyIndex extends PackedKeyIndex {
     /** {@code id + 1} by packed key; 0 if the key is absent. */
     private final int[] slots;
-
-    private boolean isInsertionFrequent;
 
     ArrayKeyIndex(int bitCount, long[][] keyWords, int keyCount) {
         super(keyWords, keyCount);
@@ -19,13 +20,14 @@ final class ArrayKeyIndex extends PackedKeyIndex {
     @Override
     void insertKeys(Workspace workspace, int rowCount, int[] ids) {
         long[] keys = workspace.words[0];
-        if (!isInsertionFrequent && gatherIds(slots, keys, rowCount, ids) >= 0) {
+        // The lookups are independent of each other, so their cache misses overlap; those of insertions would not.
+        if (gatherIds(slots, keys, rowCount, ids) >= 0) {
             return;
         }
-        ensureKeyCapacity(Math.min(keyCount + rowCount, slots.length + 1));
-        int previousCount = keyCount;
-        keyCount = insertAll(slots, keys, rowCount, ids, keyWords[0], keyCount);
-        isInsertionFrequent = keyCount > previousCount;
+        workspace.selection = Buffers.ensureCapacity(workspace.selection, rowCount);
+        int absentCount = Selections.selectNegative(ids, rowCount, workspace.selection);
+        ensureKeyCapacity(Math.min(keyCount + absentCount, slots.length + 1));
+        keyCount = insertRows(slots, keys, workspace.selection, absentCount, ids, keyWords[0], keyCount);
     }
 
     @Override
@@ -51,8 +53,10 @@ final class ArrayKeyIndex extends PackedKeyIndex {
     }
 
     /** Returns the new key count. The stores are unconditional because new keys arrive unpredictably. */
-    private static int insertAll(int[] slots, long[] keys, int rowCount, int[] ids, long[] storedKeys, int keyCount) {
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+    private static int insertRows(
+            int[] slots, long[] keys, int[] selection, int count, int[] ids, long[] storedKeys, int keyCount) {
+        for (int index = 0; index < count; index++) {
+            int rowIndex = selection[index];
             int key = (int) keys[rowIndex];
             int slot = slots[key];
             int absentMask = (slot - 1) >> 31;

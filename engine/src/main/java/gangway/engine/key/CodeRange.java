@@ -1,6 +1,10 @@
 package gangway.engine.key;
 
+import gangway.columnar.Batch;
+import gangway.columnar.Buffers;
 import gangway.columnar.LongVector;
+import gangway.columnar.simd.FlagLoops;
+import java.util.List;
 
 /** The bounds of the codes seen in one key column. */
 public final class CodeRange {
@@ -8,24 +12,41 @@ public final class CodeRange {
     private long maximum = Long.MIN_VALUE;
     private boolean isNullable;
 
+    private long[] nonNullValues = {};
+
+    /** Returns the range of a column that every batch holds as a {@link LongVector}. */
+    public static CodeRange measureColumn(List<Batch> batches, int columnIndex) {
+        CodeRange range = new CodeRange();
+        for (Batch batch : batches) {
+            range.includeCodes((LongVector) batch.getColumn(columnIndex), batch.rowCount());
+        }
+        return range;
+    }
+
     public void includeCodes(LongVector codes, int rowCount) {
-        long[] values = codes.values();
         boolean[] nulls = codes.nulls();
+        if (nulls == null) {
+            includeValues(codes.values(), rowCount);
+            return;
+        }
+        isNullable = true;
+        int firstValueRow = 0;
+        while (firstValueRow < rowCount && nulls[firstValueRow]) {
+            firstValueRow++;
+        }
+        if (firstValueRow < rowCount) {
+            nonNullValues = Buffers.ensureCapacity(nonNullValues, rowCount);
+            FlagLoops.replaceFlagged(codes.values(), nulls, rowCount, codes.values()[firstValueRow], nonNullValues);
+            includeValues(nonNullValues, rowCount);
+        }
+    }
+
+    private void includeValues(long[] values, int rowCount) {
         long lower = minimum;
         long upper = maximum;
-        if (nulls == null) {
-            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-                lower = Math.min(lower, values[rowIndex]);
-                upper = Math.max(upper, values[rowIndex]);
-            }
-        } else {
-            isNullable = true;
-            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-                if (!nulls[rowIndex]) {
-                    lower = Math.min(lower, values[rowIndex]);
-                    upper = Math.max(upper, values[rowIndex]);
-                }
-            }
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            lower = Math.min(lower, values[rowIndex]);
+            upper = Math.max(upper, values[rowIndex]);
         }
         minimum = lower;
         maximum = upper;

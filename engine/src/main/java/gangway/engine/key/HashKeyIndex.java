@@ -1,9 +1,12 @@
 package gangway.engine.key;
 
+import com.google.common.base.Suppliers;
 import com.google.common.math.IntMath;
-import gangway.engine.vector.Scratch;
+import com.google.common.primitives.Longs;
+import gangway.columnar.Buffers;
 import gangway.engine.vector.Selections;
 import java.util.Arrays;
+import java.util.function.Supplier;
 
 /**
  * A hash table of packed keys.
@@ -15,6 +18,12 @@ import java.util.Arrays;
 final class HashKeyIndex extends PackedKeyIndex {
     /** Up to this many keys the slots stay in the L2 cache at half the usual load factor. */
     private static final int MAX_SPARSE_KEY_COUNT = 1 << 13;
+
+    /** From this many slots, which is 1 MiB, lookups that mostly miss go through {@link #hashFilter}. */
+    private static final int MIN_FILTERED_SLOT_COUNT = 1 << 17;
+
+    /** A bit for each value of the upper hash bits that occurs. With four bits per slot it stays in cache longer. */
+    private final Supplier<long[]> hashFilter = Suppliers.memoize(this::createHashFilter);
 
     private final boolean isHashUnique;
     private long[] slots;
@@ -32,6 +41,7 @@ final class HashKeyIndex extends PackedKeyIndex {
 
     @Override
     void insertKeys(Workspace workspace, int rowCount, int[] ids) {
+        hashRows(workspace, rowCount);
         probeInitialSlots(workspace, rowCount, ids);
         int[] selection = workspace.selection;
         int unresolvedCount = Selections.selectNegative(ids, rowCount, selection);
@@ -57,6 +67,10 @@ final class HashKeyIndex extends PackedKeyIndex {
 
     @Override
     void findKeys(Workspace workspace, int rowCount, int[] ids) {
+        hashRows(workspace, rowCount);
+        if (workspace.expectsMisses && slots.length >= MIN_FILTERED_SLOT_COUNT) {
+            redirectAbsentHashes(workspace.hashes, rowCount);
+        }
         probeInitialSlots(workspace, rowCount, ids);
         int[] hashes = workspace.hashes;
         int[] selection = workspace.selection;
@@ -70,6 +84,7 @@ final class HashKeyIndex extends PackedKeyIndex {
             int rowIndex = selection[index];
             ids[rowIndex] = HashSlots.getId(slots[findSlot(workspace.words, rowIndex, hashes[rowIndex])]);
         }
+        workspace.expectsMisses = Selections.selectNegative(ids, rowCount, selection) > rowCount / 2;
     }
 
     @Override
@@ -77,13 +92,37 @@ final class HashKeyIndex extends PackedKeyIndex {
         return (long) Long.BYTES * slots.length;
     }
 
+    private void hashRows(Workspace workspace, int rowCount) {
+        workspace.hashes = Buffers.ensureCapacity(workspace.hashes, rowCount);
+        workspace.selection = Buffers.ensureCapacity(workspace.selection, rowCount);
+        hashKeys(workspace.words, rowCount, workspace.hashes);
+    }
+
+    /** Replaces each hash that the filter rejects by that of one empty slot, which then stays in the cache. */
+    private void redirectAbsentHashes(int[] hashes, int rowCount) {
+        long[] filter = hashFilter.get();
+        int shift = HashSlots.getShift(filter);
+        int absentHash = Longs.indexOf(slots, HashSlots.EMPTY) << HashSlots.getShift(slots);
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            int hash = hashes[rowIndex];
+            int presentMask = -((int) (filter[hash >>> shift] >>> (hash >>> (shift - 6))) & 1);
+            hashes[rowIndex] = absentHash ^ ((hash ^ absentHash) & presentMask);
+        }
+    }
+
+    private long[] createHashFilter() {
+        long[] filter = new long[slots.length / 16];
+        int shift = HashSlots.getShift(filter);
+        for (long slot : slots) {
+            int hash = HashSlots.getHash(slot);
+            filter[hash >>> shift] |= 1L << (hash >>> (shift - 6));
+        }
+        return filter;
+    }
+
     /** Writes the id of each key that is in its initial slot to {@code ids}, and -1 for the other rows. */
     private void probeInitialSlots(Workspace workspace, int rowCount, int[] ids) {
-        workspace.hashes = Scratch.ensureLength(workspace.hashes, rowCount);
-        int[] hashes = workspace.hashes;
-        workspace.selection = Scratch.ensureLength(workspace.selection, rowCount);
-        hashKeys(workspace.words, rowCount, hashes);
-        gatherIds(slots, hashes, rowCount, ids);
+        gatherIds(slots, workspace.hashes, rowCount, ids);
         if (!isHashUnique && keyCount > 0) {
             for (int wordIndex = 0; wordIndex < keyWords.length; wordIndex++) {
                 rejectMismatches(keyWords[wordIndex], workspace.words[wordIndex], rowCount, ids);

@@ -1,7 +1,8 @@
 package gangway.engine.key;
 
+import gangway.columnar.Buffers;
 import gangway.columnar.LongVector;
-import gangway.engine.vector.Selections;
+import gangway.columnar.simd.FlagLoops;
 
 /**
  * The position of one key column in a packed key. The field holds {@code code - base} modulo 2^64, or 0 for NULL.
@@ -19,29 +20,22 @@ record KeyField(long base, int bitCount, int wordIndex, int shift, int nullPosit
         return ((code - base) & ~getMask(bitCount)) == 0;
     }
 
-    /** ORs the field of each row into {@code words}, and returns whether all codes and NULLs fitted. */
-    boolean packCodes(LongVector codes, int rowCount, long[][] words) {
+    /** ORs the field of each row into {@code workspace.words}, and returns whether all codes and NULLs fitted. */
+    boolean packCodes(LongVector codes, int rowCount, PackedKeyIndex.Workspace workspace) {
+        long[][] words = workspace.words;
         long mask = getMask(bitCount);
         boolean[] nulls = codes.nulls();
         if (nulls == null) {
             return (packValues(codes.values(), rowCount, base, mask, shift, words[wordIndex]) & ~mask) == 0;
         }
-        long[] values = codes.values();
-        long[] target = words[wordIndex];
-        long allBits = 0;
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            long field = (values[rowIndex] - base) & Selections.getValueMask(nulls[rowIndex]);
-            allBits |= field;
-            target[rowIndex] |= (field & mask) << shift;
-        }
+        workspace.values = Buffers.ensureCapacity(workspace.values, rowCount);
+        FlagLoops.replaceFlagged(codes.values(), nulls, rowCount, base, workspace.values);
+        long allBits = packValues(workspace.values, rowCount, base, mask, shift, words[wordIndex]);
         if (nullPosition == NOT_NULLABLE) {
             return false;
         }
-        long[] nullTarget = words[nullPosition / Long.SIZE];
-        long nullBit = 1L << nullPosition;
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            nullTarget[rowIndex] |= nullBit & ~Selections.getValueMask(nulls[rowIndex]);
-        }
+        FlagLoops.widenFlags(nulls, rowCount, workspace.values);
+        packValues(workspace.values, rowCount, 0, 1, nullPosition % Long.SIZE, words[nullPosition / Long.SIZE]);
         return (allBits & ~mask) == 0;
     }
 
@@ -56,19 +50,22 @@ record KeyField(long base, int bitCount, int wordIndex, int shift, int nullPosit
 
     /** Returns the codes of {@code count} keys from {@code startIndex}, in the arrays {@code values} and {@code nulls}. */
     LongVector unpackCodes(long[][] words, int startIndex, int count, long[] values, boolean[] nulls) {
-        long[] source = words[wordIndex];
-        long mask = getMask(bitCount);
+        boolean isNullable = nullPosition != NOT_NULLABLE;
+        if (isNullable) {
+            unpackValues(words[nullPosition / Long.SIZE], startIndex, count, 0, 1, nullPosition % Long.SIZE, values);
+            FlagLoops.flagEqual(values, count, 1, nulls);
+        }
+        unpackValues(words[wordIndex], startIndex, count, base, getMask(bitCount), shift, values);
+        return new LongVector(values, isNullable ? nulls : null);
+    }
+
+    private static void unpackValues(
+            long[] source, int startIndex, int count, long base, long mask, int shift, long[] values) {
+        // The JIT vectorizes the loop only if it reads and writes at the same index.
+        System.arraycopy(source, startIndex, values, 0, count);
         for (int index = 0; index < count; index++) {
-            values[index] = ((source[startIndex + index] >>> shift) & mask) + base;
+            values[index] = ((values[index] >>> shift) & mask) + base;
         }
-        if (nullPosition == NOT_NULLABLE) {
-            return new LongVector(values, null);
-        }
-        long[] nullSource = words[nullPosition / Long.SIZE];
-        for (int index = 0; index < count; index++) {
-            nulls[index] = ((int) (nullSource[startIndex + index] >>> nullPosition) & 1) != 0;
-        }
-        return new LongVector(values, nulls);
     }
 
     /** Returns the bitwise OR of the unmasked fields. */

@@ -1,7 +1,7 @@
 package gangway.engine.key;
 
+import gangway.columnar.Buffers;
 import gangway.columnar.LongVector;
-import gangway.engine.vector.Scratch;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -92,24 +92,18 @@ final class KeyLayout {
         return Math.max(1, Math.ceilDiv(totalBitCount, Long.SIZE));
     }
 
-    /** Returns {@code words}, or a replacement, with room for {@code rowCount} packed keys. */
-    long[][] ensureWords(long[][] words, int rowCount) {
-        if (words.length == getWordCount() && words[0].length >= rowCount) {
-            return words;
+    /** Writes the packed keys to {@code workspace.words[wordIndex][rowIndex]}, and returns whether all of them fitted. */
+    boolean packKeys(LongVector[] codes, int rowCount, PackedKeyIndex.Workspace workspace) {
+        if (workspace.words.length != getWordCount()) {
+            workspace.words = new long[getWordCount()][0];
         }
-        long[][] resized = new long[getWordCount()][];
-        Arrays.setAll(resized, _ -> Scratch.ensureLength(new long[0], rowCount));
-        return resized;
-    }
-
-    /** Writes the packed keys to {@code words[wordIndex][rowIndex]}, and returns whether all of them fitted. */
-    boolean packKeys(LongVector[] codes, int rowCount, long[][] words) {
-        for (long[] word : words) {
-            Arrays.fill(word, 0, rowCount, 0);
+        for (int wordIndex = 0; wordIndex < workspace.words.length; wordIndex++) {
+            workspace.words[wordIndex] = Buffers.ensureCapacity(workspace.words[wordIndex], rowCount);
+            Arrays.fill(workspace.words[wordIndex], 0, rowCount, 0);
         }
         boolean fits = true;
         for (int columnIndex = 0; columnIndex < fields.length; columnIndex++) {
-            fits &= fields[columnIndex].packCodes(codes[columnIndex], rowCount, words);
+            fits &= fields[columnIndex].packCodes(codes[columnIndex], rowCount, workspace);
         }
         return fits;
     }

@@ -8,7 +8,6 @@ import gangway.columnar.DataType;
 import gangway.columnar.LongVector;
 import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
-import gangway.engine.vector.Scratch;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * while the keys are dense, and hashes otherwise. One thread inserts; afterwards each {@link KeyFinder} may run on its own.
  */
 public final class KeyTable {
-    private static final int MAX_ARRAY_SLOTS_PER_KEY = 16;
+    private static final int MAX_ARRAY_SLOTS_PER_KEY = 32;
     private static final int MIN_ARRAY_BIT_COUNT = 8;
     private static final int MAX_ARRAY_BIT_COUNT = 28;
 
@@ -29,8 +28,7 @@ public final class KeyTable {
     private final @Nullable VectorBuilder[] firstValues;
 
     private final PackedKeyIndex.Workspace workspace = new PackedKeyIndex.Workspace();
-    private final long[][] unpackedValues;
-    private final boolean[][] unpackedNulls;
+    private final FieldReader fields;
     private @Nullable KeyLayout layout;
     private PackedKeyIndex index = new ArrayKeyIndex(0, new long[1][0], 0);
     private long nextDensityCheckKeyCount;
@@ -38,8 +36,7 @@ public final class KeyTable {
     public KeyTable(List<DataType> types) {
         encoders = new KeyEncoder[types.size()];
         firstValues = new VectorBuilder[types.size()];
-        unpackedValues = new long[types.size()][0];
-        unpackedNulls = new boolean[types.size()][0];
+        fields = new FieldReader(types.size());
         for (int columnIndex = 0; columnIndex < encoders.length; columnIndex++) {
             DataType type = types.get(columnIndex);
             encoders[columnIndex] = KeyEncoder.create(type);
@@ -151,8 +148,7 @@ public final class KeyTable {
     }
 
     private boolean packKeys(LongVector[] codes, int rowCount, PackedKeyIndex.Workspace target) {
-        target.words = requireNonNull(layout).ensureWords(target.words, rowCount);
-        return layout.packKeys(codes, rowCount, target.words);
+        return requireNonNull(layout).packKeys(codes, rowCount, target);
     }
 
     private boolean isDense(KeyLayout candidate, int rowCount) {
@@ -187,8 +183,8 @@ public final class KeyTable {
             for (int columnIndex = 0; columnIndex < codes.length; columnIndex++) {
                 codes[columnIndex] = unpackCodes(columnIndex, startId, count);
             }
-            workspace.words = newLayout.ensureWords(workspace.words, count);
-            checkState(newLayout.packKeys(codes, count, workspace.words), "stored keys do not fit the new layout");
+
+            checkState(newLayout.packKeys(codes, count, workspace), "stored keys do not fit the new layout");
             for (int wordIndex = 0; wordIndex < keyWords.length; wordIndex++) {
                 System.arraycopy(workspace.words[wordIndex], 0, keyWords[wordIndex], startId, count);
             }
@@ -201,10 +197,6 @@ public final class KeyTable {
     }
 
     private LongVector unpackCodes(int columnIndex, int startId, int count) {
-        unpackedValues[columnIndex] = Scratch.ensureLength(unpackedValues[columnIndex], count);
-        unpackedNulls[columnIndex] = Scratch.ensureLength(unpackedNulls[columnIndex], count);
-        return requireNonNull(layout)
-                .getField(columnIndex)
-                .unpackCodes(index.keyWords, startId, count, unpackedValues[columnIndex], unpackedNulls[columnIndex]);
+        return fields.unpackCodes(requireNonNull(layout), columnIndex, index.keyWords, startId, count);
     }
 }

@@ -1,11 +1,11 @@
 package gangway.engine.key;
 
+import gangway.columnar.Buffers;
 import gangway.columnar.DataType;
 import gangway.columnar.KeyHash;
 import gangway.columnar.LongVector;
 import gangway.columnar.Values;
 import gangway.columnar.Vector;
-import gangway.engine.vector.Scratch;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.HashMap;
@@ -54,7 +54,7 @@ final class ObjectKeyEncoder implements KeyEncoder {
         if (values instanceof LongVector longs && findMinimum(longs.values(), rowCount) > MAX_ASSIGNED_CODE) {
             return longs;
         }
-        codes = Scratch.ensureLength(codes, rowCount);
+        codes = Buffers.ensureCapacity(codes, rowCount);
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             Object value = Values.getValue(type, values, rowIndex);
             codes[rowIndex] = value == null ? 0 : encodeValue(value);

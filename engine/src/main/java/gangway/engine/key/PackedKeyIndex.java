@@ -10,8 +10,11 @@ abstract sealed class PackedKeyIndex permits ArrayKeyIndex, HashKeyIndex {
     /** The per-batch arrays of one thread. */
     static final class Workspace {
         long[][] words = {};
+        long[] values = {};
         int[] hashes = {};
         int[] selection = {};
+        /** Whether most keys of the last lookup were absent. */
+        boolean expectsMisses;
     }
 
     final long[][] keyWords;

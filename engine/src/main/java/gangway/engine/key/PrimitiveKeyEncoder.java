@@ -1,10 +1,10 @@
 package gangway.engine.key;
 
+import gangway.columnar.Buffers;
 import gangway.columnar.DoubleVector;
 import gangway.columnar.LongVector;
 import gangway.columnar.Values;
 import gangway.columnar.Vector;
-import gangway.engine.vector.Scratch;
 
 /** Encodes an integer as itself and a float as its canonical bits. */
 final class PrimitiveKeyEncoder implements KeyEncoder {
@@ -16,7 +16,7 @@ final class PrimitiveKeyEncoder implements KeyEncoder {
             return longs;
         }
         double[] doubles = ((DoubleVector) values).values();
-        codes = Scratch.ensureLength(codes, rowCount);
+        codes = Buffers.ensureCapacity(codes, rowCount);
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             codes[rowIndex] = Values.toSortableBits(doubles[rowIndex]);
         }

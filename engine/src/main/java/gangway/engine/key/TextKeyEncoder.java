@@ -1,11 +1,11 @@
 package gangway.engine.key;
 
+import gangway.columnar.Buffers;
 import gangway.columnar.Dictionary;
 import gangway.columnar.DictionaryVector;
 import gangway.columnar.LongVector;
 import gangway.columnar.TextVector;
 import gangway.columnar.Vector;
-import gangway.engine.vector.Scratch;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +21,9 @@ final class TextKeyEncoder implements KeyEncoder {
     private @Nullable Dictionary inputDictionary;
     private long inputDictionaryRowCount;
     private boolean isCacheValid;
+    /** Whether each entry of the input dictionary has its own index as its code. */
+    private boolean isIdentity;
+
     private int[] codeByEntry = {};
     private @Nullable Dictionary outputDictionary;
     private int[] outputCodes = {};
@@ -36,7 +39,7 @@ final class TextKeyEncoder implements KeyEncoder {
 
     @Override
     public LongVector encodeValues(Vector values, int rowCount) {
-        codes = Scratch.ensureLength(codes, rowCount);
+        codes = Buffers.ensureCapacity(codes, rowCount);
         if (values instanceof DictionaryVector encoded) {
             TextVector entries = encoded.dictionary().getEntries();
             if (prepareCache(encoded.dictionary(), rowCount)) {
@@ -59,7 +62,7 @@ final class TextKeyEncoder implements KeyEncoder {
         if (outputDictionary == null || outputDictionary.getSize() != strings.getSize()) {
             outputDictionary = strings.createDictionary();
         }
-        outputCodes = Scratch.ensureLength(outputCodes, rowCount);
+        outputCodes = Buffers.ensureCapacity(outputCodes, rowCount);
         long[] values = encoded.values();
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             outputCodes[rowIndex] = encoded.isNull(rowIndex) ? 0 : (int) values[rowIndex];
@@ -83,6 +86,7 @@ final class TextKeyEncoder implements KeyEncoder {
             inputDictionary = dictionary;
             inputDictionaryRowCount = 0;
             isCacheValid = false;
+            isIdentity = false;
         }
         inputDictionaryRowCount += rowCount;
         if (!isCacheValid && inputDictionaryRowCount * MAX_ENTRIES_PER_ROW >= dictionary.getSize()) {
@@ -91,11 +95,32 @@ final class TextKeyEncoder implements KeyEncoder {
             }
             Arrays.fill(codeByEntry, 0, dictionary.getSize(), NOT_CACHED);
             isCacheValid = true;
+            if (dictionary.getSize() <= rowCount) {
+                encodeAllEntries(dictionary);
+            }
         }
         return isCacheValid;
     }
 
+    private void encodeAllEntries(Dictionary dictionary) {
+        isIdentity = true;
+        for (int entryIndex = 0; entryIndex < dictionary.getSize(); entryIndex++) {
+            codeByEntry[entryIndex] = encodeString(dictionary.getEntries(), entryIndex);
+            isIdentity &= codeByEntry[entryIndex] == entryIndex;
+        }
+    }
+
+    private static void widenCodes(int[] entryIndexes, int rowCount, long[] codes) {
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            codes[rowIndex] = entryIndexes[rowIndex];
+        }
+    }
+
     private void encodeWithCache(TextVector entries, int[] entryIndexes, int rowCount) {
+        if (isIdentity) {
+            widenCodes(entryIndexes, rowCount, codes);
+            return;
+        }
         if (gatherCodes(codeByEntry, entryIndexes, rowCount, codes) >= 0) {
             return;
         }

@@ -2,13 +2,13 @@ package gangway.engine.operator;
 
 import com.google.common.primitives.Ints;
 import gangway.columnar.Batch;
+import gangway.columnar.Buffers;
 import gangway.columnar.KeyHash;
 import gangway.columnar.LongVector;
 import gangway.engine.pipeline.Operator;
 import gangway.engine.pipeline.StreamingOperator;
 import gangway.engine.vector.Columns;
 import gangway.engine.vector.KeyHasher;
-import gangway.engine.vector.Scratch;
 import gangway.plan.node.PlanNode;
 import gangway.plan.node.ShardRule;
 import java.util.Arrays;
@@ -31,7 +31,7 @@ public final class AssignShardOperator extends StreamingOperator {
     @Override
     public void processBatch(Batch batch) {
         int rowCount = batch.rowCount();
-        shards = Scratch.ensureLength(shards, rowCount);
+        shards = Buffers.ensureCapacity(shards, rowCount);
         switch (rule) {
             case ShardRule.ByKey byKey -> {
                 long[] hashes = hasher.hashKeys(batch);

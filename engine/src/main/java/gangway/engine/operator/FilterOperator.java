@@ -1,6 +1,7 @@
 package gangway.engine.operator;
 
 import gangway.columnar.Batch;
+import gangway.columnar.Buffers;
 import gangway.columnar.DataType;
 import gangway.columnar.Vector;
 import gangway.engine.pipeline.Driver;
@@ -8,7 +9,6 @@ import gangway.engine.pipeline.Operator;
 import gangway.engine.pipeline.StreamingOperator;
 import gangway.engine.vector.BatchGatherer;
 import gangway.engine.vector.Columns;
-import gangway.engine.vector.Scratch;
 import gangway.expression.Expression;
 import gangway.expression.evaluation.Filter;
 import java.util.List;
@@ -30,7 +30,7 @@ public final class FilterOperator extends StreamingOperator {
 
     @Override
     public void processBatch(Batch batch) {
-        selection = Scratch.ensureLength(selection, batch.rowCount());
+        selection = Buffers.ensureCapacity(selection, batch.rowCount());
         int count = filter.selectRows(batch, selection);
         if (count > 0) {
             Vector[] columns = Columns.selectColumns(batch, outputColumns);

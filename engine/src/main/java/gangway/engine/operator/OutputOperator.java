@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import gangway.columnar.Batch;
+import gangway.columnar.Buffers;
 import gangway.columnar.DataType;
 import gangway.columnar.KeyHash;
 import gangway.columnar.LongVector;
@@ -12,7 +13,6 @@ import gangway.engine.context.BatchSink;
 import gangway.engine.pipeline.Operator;
 import gangway.engine.vector.KeyHasher;
 import gangway.engine.vector.RowRouter;
-import gangway.engine.vector.Scratch;
 import gangway.plan.Partitioning;
 import java.util.Arrays;
 import java.util.List;
@@ -73,7 +73,7 @@ public final class OutputOperator implements Operator {
 
     private void routeByHash(Batch batch, int[] workerByPartition, Partitioning.HotKeys hotKeys) {
         long[] hashes = hasher.hashKeys(batch);
-        channelIndexes = Scratch.ensureLength(channelIndexes, batch.rowCount());
+        channelIndexes = Buffers.ensureCapacity(channelIndexes, batch.rowCount());
         for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
             channelIndexes[rowIndex] =
                     workerByPartition[KeyHash.getPartition(hashes[rowIndex], workerByPartition.length)] + 1;
@@ -86,7 +86,7 @@ public final class OutputOperator implements Operator {
 
     /** Sends the rows with hot keys to all workers or to a random one, and excludes them from the routing by hash. */
     private void routeHotKeys(Batch batch, long[] hashes, int[] workerByPartition, Partitioning.HotKeys hotKeys) {
-        hotRows = Scratch.ensureLength(hotRows, batch.rowCount());
+        hotRows = Buffers.ensureCapacity(hotRows, batch.rowCount());
         long[] hotHashes = Longs.toArray(hotKeys.hashes());
         int hotCount = 0;
         for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
@@ -107,7 +107,7 @@ public final class OutputOperator implements Operator {
 
     private void routeByShard(Batch batch, Partitioning.ByShard byShard) {
         long[] shards = ((LongVector) batch.getColumn(byShard.shardColumn())).values();
-        channelIndexes = Scratch.ensureLength(channelIndexes, batch.rowCount());
+        channelIndexes = Buffers.ensureCapacity(channelIndexes, batch.rowCount());
         for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
             int worker = byShard.workerByShard()[(int) shards[rowIndex]];
             checkState(worker != Partitioning.NO_WORKER, "shard %s has rows but no worker", shards[rowIndex]);

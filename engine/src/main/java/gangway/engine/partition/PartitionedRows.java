@@ -1,6 +1,7 @@
 package gangway.engine.partition;
 
 import gangway.columnar.Batch;
+import gangway.columnar.Buffers;
 import gangway.columnar.DataType;
 import gangway.columnar.KeyHash;
 import gangway.engine.memory.MemoryReservation;
@@ -10,12 +11,12 @@ import gangway.engine.pipeline.Operator;
 import gangway.engine.vector.KeyHasher;
 import gangway.engine.vector.RowBuffer;
 import gangway.engine.vector.RowRouter;
-import gangway.engine.vector.Scratch;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PartitionedRows {
     private static final int PARTITION_COUNT = 32;
+    /** The memory that processing a partition needs, as a multiple of its size. */
+    private static final int WORKING_SET_FACTOR = 4;
 
     private final List<DataType> types;
     private final int[] keyColumns;
@@ -39,6 +42,8 @@ public final class PartitionedRows {
 
     private final Queue<SpillFile> files = new ConcurrentLinkedQueue<>();
     private final AtomicInteger claimedCount = new AtomicInteger();
+    private final AtomicLong writtenBytes = new AtomicLong();
+    private final AtomicInteger freeConsumerCount = new AtomicInteger(PARTITION_COUNT);
     private volatile boolean isSpilling;
     private long retainedBytes;
     private int releasedCount;
@@ -76,8 +81,12 @@ public final class PartitionedRows {
             for (Partition partition : partitions) {
                 partition.moveToDisk(file);
             }
+            writtenBytes.addAndGet(retainedBytes);
             retainedBytes = 0;
             memory.release();
+        }
+        if (isSpilling && level == 0) {
+            freeConsumerCount.set(countAffordableConsumers());
         }
     }
 
@@ -93,8 +102,14 @@ public final class PartitionedRows {
         return partitions[partitionIndex];
     }
 
-    /** Passes the index of each partition that no other caller has claimed to {@code action}, and then releases it. */
+    /**
+     * Passes the index of each partition that no other caller has claimed to {@code action}, and then releases it. Does
+     * nothing if there is no memory for this caller beside the earlier ones, which then consume all partitions.
+     */
     public void consumePartitions(IntConsumer action) {
+        if (freeConsumerCount.decrementAndGet() < 0) {
+            return;
+        }
         for (int index = claimedCount.getAndIncrement();
                 index < partitions.length;
                 index = claimedCount.getAndIncrement()) {
@@ -110,6 +125,18 @@ public final class PartitionedRows {
         if (++releasedCount == partitions.length) {
             files.forEach(SpillFile::close);
         }
+    }
+
+    /** Returns how many partitions fit in memory at once, and at least 1. More consumers would each spill again. */
+    private int countAffordableConsumers() {
+        long workingSetBytes = WORKING_SET_FACTOR * writtenBytes.get() / partitions.length;
+        MemoryReservation trial = resources.createReservation();
+        int consumerCount = 0;
+        for (; consumerCount < partitions.length && trial.tryResize(workingSetBytes); consumerCount++) {
+            memory.absorbReservation(trial);
+        }
+        memory.release();
+        return Math.max(1, consumerCount);
     }
 
     private SpillFile createFile() {
@@ -174,7 +201,7 @@ public final class PartitionedRows {
 
         private int[] groupRows(Batch batch) {
             long[] hashes = hasher.hashKeys(batch);
-            partitionIndexes = Scratch.ensureLength(partitionIndexes, batch.rowCount());
+            partitionIndexes = Buffers.ensureCapacity(partitionIndexes, batch.rowCount());
             for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
                 // Hashing again makes the result independent of the exchange's partitioning and of other levels.
                 partitionIndexes[rowIndex] =
@@ -195,9 +222,11 @@ public final class PartitionedRows {
             if (file == null) {
                 file = createFile();
             }
+            long previousBytes = getBufferedBytes();
             for (int index = 0; index < buffers.length; index++) {
                 partitions[index].spillBatches(removal.apply(buffers[index]), file);
             }
+            writtenBytes.addAndGet(previousBytes - getBufferedBytes());
         }
     }
 }

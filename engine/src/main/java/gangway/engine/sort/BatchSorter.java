@@ -10,6 +10,9 @@ import gangway.columnar.ObjectVector;
 import gangway.columnar.TextVector;
 import gangway.columnar.Values;
 import gangway.columnar.Vector;
+import gangway.engine.context.BatchReader;
+import gangway.engine.pipeline.RangeReader;
+import gangway.engine.vector.BatchGatherer;
 import gangway.engine.vector.Columns;
 import gangway.engine.vector.Texts;
 import gangway.plan.node.SortKey;
@@ -43,11 +46,17 @@ final class BatchSorter {
         radixSorter = new RadixSorter(images, rows, checkpoint);
     }
 
-    /** Returns the row indexes of {@code batch} in the order of {@code keys}. */
-    static int[] sortRows(List<DataType> types, List<SortKey> keys, Batch batch, Runnable checkpoint) {
+    /** Returns the rows of {@code batch} in the order of {@code keys}. */
+    static BatchReader readSorted(List<DataType> types, List<SortKey> keys, Batch batch, Runnable checkpoint) {
         BatchSorter sorter = new BatchSorter(types, keys, batch, checkpoint);
         sorter.sortByKey(0, 0, batch.rowCount());
-        return sorter.rows;
+        int[] order = sorter.rows;
+        BatchGatherer gatherer = new BatchGatherer(types);
+        int[] selection = new int[Math.min(order.length, Batch.MAX_ROW_COUNT)];
+        return new RangeReader(order.length, (startIndex, count) -> {
+            System.arraycopy(order, startIndex, selection, 0, count);
+            return gatherer.gatherRows(batch.columns(), selection, count);
+        });
     }
 
     private void sortByKey(int keyIndex, int start, int end) {

@@ -9,9 +9,7 @@ import gangway.engine.memory.MemoryReservation;
 import gangway.engine.memory.SpillFile;
 import gangway.engine.memory.TaskResources;
 import gangway.engine.pipeline.Driver;
-import gangway.engine.pipeline.RangeReader;
 import gangway.engine.vector.BatchBuffer;
-import gangway.engine.vector.BatchGatherer;
 import gangway.engine.vector.RowBuffer;
 import gangway.plan.node.SortKey;
 import java.util.ArrayList;
@@ -74,12 +72,12 @@ public final class ExternalSorter {
             files.clear();
             List<List<SpillFile.Block>> mergedRuns = new ArrayList<>();
             for (List<List<SpillFile.Block>> group : Lists.partition(runs, MAX_MERGE_WIDTH)) {
-                mergedRuns.add(writeRun(mergeRuns(group), driver));
+                mergedRuns.add(writeRun(mergeRuns(group, driver), driver));
             }
             runs = mergedRuns;
             inputFiles.forEach(SpillFile::close);
         }
-        return mergeRuns(runs);
+        return mergeRuns(runs, driver);
     }
 
     /** Frees the memory and files, after the last read. */
@@ -90,13 +88,7 @@ public final class ExternalSorter {
 
     private BatchReader sortBufferedRows(Driver driver) {
         Batch batch = BatchBuffer.concatenateBatches(types, rows.removeBatches());
-        int[] order = BatchSorter.sortRows(types, keys, batch, driver::checkpoint);
-        BatchGatherer gatherer = new BatchGatherer(types);
-        int[] selection = new int[Math.min(order.length, Batch.MAX_ROW_COUNT)];
-        return new RangeReader(order.length, (startIndex, count) -> {
-            System.arraycopy(order, startIndex, selection, 0, count);
-            return gatherer.gatherRows(batch.columns(), selection, count);
-        });
+        return BatchSorter.readSorted(types, keys, batch, driver::checkpoint);
     }
 
     private List<SpillFile.Block> writeRun(BatchReader sorted, Driver driver) {
@@ -111,13 +103,13 @@ public final class ExternalSorter {
         return run;
     }
 
-    private BatchReader mergeRuns(List<List<SpillFile.Block>> group) {
+    private BatchReader mergeRuns(List<List<SpillFile.Block>> group, Driver driver) {
         List<BatchReader> readers = new ArrayList<>();
         for (List<SpillFile.Block> run : group) {
             Iterator<SpillFile.Block> blocks = run.iterator();
             BatchDecoder decoder = new BatchDecoder();
             readers.add(() -> blocks.hasNext() ? blocks.next().readBatch(decoder) : null);
         }
-        return new RunMerger(types, keys, readers);
+        return new RunMerger(types, keys, readers, driver::checkpoint);
     }
 }

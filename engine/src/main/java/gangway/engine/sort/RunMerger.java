@@ -1,35 +1,33 @@
 package gangway.engine.sort;
 
-import com.google.common.math.IntMath;
 import gangway.columnar.Batch;
 import gangway.columnar.BatchBuilder;
 import gangway.columnar.DataType;
 import gangway.engine.context.BatchReader;
-import gangway.engine.vector.Selections;
 import gangway.plan.node.SortKey;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
-/** Merges sorted streams into one. Ties go to the earlier stream. */
+/**
+ * Merges sorted streams into one. Ties go to the earlier stream.
+ *
+ * <p>It works in rounds. Of the streams' current batches, the one that ends first bounds the rows that no unread row can
+ * precede. Those rows are copied column by column and radix-sorted, which is cheaper than a heap operation per row.
+ */
 final class RunMerger implements BatchReader {
-    private static final int MAX_OUTPUT_BYTES = 1 << 20;
-
     private static final class Cursor {
         final BatchReader run;
-        final int runIndex;
-        Batch batch;
+        Batch batch = new Batch(0);
         int rowIndex;
 
-        Cursor(BatchReader run, int runIndex, Batch batch) {
+        Cursor(BatchReader run) {
             this.run = run;
-            this.runIndex = runIndex;
-            this.batch = batch;
         }
 
-        /** Moves to the next row, and returns false at the end of the run. */
-        boolean advanceRow() {
-            if (++rowIndex < batch.rowCount()) {
+        /** Replaces an exhausted batch, and returns false at the end of the run. */
+        boolean refillBatch() {
+            if (rowIndex < batch.rowCount()) {
                 return true;
             }
             Batch nextBatch = run.readBatch();
@@ -43,38 +41,68 @@ final class RunMerger implements BatchReader {
     }
 
     private final List<DataType> types;
-    private final PriorityQueue<Cursor> cursors;
+    private final List<SortKey> keys;
+    private final RowComparator comparator;
+    private final Runnable checkpoint;
+    private final List<Cursor> cursors = new ArrayList<>();
+    private BatchReader round = () -> null;
 
-    RunMerger(List<DataType> types, List<SortKey> keys, List<BatchReader> runs) {
+    RunMerger(List<DataType> types, List<SortKey> keys, List<BatchReader> runs, Runnable checkpoint) {
         this.types = types;
-        RowComparator comparator = new RowComparator(types, keys);
-        cursors = new PriorityQueue<>((left, right) -> {
-            int order = comparator.compareRows(left.batch, left.rowIndex, right.batch, right.rowIndex);
-            return order != 0 ? order : Integer.compare(left.runIndex, right.runIndex);
-        });
-        for (BatchReader run : runs) {
-            Batch batch = run.readBatch();
-            if (batch != null) {
-                cursors.add(new Cursor(run, cursors.size(), batch));
-            }
-        }
+        this.keys = keys;
+        this.checkpoint = checkpoint;
+        comparator = new RowComparator(types, keys);
+        runs.forEach(run -> cursors.add(new Cursor(run)));
     }
 
     @Override
     public @Nullable Batch readBatch() {
-        BatchBuilder output = new BatchBuilder(types);
-        while (!cursors.isEmpty() && !isFull(output)) {
-            Cursor cursor = cursors.remove();
-            output.appendSelected(cursor.batch, Selections.getIdentity(), cursor.rowIndex, 1);
-            if (cursor.advanceRow()) {
-                cursors.add(cursor);
-            }
+        Batch batch = round.readBatch();
+        if (batch != null) {
+            return batch;
         }
-        return output.getRowCount() == 0 ? null : output.build();
+        cursors.removeIf(cursor -> !cursor.refillBatch());
+        if (cursors.isEmpty()) {
+            return null;
+        }
+        round = BatchSorter.readSorted(types, keys, takeBoundedRows(), checkpoint);
+        return round.readBatch();
     }
 
-    private static boolean isFull(BatchBuilder output) {
-        return IntMath.isPowerOfTwo(output.getRowCount())
-                && (output.getRowCount() == Batch.MAX_ROW_COUNT || output.getRetainedBytes() >= MAX_OUTPUT_BYTES);
+    private Batch takeBoundedRows() {
+        Cursor bound = cursors.getFirst();
+        for (Cursor cursor : cursors) {
+            if (compareWithBound(cursor.batch, cursor.batch.rowCount() - 1, bound) < 0) {
+                bound = cursor;
+            }
+        }
+        BatchBuilder rows = new BatchBuilder(types);
+        boolean takesTies = true;
+        for (Cursor cursor : cursors) {
+            int endRow = findEndRow(cursor, bound, takesTies);
+            rows.appendRange(cursor.batch, cursor.rowIndex, endRow - cursor.rowIndex);
+            cursor.rowIndex = endRow;
+            takesTies &= !cursor.equals(bound);
+        }
+        return rows.build();
+    }
+
+    private int findEndRow(Cursor cursor, Cursor bound, boolean takesTies) {
+        int low = cursor.rowIndex;
+        int high = cursor.batch.rowCount();
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            int order = compareWithBound(cursor.batch, middle, bound);
+            if (order < 0 || (order == 0 && takesTies)) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    private int compareWithBound(Batch batch, int rowIndex, Cursor bound) {
+        return comparator.compareRows(batch, rowIndex, bound.batch, bound.batch.rowCount() - 1);
     }
 }

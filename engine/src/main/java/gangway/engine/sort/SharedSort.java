@@ -1,13 +1,13 @@
 package gangway.engine.sort;
 
 import gangway.columnar.Batch;
+import gangway.columnar.Buffers;
 import gangway.columnar.DataType;
 import gangway.engine.context.BatchReader;
 import gangway.engine.pipeline.Driver;
 import gangway.engine.pipeline.Operator;
 import gangway.engine.pipeline.OperatorFactory;
 import gangway.engine.pipeline.Pipeline;
-import gangway.engine.vector.Scratch;
 import gangway.plan.node.SortKey;
 import java.util.List;
 import java.util.Queue;
@@ -88,7 +88,7 @@ public final class SharedSort {
             if (filter == null) {
                 addRows(batch, null, batch.rowCount());
             } else {
-                selection = Scratch.ensureLength(selection, batch.rowCount());
+                selection = Buffers.ensureCapacity(selection, batch.rowCount());
                 addRows(batch, selection, filter.selectRows(batch, selection));
             }
             if (rowCount >= MIN_TRUNCATED_ROW_COUNT && rowCount / 2 > rowLimit) {

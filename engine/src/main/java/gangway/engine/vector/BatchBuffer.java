@@ -34,17 +34,12 @@ public final class BatchBuffer {
         if (batches.size() == 1) {
             return batches.getFirst();
         }
-        int totalRowCount = 0;
-        for (Batch batch : batches) {
-            totalRowCount = Math.addExact(totalRowCount, batch.rowCount());
-        }
+        int totalRowCount = Columns.countRows(batches);
         Vector[] vectors = new Vector[types.size()];
         for (int columnIndex = 0; columnIndex < vectors.length; columnIndex++) {
-            ColumnBuffer column = new ColumnBuffer(types.get(columnIndex), Integer.MAX_VALUE, totalRowCount);
-            for (Batch batch : batches) {
-                column.appendRows(batch.getColumn(columnIndex), null, 0, batch.rowCount());
-            }
-            vectors[columnIndex] = column.build();
+            vectors[columnIndex] = ColumnBuffer.concatenateColumn(
+                            types.get(columnIndex), batches, columnIndex, totalRowCount)
+                    .build();
         }
         return new Batch(totalRowCount, vectors);
     }

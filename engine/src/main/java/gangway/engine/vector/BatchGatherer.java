@@ -1,6 +1,7 @@
 package gangway.engine.vector;
 
 import gangway.columnar.Batch;
+import gangway.columnar.Buffers;
 import gangway.columnar.DataType;
 import gangway.columnar.Gatherer;
 import gangway.columnar.Vector;
@@ -31,7 +32,7 @@ public final class BatchGatherer {
         if (startIndex == 0) {
             return new Batch(count, columns);
         }
-        rangeSelection = Scratch.ensureLength(rangeSelection, count);
+        rangeSelection = Buffers.ensureCapacity(rangeSelection, count);
         for (int index = 0; index < count; index++) {
             rangeSelection[index] = startIndex + index;
         }

@@ -1,5 +1,6 @@
 package gangway.engine.vector;
 
+import gangway.columnar.Batch;
 import gangway.columnar.DataType;
 import gangway.columnar.Dictionary;
 import gangway.columnar.DictionaryVector;
@@ -9,10 +10,11 @@ import gangway.columnar.TypeKind;
 import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Accumulates copies of the values of one column. Unlike a {@link VectorBuilder}, it keeps dictionary encoding. */
-final class ColumnBuffer {
+public final class ColumnBuffer {
     private static final int MAX_BYTES_PER_ENTRY = 32;
 
     private final int maxEntryCount;
@@ -32,6 +34,15 @@ final class ColumnBuffer {
         if (type.getRepresentation() != TypeKind.Representation.TEXT) {
             values.reserveRows(expectedRowCount);
         }
+    }
+
+    /** Returns a buffer with one column of {@code batches}, which have {@code rowCount} rows in total. */
+    public static ColumnBuffer concatenateColumn(DataType type, List<Batch> batches, int columnIndex, int rowCount) {
+        ColumnBuffer column = new ColumnBuffer(type, Integer.MAX_VALUE, rowCount);
+        for (Batch batch : batches) {
+            column.appendRows(batch.getColumn(columnIndex), null, 0, batch.rowCount());
+        }
+        return column;
     }
 
     /** Appends {@code count} rows from {@code offset}, which indexes {@code selection} or, if it is null, the rows. */
@@ -64,7 +75,7 @@ final class ColumnBuffer {
         rowCount += count;
     }
 
-    Vector build() {
+    public Vector build() {
         if (lastDictionary == null) {
             return values.build();
         }
@@ -87,7 +98,7 @@ final class ColumnBuffer {
         rowCount = 0;
     }
 
-    long getRetainedBytes() {
+    public long getRetainedBytes() {
         return values.getRetainedBytes() + (Integer.BYTES + 1L) * codes.length;
     }
 

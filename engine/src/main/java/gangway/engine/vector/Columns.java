@@ -39,6 +39,14 @@ public final class Columns {
         return types;
     }
 
+    public static int countRows(List<Batch> batches) {
+        int rowCount = 0;
+        for (Batch batch : batches) {
+            rowCount = Math.addExact(rowCount, batch.rowCount());
+        }
+        return rowCount;
+    }
+
     /** Returns the {@code count} consecutive indexes from {@code startIndex}. */
     public static int[] createRange(int startIndex, int count) {
         int[] indexes = new int[count];

@@ -1,6 +1,7 @@
 package gangway.engine.vector;
 
 import gangway.columnar.Batch;
+import gangway.columnar.Buffers;
 import gangway.columnar.DataType;
 import gangway.columnar.KeyHash;
 import java.util.List;
@@ -20,10 +21,10 @@ public final class KeyHasher {
     /** Returns the hashes in a reused array. Requires at least one key column. */
     public long[] hashKeys(Batch batch) {
         int rowCount = batch.rowCount();
-        hashes = Scratch.ensureLength(hashes, rowCount);
+        hashes = Buffers.ensureCapacity(hashes, rowCount);
         KeyHash.hashVector(types.get(keyColumns[0]), batch.getColumn(keyColumns[0]), rowCount, hashes);
         for (int keyIndex = 1; keyIndex < keyColumns.length; keyIndex++) {
-            columnHashes = Scratch.ensureLength(columnHashes, rowCount);
+            columnHashes = Buffers.ensureCapacity(columnHashes, rowCount);
             int columnIndex = keyColumns[keyIndex];
             KeyHash.hashVector(types.get(columnIndex), batch.getColumn(columnIndex), rowCount, columnHashes);
             for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {

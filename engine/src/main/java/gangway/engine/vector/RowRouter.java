@@ -1,9 +1,14 @@
 package gangway.engine.vector;
 
+import gangway.columnar.Buffers;
+import gangway.columnar.simd.SelectionLoops;
 import java.util.Arrays;
 
-/** Groups the rows of a batch by destination, with a counting sort. Not thread-safe. */
+/** Groups the rows of a batch by destination. Not thread-safe. */
 public final class RowRouter {
+    /** Up to this many destinations, one vector loop for each is faster than a counting sort. */
+    private static final int MAX_SELECTED_DESTINATION_COUNT = 12;
+
     private final int[] endOffsets;
     private int[] selection = {};
 
@@ -13,7 +18,25 @@ public final class RowRouter {
 
     /** Returns the row indexes ordered by destination, and in their original order within each destination. */
     public int[] groupRows(int[] destinations, int rowCount) {
-        selection = Scratch.ensureLength(selection, rowCount);
+        if (endOffsets.length > MAX_SELECTED_DESTINATION_COUNT) {
+            return sortByCounting(destinations, rowCount);
+        }
+        selection = Buffers.ensureCapacity(selection, 2 * rowCount);
+        for (int destination = 0; destination < endOffsets.length; destination++) {
+            endOffsets[destination] = SelectionLoops.selectBetween(
+                    destinations,
+                    Selections.getIdentity(),
+                    rowCount,
+                    destination,
+                    destination,
+                    selection,
+                    getOffset(destination));
+        }
+        return selection;
+    }
+
+    private int[] sortByCounting(int[] destinations, int rowCount) {
+        selection = Buffers.ensureCapacity(selection, rowCount);
         int[] rows = selection;
         int[] offsets = endOffsets;
         Arrays.fill(offsets, 0);

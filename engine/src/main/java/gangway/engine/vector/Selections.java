@@ -1,6 +1,7 @@
 package gangway.engine.vector;
 
 import gangway.columnar.Batch;
+import gangway.columnar.simd.SelectionLoops;
 import java.util.stream.IntStream;
 
 /** Builds selections without a branch on the data. Each method returns the number of selected rows. */
@@ -21,21 +22,11 @@ public final class Selections {
     }
 
     public static int selectNonNegative(int[] values, int rowCount, int[] selection) {
-        int selectedCount = 0;
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            selection[selectedCount] = rowIndex;
-            selectedCount += ~values[rowIndex] >>> 31;
-        }
-        return selectedCount;
+        return SelectionLoops.selectBetween(values, IDENTITY, rowCount, 0, Integer.MAX_VALUE, selection, 0);
     }
 
     public static int selectNegative(int[] values, int rowCount, int[] selection) {
-        int selectedCount = 0;
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            selection[selectedCount] = rowIndex;
-            selectedCount += values[rowIndex] >>> 31;
-        }
-        return selectedCount;
+        return SelectionLoops.selectBetween(values, IDENTITY, rowCount, Integer.MIN_VALUE, -1, selection, 0);
     }
 
     /** Selects the rows whose flag equals {@code expected}. */

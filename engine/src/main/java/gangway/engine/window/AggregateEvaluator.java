@@ -1,5 +1,6 @@
 package gangway.engine.window;
 
+import gangway.columnar.Buffers;
 import gangway.columnar.Gatherer;
 import gangway.columnar.Vector;
 import gangway.engine.accumulator.Accumulator;
@@ -8,7 +9,6 @@ import gangway.engine.accumulator.ArgumentBinding;
 import gangway.engine.accumulator.MergeableAccumulator;
 import gangway.engine.memory.MemoryReservation;
 import gangway.engine.pipeline.Driver;
-import gangway.engine.vector.Scratch;
 import gangway.plan.node.AggregateCall;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +45,7 @@ final class AggregateEvaluator implements WindowEvaluator {
 
     @Override
     public Vector evaluateRows(int count) {
-        groups = Scratch.ensureLength(groups, count);
+        groups = Buffers.ensureCapacity(groups, count);
         accumulator.clear();
         accumulator.growGroups(count);
         int groupCount = 0;

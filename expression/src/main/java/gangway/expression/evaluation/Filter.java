@@ -2,6 +2,7 @@ package gangway.expression.evaluation;
 
 import gangway.columnar.Batch;
 import gangway.columnar.LongVector;
+import gangway.columnar.simd.SelectionLoops;
 import gangway.expression.EvaluationContext;
 import gangway.expression.Expression;
 
@@ -24,16 +25,6 @@ public final class Filter {
      */
     public int selectRows(Batch batch, int[] selection) {
         LongVector result = (LongVector) root.evaluate(batch, null);
-        long[] values = result.values();
-        boolean[] nulls = result.nulls();
-        int rowCount = batch.rowCount();
-        int selectedCount = 0;
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            // The store is unconditional so that the loop has no branch on the predicate's result.
-            selection[selectedCount] = rowIndex;
-            selectedCount +=
-                    nulls == null ? (int) values[rowIndex] : (int) values[rowIndex] & (nulls[rowIndex] ? 0 : 1);
-        }
-        return selectedCount;
+        return SelectionLoops.selectTrue(result.values(), result.nulls(), batch.rowCount(), selection);
     }
 }

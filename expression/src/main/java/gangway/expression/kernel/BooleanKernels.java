@@ -1,6 +1,7 @@
 package gangway.expression.kernel;
 
 import gangway.columnar.LongVector;
+import gangway.columnar.simd.FlagLoops;
 import gangway.expression.ComparisonOperator;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -39,9 +40,7 @@ public final class BooleanKernels {
             Arrays.fill(results, 0, rowCount, 0);
             return;
         }
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            results[rowIndex] = flags[rowIndex] ? 1 : 0;
-        }
+        FlagLoops.widenFlags(flags, rowCount, results);
     }
 
     /** Creates the kernel of {@code IS [NOT] DISTINCT FROM}. */

@@ -1,0 +1,101 @@
+package gangway.columnar.simd;
+
+import static gangway.columnar.simd.Lanes.INTS;
+import static gangway.columnar.simd.Lanes.LONGS;
+
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.VectorSpecies;
+
+/** Converts between one flag per row, such as a vector's NULL flags, and other representations. */
+public final class FlagLoops {
+    private static final VectorSpecies<Byte> OCTET = Lanes.getByteSpecies(Byte.SIZE);
+
+    private FlagLoops() {}
+
+    /** Sets each flag to whether the value equals {@code marker}. */
+    public static void flagEqual(int[] values, int count, int marker, boolean[] flags) {
+        int bound = Lanes.getLoopBound(count);
+        for (int index = 0; index < bound; index += INTS.length()) {
+            IntVector.fromArray(INTS, values, index).eq(marker).intoArray(flags, index);
+        }
+        for (int index = bound; index < count; index++) {
+            flags[index] = values[index] == marker;
+        }
+    }
+
+    /** Sets each flag to whether the value equals {@code marker}. */
+    public static void flagEqual(long[] values, int count, long marker, boolean[] flags) {
+        int bound = Lanes.getLoopBound(count);
+        for (int index = 0; index < bound; index += LONGS.length()) {
+            LongVector.fromArray(LONGS, values, index).eq(marker).intoArray(flags, index);
+        }
+        for (int index = bound; index < count; index++) {
+            flags[index] = values[index] == marker;
+        }
+    }
+
+    /** Copies {@code values} to {@code target}, with {@code replacement} in each flagged row. */
+    public static void replaceFlagged(int[] values, boolean[] flags, int count, int replacement, int[] target) {
+        int bound = Lanes.getLoopBound(count);
+        for (int index = 0; index < bound; index += INTS.length()) {
+            IntVector.fromArray(INTS, values, index)
+                    .blend(replacement, VectorMask.fromArray(INTS, flags, index))
+                    .intoArray(target, index);
+        }
+        for (int index = bound; index < count; index++) {
+            target[index] = flags[index] ? replacement : values[index];
+        }
+    }
+
+    /** Copies {@code values} to {@code target}, with {@code replacement} in each flagged row. */
+    public static void replaceFlagged(long[] values, boolean[] flags, int count, long replacement, long[] target) {
+        int bound = Lanes.getLoopBound(count);
+        for (int index = 0; index < bound; index += LONGS.length()) {
+            LongVector.fromArray(LONGS, values, index)
+                    .blend(replacement, VectorMask.fromArray(LONGS, flags, index))
+                    .intoArray(target, index);
+        }
+        for (int index = bound; index < count; index++) {
+            target[index] = flags[index] ? replacement : values[index];
+        }
+    }
+
+    /** Writes 1 for each flag that is set and 0 for the others. */
+    public static void widenFlags(boolean[] flags, int count, long[] target) {
+        int bound = Lanes.getLoopBound(count);
+        for (int index = 0; index < bound; index += LONGS.length()) {
+            LongVector.zero(LONGS)
+                    .blend(1, VectorMask.fromArray(LONGS, flags, index))
+                    .intoArray(target, index);
+        }
+        for (int index = bound; index < count; index++) {
+            target[index] = flags[index] ? 1 : 0;
+        }
+    }
+
+    /** Writes eight flags to each byte from {@code offset}, the first in the lowest bit. */
+    public static void packFlags(boolean[] flags, int count, byte[] target, int offset) {
+        int bound = Lanes.getLoopBound(count);
+        for (int index = 0; index < bound; index += Byte.SIZE) {
+            target[offset + (index >>> 3)] =
+                    (byte) VectorMask.fromArray(OCTET, flags, index).toLong();
+        }
+        for (int index = bound, bits = 0; index < count; index++) {
+            int bitIndex = index & 7;
+            bits = (bitIndex == 0 ? 0 : bits) | ((flags[index] ? 1 : 0) << bitIndex);
+            target[offset + (index >>> 3)] = (byte) bits;
+        }
+    }
+
+    public static void unpackFlags(byte[] source, int offset, int count, boolean[] flags) {
+        int bound = Lanes.getLoopBound(count);
+        for (int index = 0; index < bound; index += Byte.SIZE) {
+            VectorMask.fromLong(OCTET, source[offset + (index >>> 3)]).intoArray(flags, index);
+        }
+        for (int index = bound; index < count; index++) {
+            flags[index] = ((source[offset + (index >>> 3)] >> (index & 7)) & 1) != 0;
+        }
+    }
+}

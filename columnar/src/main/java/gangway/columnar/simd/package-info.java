@@ -1,0 +1,11 @@
+/**
+ * The loops that the JIT compiler does not vectorize by itself, written with the Vector API: selection, compaction, and
+ * conversion between lane widths. No other package uses that incubating API.
+ *
+ * <p>Each vector loop is followed by a scalar loop with the same result. It handles the last rows, and all rows on a
+ * processor without 256-bit vectors.
+ */
+@NullMarked
+package gangway.columnar.simd;
+
+import org.jspecify.annotations.NullMarked;

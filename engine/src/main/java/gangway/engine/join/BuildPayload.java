@@ -1,0 +1,87 @@
+package gangway.engine.join;
+
+import com.google.common.primitives.Ints;
+import gangway.columnar.Batch;
+import gangway.columnar.LongVector;
+import gangway.columnar.Vector;
+import gangway.engine.key.CodeRange;
+import gangway.engine.key.PackedRows;
+import java.util.Arrays;
+import java.util.List;
+
+/** The build columns that a join emits or tests, packed by row and stored in key order. Immutable. */
+final class BuildPayload {
+    private final int[] buildColumns;
+    private final PayloadColumn[] columns;
+    private final PackedRows rows;
+
+    /** Stores each row of {@code batches}, counted across them, at its element of {@code positions}. */
+    BuildPayload(JoinLayout layout, List<Batch> batches, int[] positions, Runnable checkpoint) {
+        buildColumns = layout.payloadColumns;
+        columns = new PayloadColumn[buildColumns.length];
+        CodeRange[] ranges = new CodeRange[columns.length];
+        long[][] buffers = new long[columns.length][];
+        for (int index = 0; index < columns.length; index++) {
+            int buildColumn = buildColumns[index];
+            columns[index] =
+                    new PayloadColumn(layout.buildTypes.get(buildColumn), batches, buildColumn, positions.length);
+            ranges[index] = new CodeRange();
+            buffers[index] = new long[Math.min(positions.length, Batch.MAX_ROW_COUNT)];
+            int firstRow = 0;
+            for (Batch batch : batches) {
+                ranges[index].includeCodes(encodeColumn(index, batch, firstRow, buffers[index]), batch.rowCount());
+                firstRow += batch.rowCount();
+            }
+            checkpoint.run();
+        }
+        rows = new PackedRows(ranges, positions.length);
+        LongVector[] codes = new LongVector[columns.length];
+        int firstRow = 0;
+        for (Batch batch : batches) {
+            for (int index = 0; index < columns.length; index++) {
+                codes[index] = encodeColumn(index, batch, firstRow, buffers[index]);
+            }
+            rows.storeRows(codes, batch.rowCount(), positions, firstRow);
+            firstRow += batch.rowCount();
+            checkpoint.run();
+        }
+    }
+
+    long getRetainedBytes() {
+        long retainedBytes = rows.getRetainedBytes();
+        for (PayloadColumn column : columns) {
+            retainedBytes += column.getRetainedBytes();
+        }
+        return retainedBytes;
+    }
+
+    Reader createReader() {
+        return new Reader();
+    }
+
+    /** Reads build rows by position. Confined to one driver. */
+    final class Reader {
+        private final PackedRows.Reader packedRows = rows.createReader();
+        private final PayloadColumn.Decoder[] decoders = new PayloadColumn.Decoder[columns.length];
+        private int loadedCount;
+
+        private Reader() {
+            Arrays.setAll(decoders, index -> columns[index].createDecoder());
+        }
+
+        void loadRows(int[] positions, int count) {
+            packedRows.loadRows(positions, count);
+            loadedCount = count;
+        }
+
+        /** Returns a column of the loaded rows, valid until the next load. */
+        Vector getColumn(int buildColumn) {
+            int index = Ints.indexOf(buildColumns, buildColumn);
+            return decoders[index].decodeValues(packedRows.getCodes(index), loadedCount);
+        }
+    }
+
+    private LongVector encodeColumn(int index, Batch batch, int firstRow, long[] buffer) {
+        return columns[index].encodeValues(batch.getColumn(buildColumns[index]), firstRow, batch.rowCount(), buffer);
+    }
+}

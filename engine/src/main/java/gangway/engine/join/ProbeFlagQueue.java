@@ -1,0 +1,58 @@
+package gangway.engine.join;
+
+import static java.util.Objects.requireNonNull;
+
+import gangway.columnar.Batch;
+import gangway.columnar.BatchDecoder;
+import gangway.columnar.LongVector;
+import gangway.engine.memory.SpillFile;
+import gangway.engine.memory.TaskResources;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/** Carries the flags of each probe batch from one chunk of build rows to the next, on disk. Confined to one driver. */
+final class ProbeFlagQueue implements AutoCloseable {
+    /** The flags are stored as the NULL flags of constant columns, which take one bit per row. */
+    private static final long[] ZEROS = new long[Batch.MAX_ROW_COUNT];
+
+    private final JoinLayout layout;
+    private final TaskResources resources;
+    private final Queue<SpillFile.Block> blocks = new ArrayDeque<>();
+    private final BatchDecoder decoder = new BatchDecoder();
+    private @Nullable SpillFile file;
+
+    ProbeFlagQueue(JoinLayout layout, TaskResources resources) {
+        this.layout = layout;
+        this.resources = resources;
+    }
+
+    void addFlags(ProbeOperator.ProbeFlags flags, int rowCount) {
+        if (!layout.tracksProbeRows()) {
+            return;
+        }
+        if (file == null) {
+            file = resources.createSpillFile();
+        }
+        blocks.add(file.appendBatch(new Batch(
+                rowCount, new LongVector(ZEROS, flags.isMatched()), new LongVector(ZEROS, flags.isUnknown()))));
+    }
+
+    /** Returns the oldest flags, valid until the next call. */
+    ProbeOperator.ProbeFlags removeFlags() {
+        if (!layout.tracksProbeRows()) {
+            return new ProbeOperator.ProbeFlags(layout, 0);
+        }
+        Batch batch = blocks.remove().readBatch(decoder);
+        return new ProbeOperator.ProbeFlags(
+                requireNonNull(batch.getColumn(0).nulls()),
+                requireNonNull(batch.getColumn(1).nulls()));
+    }
+
+    @Override
+    public void close() {
+        if (file != null) {
+            file.close();
+        }
+    }
+}
