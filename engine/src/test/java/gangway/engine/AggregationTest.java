@@ -15,12 +15,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AggregationTest {
     private static final AggregateCall COUNT_ROWS =
@@ -86,6 +88,22 @@ class AggregationTest {
 
         TestRows.assertSameRowsInAnyOrder(
                 host.runPlan(createTwoSteps(input, List.of(0, 1), List.of(COUNT_ROWS))), expected);
+        host.assertSpilledOnlyWithoutMemory();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 64, Long.MAX_VALUE / 60_000})
+    void restoresIntegerKeysAfterPartitioning(long stride) {
+        int groupCount = 100_000;
+        TestHost host = new TestHost(TestHost.Mode.THREE_DRIVERS_SPILLING);
+        LongFunction<Long> keyAtIndex = index -> index == 0 ? null : Long.valueOf((index - groupCount / 2) * stride);
+        PlanNode input = host.addTable(
+                List.of(DataType.BIGINT),
+                TestRows.createRows(2 * groupCount, index -> TestRows.createRow(keyAtIndex.apply(index % groupCount))));
+
+        TestRows.assertSameRowsInAnyOrder(
+                host.runPlan(createSingleStep(input, List.of(0), List.of(COUNT_ROWS))),
+                TestRows.createRows(groupCount, index -> TestRows.createRow(keyAtIndex.apply(index), 2L)));
         host.assertSpilledOnlyWithoutMemory();
     }
 

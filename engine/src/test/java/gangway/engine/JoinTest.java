@@ -96,6 +96,19 @@ class JoinTest {
                 TestRows.createRows(1500, index -> List.of(index, index / 2, index, index / 2)));
     }
 
+    @Test
+    void findsRareMatchesInALargeTableOfSparseKeys() {
+        TestHost host = new TestHost(TestHost.Mode.THREE_DRIVERS);
+        PlanNode build = host.addTable(
+                List.of(DataType.BIGINT), TestRows.createRows(70_000, index -> List.of(KeyHash.hashLong(10 * index))));
+        PlanNode probe = host.addTable(
+                List.of(DataType.BIGINT), TestRows.createRows(50_000, index -> List.of(KeyHash.hashLong(index))));
+
+        TestRows.assertSameRowsInAnyOrder(
+                host.runPlan(createJoin(JoinType.SEMI, probe, build, FIRST_COLUMNS, false)),
+                TestRows.createRows(5000, index -> List.of(KeyHash.hashLong(10 * index))));
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 3, 500})
     void readsOnlyTheProbeRowsInTheDomainOfTheBuildKeys(int buildRowCount) {

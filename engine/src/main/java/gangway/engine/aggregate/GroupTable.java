@@ -49,6 +49,10 @@ final class GroupTable {
         return layout.keyTypes.isEmpty() ? 1 : keys.getKeyCount();
     }
 
+    void expectGroups(int groupCount) {
+        keys.expectKeys(groupCount);
+    }
+
     /** Adds rows of the plan node's input. */
     void addInput(Batch batch) {
         if (layout.hasStateInput) {

@@ -22,7 +22,7 @@ abstract class LocalAggregation implements Operator {
     private final Driver driver;
     private @Nullable GroupTable table;
     private long tableRowCount;
-    /** The rows whose group was created by an earlier batch. */
+    /** Twice the rows that hit the older half of the groups. Hits on recent groups would survive a flush. */
     private long revisitCount;
 
     private boolean isBypassed;
@@ -52,14 +52,14 @@ abstract class LocalAggregation implements Operator {
         tableRowCount += batch.rowCount();
         long groupCount = table.getGroupCount();
         revisitCount += groupCount == previousGroupCount
-                ? batch.rowCount()
-                : table.countRowsBelow(previousGroupCount, batch.rowCount());
+                ? 0
+                : 2L * table.countRowsBelow(previousGroupCount / 2, batch.rowCount());
         // By the birthday bound, n draws from d keys repeat about n * n / (2 * d) times.
         boolean isRarelyRevisited = groupCount >= MIN_SAMPLED_GROUP_COUNT
                 && revisitCount < groupCount / 3
                 && (groupCount + revisitCount) * groupCount > 2 * revisitCount * MAX_CACHED_GROUP_COUNT;
         if (!table.tryReserveMemory() || (isRarelyRevisited && isMergeExpected())) {
-            isBypassed = tableRowCount - groupCount < tableRowCount / 4;
+            isBypassed = tableRowCount - groupCount < tableRowCount / 3;
             flushGroups();
         }
     }

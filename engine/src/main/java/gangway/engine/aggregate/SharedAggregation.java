@@ -5,6 +5,7 @@ import gangway.columnar.DataType;
 import gangway.engine.context.BatchReader;
 import gangway.engine.key.KeyFinder;
 import gangway.engine.memory.TaskResources;
+import gangway.engine.partition.KeyQuotient;
 import gangway.engine.partition.Partition;
 import gangway.engine.partition.PartitionedRows;
 import gangway.engine.pipeline.Driver;
@@ -40,6 +41,8 @@ public final class SharedAggregation {
     private final AtomicInteger collectorCount = new AtomicInteger();
     private final Queue<GroupTable> finishedTables = new ConcurrentLinkedQueue<>();
     private volatile @Nullable PartitionedRows partitions;
+    /** The group count of the last partition, which predicts that of the next. */
+    private volatile int partitionGroupCount;
 
     public SharedAggregation(AggregationLayout layout, TaskResources resources) {
         this.layout = layout;
@@ -98,14 +101,19 @@ public final class SharedAggregation {
         return merged;
     }
 
-    private void aggregatePartitions(PartitionedRows rows, Pipeline output, Driver driver) {
+    private void aggregatePartitions(PartitionedRows rows, Operator output, Driver driver) {
         rows.consumePartitions(partitionIndex -> {
             Partition partition = rows.getPartition(partitionIndex);
             if ((partition.getRowCount() > 0 || partitionedKeyColumns.length == 0) && output.needsInput()) {
-                PartitionedRows overflow =
-                        aggregatePartition(partition.openReader(driver), rows.getLevel(), output, driver);
+                BatchReader reader = partition.openReader(driver);
+                Operator results = output;
+                if (layout.isMergeable && rows.hasKeyQuotients()) {
+                    reader = KeyQuotient.divideKeys(reader);
+                    results = KeyQuotient.restoreKeys(partitionIndex, output);
+                }
+                PartitionedRows overflow = aggregatePartition(reader, rows.getLevel(), results, driver);
                 if (overflow != null) {
-                    aggregatePartitions(overflow, output, driver);
+                    aggregatePartitions(overflow, results, driver);
                 }
             }
         });
@@ -113,8 +121,9 @@ public final class SharedAggregation {
 
     /** Emits the groups that fit in memory, which is at least one batch, and returns the rows of the others. */
     private @Nullable PartitionedRows aggregatePartition(
-            BatchReader reader, int level, Pipeline output, Driver driver) {
+            BatchReader reader, int level, Operator output, Driver driver) {
         GroupTable table = new GroupTable(layout, driver);
+        table.expectGroups(partitionGroupCount);
         PartitionedRows overflow = null;
         for (Batch batch = reader.readBatch(); batch != null; batch = reader.readBatch()) {
             addPartitionedRows(table, batch);
@@ -123,6 +132,7 @@ public final class SharedAggregation {
                 divertNewGroups(reader, table, overflow, driver);
             }
         }
+        partitionGroupCount = overflow == null ? table.getGroupCount() : 0;
         Pipeline.transferBatches(table.readResults(), output);
         table.release();
         return overflow;

@@ -1,6 +1,7 @@
 package gangway.engine.join;
 
 import gangway.columnar.Batch;
+import gangway.columnar.Buffers;
 import gangway.columnar.LongVector;
 import gangway.columnar.Vector;
 import gangway.engine.key.CodeRange;
@@ -13,7 +14,7 @@ import java.util.List;
  *
  * <p>Each word covers 32 values: the lower half is their bitmap, and the upper half counts the keys of earlier words.
  */
-final class BitmapKeyIndex implements KeyFinder {
+final class BitmapKeyIndex {
     /** At this density the bitmap takes 64 bytes per key, about twice as much as a hash table. */
     private static final long MAX_SPAN_PER_KEY = 256;
 
@@ -52,19 +53,44 @@ final class BitmapKeyIndex implements KeyFinder {
         return (long) Long.BYTES * words.length;
     }
 
-    /** Ignores the NULL flags of {@code keys}. */
-    @Override
-    public void findKeys(Vector[] keys, int rowCount, int[] ids) {
-        findRanks(words, minimum, absentOffset, ((LongVector) keys[0]).values(), rowCount, ids);
+    /** Returns a finder that ignores NULL flags. */
+    KeyFinder createFinder() {
+        return new Finder();
     }
 
-    private static void findRanks(long[] words, long minimum, long absentOffset, long[] keys, int rowCount, int[] ids) {
+    /** Only the middle of its three loops is scalar, and being short, it keeps many cache misses in flight. */
+    private final class Finder implements KeyFinder {
+        private long[] loadedWords = {};
+
+        @Override
+        public void findKeys(Vector[] keys, int rowCount, int[] ids) {
+            loadedWords = Buffers.ensureCapacity(loadedWords, rowCount);
+            computeOffsets(((LongVector) keys[0]).values(), rowCount, minimum, absentOffset, ids);
+            loadWords(words, ids, rowCount, loadedWords);
+            replaceOffsetsByRanks(loadedWords, rowCount, ids);
+        }
+    }
+
+    private static void computeOffsets(long[] keys, int rowCount, long minimum, long absentOffset, int[] offsets) {
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            // Adding MIN_VALUE to both operands makes the minimum unsigned, and the cast drops it again.
-            int offset = (int) Math.min(keys[rowIndex] - minimum + Long.MIN_VALUE, absentOffset + Long.MIN_VALUE);
-            long word = words[offset >>> 5];
-            int bitsUpToKey = (int) word << ~offset;
-            ids[rowIndex] = (((int) (word >>> Integer.SIZE) + Integer.bitCount(bitsUpToKey)) & (bitsUpToKey >> 31)) - 1;
+            long offset = keys[rowIndex] - minimum;
+            long outsideMask = (offset | (absentOffset - offset)) >> 63;
+            offsets[rowIndex] = (int) (offset ^ ((offset ^ absentOffset) & outsideMask));
+        }
+    }
+
+    private static void loadWords(long[] words, int[] offsets, int rowCount, long[] loadedWords) {
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            loadedWords[rowIndex] = words[offsets[rowIndex] >>> 5];
+        }
+    }
+
+    private static void replaceOffsetsByRanks(long[] loadedWords, int rowCount, int[] offsets) {
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            long word = loadedWords[rowIndex];
+            int bitsUpToKey = (int) word << ~offsets[rowIndex];
+            offsets[rowIndex] =
+                    (((int) (word >>> Integer.SIZE) + Integer.bitCount(bitsUpToKey)) & (bitsUpToKey >> 31)) - 1;
         }
     }
 

@@ -54,10 +54,10 @@ final class JoinTable {
         int keyCount;
         long keyBytes;
         if (bitmap != null) {
-            idByRow = computeIds(bitmap, keyColumns, batches, checkpoint);
+            idByRow = computeIds(bitmap.createFinder(), keyColumns, batches, checkpoint);
             keyCount = bitmap.getKeyCount();
             keyBytes = bitmap.getRetainedBytes();
-            finders = () -> bitmap;
+            finders = bitmap::createFinder;
         } else {
             KeyTable table = new KeyTable(Columns.selectTypes(layout.buildTypes, keyColumns));
             idByRow = computeIds(table::insertKeys, keyColumns, batches, checkpoint);

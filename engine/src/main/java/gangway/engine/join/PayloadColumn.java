@@ -1,5 +1,7 @@
 package gangway.engine.join;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
 import gangway.columnar.Batch;
 import gangway.columnar.Buffers;
@@ -23,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PayloadColumn {
     private final DataType type;
-    /** Null if every batch holds the column as a {@link LongVector} or {@link DoubleVector}. */
+    /** Null if the batches hold numbers, or codes of one dictionary. */
     private final @Nullable Vector indexedValues;
 
     private final @Nullable Dictionary dictionary;
@@ -31,12 +33,13 @@ final class PayloadColumn {
 
     PayloadColumn(DataType type, List<Batch> batches, int columnIndex, int rowCount) {
         this.type = type;
-        if (Iterables.all(
-                batches,
-                batch -> batch.getColumn(columnIndex) instanceof LongVector
-                        || batch.getColumn(columnIndex) instanceof DoubleVector)) {
+        Dictionary firstDictionary =
+                !batches.isEmpty() && batches.getFirst().getColumn(columnIndex) instanceof DictionaryVector first
+                        ? first.dictionary()
+                        : null;
+        if (Iterables.all(batches, batch -> hasOwnCodes(batch.getColumn(columnIndex), firstDictionary))) {
             indexedValues = null;
-            dictionary = null;
+            dictionary = firstDictionary;
             retainedBytes = 0;
             return;
         }
@@ -57,14 +60,13 @@ final class PayloadColumn {
     /** Returns the codes of {@code values}, which are the column's rows from {@code firstRow}. May use {@code buffer}. */
     LongVector encodeValues(Vector values, int firstRow, int count, long[] buffer) {
         if (indexedValues instanceof DictionaryVector encoded) {
-            int[] codes = encoded.codes();
-            for (int index = 0; index < count; index++) {
-                buffer[index] = codes[firstRow + index];
-            }
+            widenCodes(encoded.codes(), firstRow, count, buffer);
         } else if (indexedValues != null) {
             for (int index = 0; index < count; index++) {
                 buffer[index] = (long) firstRow + index;
             }
+        } else if (values instanceof DictionaryVector encoded) {
+            widenCodes(encoded.codes(), 0, count, buffer);
         } else if (values instanceof DoubleVector doubles) {
             for (int index = 0; index < count; index++) {
                 buffer[index] = Double.doubleToRawLongBits(doubles.values()[index]);
@@ -96,7 +98,7 @@ final class PayloadColumn {
                 }
                 return new DoubleVector(doubles, encoded.nulls());
             }
-            if (indexedValues == null) {
+            if (indexedValues == null && dictionary == null) {
                 return encoded;
             }
             indexes = Buffers.ensureCapacity(indexes, count);
@@ -106,8 +108,23 @@ final class PayloadColumn {
                 FlagLoops.replaceFlagged(indexes, nulls, count, 0, indexes);
             }
             return dictionary == null
-                    ? new Gatherer(type).gather(indexedValues, indexes, count).withNulls(nulls)
+                    ? new Gatherer(type)
+                            .gather(requireNonNull(indexedValues), indexes, count)
+                            .withNulls(nulls)
                     : new DictionaryVector(indexes, dictionary, nulls);
+        }
+    }
+
+    private static boolean hasOwnCodes(Vector values, @Nullable Dictionary commonDictionary) {
+        return values instanceof LongVector
+                || values instanceof DoubleVector
+                || (values instanceof DictionaryVector encoded
+                        && encoded.dictionary().equals(commonDictionary));
+    }
+
+    private static void widenCodes(int[] codes, int offset, int count, long[] target) {
+        for (int index = 0; index < count; index++) {
+            target[index] = codes[offset + index];
         }
     }
 

@@ -28,10 +28,10 @@ final class HashKeyIndex extends PackedKeyIndex {
     private final boolean isHashUnique;
     private long[] slots;
 
-    HashKeyIndex(int bitCount, long[][] keyWords, int keyCount) {
+    HashKeyIndex(int bitCount, long[][] keyWords, int keyCount, int expectedKeyCount) {
         super(keyWords, keyCount);
         isHashUnique = bitCount <= Integer.SIZE;
-        slots = new long[computeSlotCount(keyCount)];
+        slots = new long[computeSlotCount(Math.max(keyCount, expectedKeyCount))];
         int[] hashes = new int[keyCount];
         hashKeys(keyWords, keyCount, hashes);
         for (int id = 0; id < keyCount; id++) {

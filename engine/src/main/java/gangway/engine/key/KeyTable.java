@@ -32,6 +32,7 @@ public final class KeyTable {
     private @Nullable KeyLayout layout;
     private PackedKeyIndex index = new ArrayKeyIndex(0, new long[1][0], 0);
     private long nextDensityCheckKeyCount;
+    private int expectedKeyCount;
 
     public KeyTable(List<DataType> types) {
         encoders = new KeyEncoder[types.size()];
@@ -45,6 +46,11 @@ public final class KeyTable {
                 case DOUBLE, NUMERIC, OBJECT -> new VectorBuilder(type);
             };
         }
+    }
+
+    /** Sizes the index for about {@code keyCount} keys from the first insertion, instead of growing it. */
+    public void expectKeys(int keyCount) {
+        expectedKeyCount = keyCount;
     }
 
     public int getKeyCount() {
@@ -155,7 +161,8 @@ public final class KeyTable {
         int bitCount = candidate.getBitCount();
         return bitCount <= MIN_ARRAY_BIT_COUNT
                 || (bitCount <= MAX_ARRAY_BIT_COUNT
-                        && (1 << bitCount) / MAX_ARRAY_SLOTS_PER_KEY <= getKeyCount() + rowCount);
+                        && (1 << bitCount) / MAX_ARRAY_SLOTS_PER_KEY
+                                <= Math.max(expectedKeyCount, getKeyCount() + rowCount));
     }
 
     /** Returns the range of each column over the stored keys and {@code codes}. */
@@ -192,8 +199,8 @@ public final class KeyTable {
         layout = newLayout;
         index = isDense(newLayout, rowCount)
                 ? new ArrayKeyIndex(newLayout.getBitCount(), keyWords, keyCount)
-                : new HashKeyIndex(newLayout.getBitCount(), keyWords, keyCount);
-        nextDensityCheckKeyCount = 2L * (keyCount + rowCount);
+                : new HashKeyIndex(newLayout.getBitCount(), keyWords, keyCount, expectedKeyCount);
+        nextDensityCheckKeyCount = 2L * Math.max(expectedKeyCount, keyCount + rowCount);
     }
 
     private LongVector unpackCodes(int columnIndex, int startId, int count) {

@@ -4,6 +4,8 @@ import gangway.columnar.Batch;
 import gangway.columnar.Buffers;
 import gangway.columnar.DataType;
 import gangway.columnar.KeyHash;
+import gangway.columnar.LongVector;
+import gangway.columnar.TypeKind;
 import gangway.engine.memory.MemoryReservation;
 import gangway.engine.memory.SpillFile;
 import gangway.engine.memory.TaskResources;
@@ -28,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread-safe. Every writer finishes before {@link #finishWriting}, which precedes every read.
  */
 public final class PartitionedRows {
-    private static final int PARTITION_COUNT = 32;
+    private static final int PARTITION_COUNT = 1 << KeyQuotient.PARTITION_BIT_COUNT;
     /** The memory that processing a partition needs, as a multiple of its size. */
     private static final int WORKING_SET_FACTOR = 4;
 
@@ -88,6 +90,13 @@ public final class PartitionedRows {
         if (isSpilling && level == 0) {
             freeConsumerCount.set(countAffordableConsumers());
         }
+    }
+
+    /** Returns whether {@link KeyQuotient} chose the partitions. */
+    public boolean hasKeyQuotients() {
+        return level == 0
+                && keyColumns.length == 1
+                && types.get(keyColumns[0]).getRepresentation() == TypeKind.Representation.LONG;
     }
 
     public int getLevel() {
@@ -200,8 +209,13 @@ public final class PartitionedRows {
         }
 
         private int[] groupRows(Batch batch) {
-            long[] hashes = hasher.hashKeys(batch);
             partitionIndexes = Buffers.ensureCapacity(partitionIndexes, batch.rowCount());
+            if (hasKeyQuotients()) {
+                KeyQuotient.computePartitions(
+                        (LongVector) batch.getColumn(keyColumns[0]), batch.rowCount(), partitionIndexes);
+                return router.groupRows(partitionIndexes, batch.rowCount());
+            }
+            long[] hashes = hasher.hashKeys(batch);
             for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
                 // Hashing again makes the result independent of the exchange's partitioning and of other levels.
                 partitionIndexes[rowIndex] =
