@@ -1,6 +1,8 @@
 package gangway.cli;
 
 import gangway.benchmark.tpc.TpcCommand;
+import gangway.cli.backup.BackupCommand;
+import gangway.cli.backup.RestoreCommand;
 import gangway.cli.cluster.ClusterCommand;
 import gangway.cli.demo.DemoCommand;
 import gangway.cli.load.LoadCommand;
@@ -23,6 +25,8 @@ import picocli.CommandLine.ScopeType;
             ClusterCommand.class,
             TpcCommand.class,
             LoadCommand.class,
+            BackupCommand.class,
+            RestoreCommand.class,
             CredentialsCommand.class,
             RecoverCommand.class
         })

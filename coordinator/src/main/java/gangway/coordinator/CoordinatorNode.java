@@ -5,6 +5,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.io.Closer;
 import gangway.coordinator.activity.SessionDirectory;
 import gangway.coordinator.execution.QueryService;
+import gangway.coordinator.execution.SegmentFetcher;
 import gangway.coordinator.http.HttpApiServer;
 import gangway.coordinator.local.VirtualTables;
 import gangway.coordinator.pgcatalog.PostgresCatalog;
@@ -55,8 +56,9 @@ public final class CoordinatorNode implements AutoCloseable {
         Authenticator authenticator = new Authenticator(queries.getControlPlane(), credentials);
         VirtualTables virtualTables = new VirtualTables(ImmutableList.copyOf(
                 Iterables.concat(PostgresCatalog.createTables(directory), SystemTables.createTables(queries))));
-        SessionManager sessions =
-                new SessionManager(new CoordinatorServices(queries, planner, virtualTables, authenticator), directory);
+        SessionManager sessions = new SessionManager(
+                new CoordinatorServices(queries, planner, virtualTables, authenticator, new SegmentFetcher(endpoint)),
+                directory);
 
         endpoint.start();
         queries.start(sessions::analyzeDetached);

@@ -126,7 +126,8 @@ public final class SegmentStore implements AutoCloseable {
         return directory.resolve(id.tableId() + "_" + id.shard() + "_" + id.writeId() + ".segment");
     }
 
-    private static void syncDirectory(Path directory) throws IOException {
+    /** Makes the creation and renaming of files in {@code directory} durable. */
+    public static void syncDirectory(Path directory) throws IOException {
         try (FileChannel channel = FileChannel.open(directory)) {
             channel.force(true);
         }

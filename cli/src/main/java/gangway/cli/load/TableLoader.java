@@ -1,14 +1,11 @@
 package gangway.cli.load;
 
+import gangway.cli.client.CopyStream;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlState;
 import gangway.columnar.TypeKind;
-import gangway.expression.SessionValues;
-import gangway.expression.text.OutputBuffer;
 import gangway.expression.text.SqlQuoting;
 import gangway.formats.CopyColumn;
-import gangway.formats.CopyOptions;
-import gangway.formats.CopyWriter;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -18,18 +15,14 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import org.postgresql.PGConnection;
-import org.postgresql.copy.CopyIn;
 
 /** Creates a missing table and copies files into it, all in one transaction. */
 final class TableLoader {
     private static final Pattern TABLE_NAME =
             Pattern.compile("(#\\.)?#".replace("#", "([\\pL_][\\pL\\d_$]*|\"([^\"]|\"\")+\")"));
-    private static final int CHUNK_BYTES = 256 << 10;
 
     private final Connection connection;
     private final String tableName;
@@ -110,33 +103,17 @@ final class TableLoader {
         String columnList = targets.stream()
                 .map(column -> SqlQuoting.quoteIdentifier(column.name()))
                 .collect(Collectors.joining(", "));
-        CopyWriter writer = new CopyWriter(
-                file.getBatchColumns(targets), CopyOptions.parse(Map.of(), false), SessionValues.DEFAULT);
-        OutputBuffer output = new OutputBuffer();
         try {
-            CopyIn copy = connection
-                    .unwrap(PGConnection.class)
-                    .getCopyAPI()
-                    .copyIn("COPY %s (%s) FROM STDIN".formatted(tableName, columnList));
+            CopyStream copy =
+                    new CopyStream(connection, tableName + " (" + columnList + ")", file.getBatchColumns(targets));
             file.readBatches(targets, batch -> {
-                for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
-                    writer.writeRow(batch, rowIndex, output);
-                    if (output.getLength() >= CHUNK_BYTES) {
-                        sendChunk(copy, output, file);
-                    }
+                try {
+                    copy.sendBatch(batch);
+                } catch (SQLException exception) {
+                    throw createCopyError(file, exception);
                 }
             });
-            sendChunk(copy, output, file);
-            return copy.endCopy();
-        } catch (SQLException exception) {
-            throw createCopyError(file, exception);
-        }
-    }
-
-    private static void sendChunk(CopyIn copy, OutputBuffer output, SourceFile file) throws LoadException {
-        try {
-            copy.writeToCopy(output.getBytes(), 0, output.getLength());
-            output.truncate(0);
+            return copy.finishCopy();
         } catch (SQLException exception) {
             throw createCopyError(file, exception);
         }

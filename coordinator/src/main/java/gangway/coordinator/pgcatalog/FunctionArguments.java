@@ -27,7 +27,7 @@ public record FunctionArguments(List<@Nullable Object> values) {
         return (int) getLong(index);
     }
 
-    long getLong(int index) {
+    public long getLong(int index) {
         return (Long) requireNonNull(values.get(index));
     }
 

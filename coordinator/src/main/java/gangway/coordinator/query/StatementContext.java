@@ -2,6 +2,7 @@ package gangway.coordinator.query;
 
 import gangway.coordinator.activity.SessionDirectory;
 import gangway.coordinator.activity.SessionRequest;
+import gangway.coordinator.backup.BackupFunctions;
 import gangway.coordinator.pgcatalog.CatalogFunctions;
 import gangway.coordinator.pgcatalog.FunctionArguments;
 import gangway.coordinator.state.CatalogView;
@@ -63,6 +64,9 @@ final class StatementContext implements EvaluationContext {
             }
             case "pg_cancel_backend" -> signalSession(arguments.getInt(0), false);
             case "pg_terminate_backend" -> signalSession(arguments.getInt(0), true);
+            case "gangway_export_manifest" -> new BackupFunctions(session).exportManifest();
+            case "gangway_read_segment" -> new BackupFunctions(session).readSegment(arguments);
+            case "gangway_import_manifest" -> new BackupFunctions(session).importManifest(arguments);
             default -> {
                 if (catalogFunctions == null) {
                     catalogFunctions = new CatalogFunctions(view);

@@ -2,13 +2,18 @@ package gangway.coordinator.state;
 
 import gangway.coordinator.execution.ControlPlane;
 import gangway.coordinator.execution.QueryService;
+import gangway.coordinator.execution.SegmentFetcher;
 import gangway.coordinator.local.VirtualTables;
 import gangway.coordinator.security.Authenticator;
 import gangway.planner.Planner;
 
 /** The thread-safe services that all sessions of a coordinator share. */
 public record CoordinatorServices(
-        QueryService queries, Planner planner, VirtualTables virtualTables, Authenticator authenticator) {
+        QueryService queries,
+        Planner planner,
+        VirtualTables virtualTables,
+        Authenticator authenticator,
+        SegmentFetcher segmentFetcher) {
     public ControlPlane getControlPlane() {
         return queries.getControlPlane();
     }

@@ -69,7 +69,12 @@ final class SessionFunctions {
 
     /** Functions with side effects that {@link gangway.expression.EvaluationContext#callServerFunction} evaluates. */
     private static final ImmutableList<String> COMMAND_FUNCTIONS = ImmutableList.of(
-            "set_config(text,text,bool) text", "pg_cancel_backend(int4) bool", "pg_terminate_backend(int4,int8?) bool");
+            "gangway_export_manifest() text",
+            "gangway_import_manifest(text) void",
+            "gangway_read_segment(int8,int4,int8,int8,int4) text",
+            "set_config(text,text,bool) text",
+            "pg_cancel_backend(int4) bool",
+            "pg_terminate_backend(int4,int8?) bool");
 
     private static final ImmutableList<String> SIZE_UNITS = ImmutableList.of("bytes", "kB", "MB", "GB", "TB", "PB");
 

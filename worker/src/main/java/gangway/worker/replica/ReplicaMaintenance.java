@@ -132,7 +132,7 @@ public final class ReplicaMaintenance implements AutoCloseable {
         }
     }
 
-    private static SegmentId toSegmentId(FileId file) {
+    static SegmentId toSegmentId(FileId file) {
         return new SegmentId(file.tableId(), file.shard(), file.writeId());
     }
 

@@ -3,7 +3,10 @@ package gangway.worker.replica;
 import com.google.common.collect.Lists;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.control.catalog.FileId;
 import gangway.rpc.RpcEndpoint;
+import gangway.rpc.query.ReadChunk;
+import gangway.rpc.query.ReadChunk.Chunk;
 import gangway.rpc.query.SilenceDetector;
 import gangway.rpc.query.WorkerStatus;
 import gangway.storage.PendingSegment;
@@ -36,7 +39,6 @@ public final class SegmentTransfer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentTransfer.class);
     private static final int CHUNK_BYTES = 1 << 20;
     private static final int THREADS_PER_POOL = 8;
-    private static final Duration CHUNK_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration REPLICATION_TIMEOUT = Duration.ofHours(1);
     private static final long PROBE_INTERVAL_MILLIS = 500;
 
@@ -45,11 +47,6 @@ public final class SegmentTransfer implements AutoCloseable {
 
     /** The segments of a {@link CopySegments} that are now durable on the replica. */
     record DurableSegments(List<SegmentId> ids) {}
-
-    record ReadChunk(SegmentId id, long offset) {}
-
-    /** Fewer than {@link #CHUNK_BYTES} only at the end of the file. */
-    record Chunk(byte[] bytes) {}
 
     /** Tells a source that its copy of a segment failed verification on the receiver. */
     record CheckSegment(SegmentId id) {}
@@ -110,7 +107,8 @@ public final class SegmentTransfer implements AutoCloseable {
             long offset = 0;
             byte[] bytes;
             do {
-                bytes = endpoint.request(source, new ReadChunk(id, offset), Chunk.class, CHUNK_TIMEOUT)
+                bytes = new ReadChunk(new FileId(id.tableId(), id.shard(), id.writeId()), offset)
+                        .sendRequest(endpoint, source)
                         .join()
                         .bytes();
                 file.appendBytes(bytes);
@@ -176,7 +174,7 @@ public final class SegmentTransfer implements AutoCloseable {
 
     private Chunk readChunk(ReadChunk read) {
         try {
-            return new Chunk(store.readBytes(read.id(), read.offset(), CHUNK_BYTES));
+            return new Chunk(store.readBytes(ReplicaMaintenance.toSegmentId(read.file()), read.offset(), CHUNK_BYTES));
         } catch (UnreadableSegmentException exception) {
             throw new SqlException(SqlState.IO_ERROR, exception.toString(), exception);
         }

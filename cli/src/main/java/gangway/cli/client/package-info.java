@@ -1,0 +1,7 @@
+/**
+ * What the commands that connect to a coordinator have in common.
+ */
+@NullMarked
+package gangway.cli.client;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,126 @@
+package gangway.coordinator.backup;
+
+import com.google.common.collect.Maps;
+import gangway.control.catalog.AttributeChange;
+import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.ObjectAttributes;
+import gangway.control.catalog.Table;
+import gangway.control.catalog.Team;
+import gangway.control.catalog.TeamOptions;
+import gangway.control.catalog.TeamSettings;
+import gangway.control.catalog.User;
+import gangway.control.catalog.View;
+import gangway.coordinator.state.Transaction;
+import gangway.plan.catalog.QualifiedName;
+import gangway.plan.catalog.TableDefinition;
+import gangway.plan.catalog.ViewDefinition;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/**
+ * Recreates the definitions of a backup in a transaction, under new relation ids.
+ *
+ * <p>An existing relation or user of the same name is an error, except that the restoring user stays as it is. An
+ * existing team or schema takes the backup's settings.
+ */
+final class ManifestImporter {
+    private final Transaction transaction;
+    private final LongSupplier idAllocator;
+    private final String restoringUserName;
+
+    ManifestImporter(Transaction transaction, LongSupplier idAllocator, String restoringUserName) {
+        this.transaction = transaction;
+        this.idAllocator = idAllocator;
+        this.restoringUserName = restoringUserName;
+    }
+
+    void importManifest(BackupManifest manifest) {
+        manifest.teams().forEach(this::importTeam);
+        for (User user : manifest.users()) {
+            if (!user.name().equals(restoringUserName)) {
+                transaction.addChange(new CatalogChange.CreateUser(user));
+            }
+        }
+        manifest.schemas().forEach(this::importSchema);
+        manifest.tables().forEach(this::importTable);
+        Map<QualifiedName, View> remainingViews = new HashMap<>(
+                Maps.uniqueIndex(manifest.views(), view -> view.definition().name()));
+        manifest.views().forEach(view -> importView(view.definition().name(), remainingViews));
+    }
+
+    private void importTeam(Team team) {
+        TeamSettings settings = team.settings();
+        TeamOptions options = new TeamOptions(
+                settings.threadLimit(),
+                settings.weight(),
+                settings.maxRunTimeMillis(),
+                settings.maxQueuedCount(),
+                settings.queueOrder());
+        transaction.addChange(new CatalogChange.CreateTeam(team.name(), TeamOptions.NONE, true));
+        transaction.addChange(new CatalogChange.AlterTeam(team.name(), options));
+        transaction.addChange(new CatalogChange.SetTeamPaused(team.name(), team.isPaused()));
+    }
+
+    private void importSchema(String name, ObjectAttributes attributes) {
+        Consumer<AttributeChange> editor =
+                change -> transaction.addChange(new CatalogChange.AlterSchemaAttributes(name, change));
+        ObjectAttributes existing = transaction.getCatalog().schemas().get(name);
+        if (existing == null) {
+            transaction.addChange(new CatalogChange.CreateSchema(name, attributes.owner()));
+        } else {
+            editor.accept(new AttributeChange.SetOwner(attributes.owner()));
+            existing.privilegesByGrantee()
+                    .forEach((grantee, privileges) ->
+                            editor.accept(new AttributeChange.RevokePrivileges(grantee, privileges)));
+        }
+        importAttributes(attributes, editor);
+    }
+
+    private void importTable(Table table) {
+        TableDefinition saved = table.definition();
+        TableDefinition definition = new TableDefinition(
+                idAllocator.getAsLong(), saved.name(), saved.columns(), saved.distribution(), 0, saved.nextColumnId());
+        transaction.addChange(
+                new CatalogChange.CreateTable(definition, table.attributes().owner()));
+        importRelationAttributes(definition.id(), table.attributes());
+    }
+
+    /** Imports the view {@code name} after the views that it reads, unless it is imported already or is a table. */
+    private void importView(QualifiedName name, Map<QualifiedName, View> remainingViews) {
+        View view = remainingViews.remove(name);
+        if (view == null) {
+            return;
+        }
+        ViewDefinition saved = view.definition();
+        saved.dependencies().forEach(dependency -> importView(dependency, remainingViews));
+        ViewDefinition definition = new ViewDefinition(
+                idAllocator.getAsLong(),
+                name,
+                saved.columns(),
+                saved.querySql(),
+                saved.searchPath(),
+                saved.dependencies(),
+                saved.originalNames());
+        transaction.addChange(
+                new CatalogChange.CreateView(definition, view.attributes().owner()));
+        importRelationAttributes(definition.id(), view.attributes());
+    }
+
+    private void importRelationAttributes(long relationId, ObjectAttributes attributes) {
+        importAttributes(
+                attributes,
+                change -> transaction.addChange(new CatalogChange.AlterRelationAttributes(relationId, change)));
+    }
+
+    private static void importAttributes(ObjectAttributes attributes, Consumer<AttributeChange> editor) {
+        attributes
+                .privilegesByGrantee()
+                .forEach((grantee, privileges) ->
+                        editor.accept(new AttributeChange.GrantPrivileges(grantee, privileges)));
+        attributes
+                .comments()
+                .forEach((columnId, text) -> editor.accept(new AttributeChange.SetComment(columnId, text)));
+    }
+}
