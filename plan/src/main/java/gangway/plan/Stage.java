@@ -11,8 +11,18 @@ import gangway.plan.node.PlanNode;
  *
  * @param consumerStageId the stage whose {@code ExchangeSource} reads this one, or {@link #COORDINATOR}
  * @param workers at least one, in ascending order
+ * @param estimatedOutputBytes the size of all tasks' rows, before a broadcast copies them
+ * @param isSleeping whether the stage calls {@code pg_sleep}, so that its duration does not follow from its work
  */
-public record Stage(int id, int phase, PlanNode root, Partitioning output, int consumerStageId, int[] workers) {
+public record Stage(
+        int id,
+        int phase,
+        PlanNode root,
+        Partitioning output,
+        int consumerStageId,
+        int[] workers,
+        double estimatedOutputBytes,
+        boolean isSleeping) {
     /** The {@code consumerStageId} of the root stage. */
     public static final int COORDINATOR = -1;
 }

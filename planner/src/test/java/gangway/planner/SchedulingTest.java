@@ -104,6 +104,19 @@ class SchedulingTest {
                         <= plan.stages().get(stage.consumerStageId()).phase());
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {100, 1000})
+    void gathersOnBoundedSetOfWorkers(int workerCount) {
+        FakeCatalog catalog = FakeCatalog.createFreight(workerCount);
+
+        Set<Integer> receivers = Stream.generate(() -> catalog.planQuery(planner, "SELECT sum(amount) FROM charges"))
+                .limit(200)
+                .map(plan -> plan.getRootStage().workers()[0])
+                .collect(Collectors.toSet());
+
+        assertThat(receivers).hasSizeBetween(16, 32);
+    }
+
     @Test
     void boundsStreamsOfShuffleOnLargeCluster() {
         FakeCatalog catalog = new FakeCatalog(1000);

@@ -3,6 +3,8 @@ package gangway.cli.cluster;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import gangway.rpc.node.StartupException;
 import java.io.File;
@@ -53,7 +55,7 @@ public final class LocalCluster {
     public ClusterFile startCluster(ClusterSettings settings) throws IOException, InterruptedException {
         Files.createDirectories(directory);
         if (listStoredNodes().stream().allMatch(node -> node.findProcess().isEmpty())) {
-            WorkerClassCache.prepareCache(directory, settings);
+            ClassCaches.prepareCaches(directory, settings);
         }
         return startNodes(settings, createCacheOptions());
     }
@@ -101,8 +103,11 @@ public final class LocalCluster {
     }
 
     private ExtraJvmOptions createCacheOptions() throws IOException {
-        List<String> workerOptions = WorkerClassCache.listJvmOptions(directory);
-        return node -> node.role() == NodeRole.WORKER ? workerOptions : List.of();
+        ListMultimap<NodeRole, String> optionsByRole = ArrayListMultimap.create();
+        for (NodeRole role : NodeRole.values()) {
+            optionsByRole.putAll(role, ClassCaches.listJvmOptions(directory, role));
+        }
+        return node -> optionsByRole.get(node.role());
     }
 
     private FileChannel lockDirectory() throws IOException {

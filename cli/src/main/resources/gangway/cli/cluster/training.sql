@@ -1,4 +1,4 @@
--- Makes a worker load the classes of the common messages, operators and types. One statement per paragraph.
+-- Makes a node load the classes of the common messages, operators and types. One statement per paragraph.
 CREATE TABLE facts (id bigint, kind int, amount numeric(12, 2), ratio float8, day date, time timestamp, label text)
     WITH (shards = 8) DISTRIBUTED BY (id);
 
@@ -10,6 +10,10 @@ INSERT INTO facts
 SELECT n, n % 100, nullif(n % 977, 0), n / 7.0, date '2026-01-01' + n % 365,
        timestamp '2026-01-01' + n * interval '1 minute', 'label ' || n % 10
 FROM generate_series(1, 200000) AS n;
+
+INSERT INTO facts VALUES (0, 1, 2.5, 0.5, '2026-01-01', '2026-01-01 12:00', 'label');
+
+SELECT name FROM gangway.nodes WHERE state = 'live';
 
 SELECT * FROM facts WHERE id IN (1, 2, 3) ORDER BY time DESC, label LIMIT 2;
 

@@ -12,8 +12,16 @@ public final class Timeouts {
 
     public static final long HEARTBEAT_INTERVAL_MILLIS = 1_000;
 
+    public static final String WORKER_TIMEOUT_FACTOR_PROPERTY = "gangway.workerTimeoutFactor";
+
+    /**
+     * Multiplies every timeout that a healthy worker can exceed by waiting for a core. It is above 1 only where many
+     * workers share each core, and never extends a lease.
+     */
+    public static final long WORKER_TIMEOUT_FACTOR = Long.getLong(WORKER_TIMEOUT_FACTOR_PROPERTY, 1);
+
     /** The silence after which plans avoid a worker. */
-    public static final long WORKER_TIMEOUT_MILLIS = 4_500;
+    public static final long WORKER_TIMEOUT_MILLIS = 4_500 * WORKER_TIMEOUT_FACTOR;
 
     /** How long a queued ticket may lack a valid plan before it fails. */
     public static final long PLAN_TIMEOUT_MILLIS = 15_000;

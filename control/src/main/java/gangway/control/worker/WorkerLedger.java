@@ -122,7 +122,7 @@ final class WorkerLedger {
     void cancelGrantsOfSilentCoordinators(long nowMillis) {
         for (Entry entry : ImmutableList.copyOf(Iterables.concat(heldGrants.values(), waitingGrants.values()))) {
             long silenceMillis = nowMillis - entry.coordinatorHeardAtMillis;
-            if (silenceMillis > Timeouts.LEASE_DURATION_MILLIS) {
+            if (silenceMillis > Timeouts.LEASE_DURATION_MILLIS * Timeouts.WORKER_TIMEOUT_FACTOR) {
                 String message =
                         "a worker received no heartbeat from the query's coordinator for " + silenceMillis + " ms";
                 cancelGrant(entry.grant.grantIndex(), new SqlError(SqlState.SERIALIZATION_FAILURE, message));

@@ -8,6 +8,7 @@ import gangway.control.ticket.Grant;
 import gangway.plan.DistributedPlan;
 import gangway.plan.Stage;
 import gangway.rpc.query.InboundStream;
+import gangway.rpc.query.NodeTimer;
 import gangway.rpc.query.OutboundStream;
 import gangway.rpc.query.QueryFailure;
 import gangway.rpc.query.QueryMessage.CancelQuery;
@@ -19,6 +20,7 @@ import gangway.rpc.query.StreamMessage;
 import gangway.rpc.query.StreamMessage.StreamClose;
 import gangway.rpc.query.StreamMessage.StreamCredit;
 import gangway.rpc.query.StreamMessage.StreamData;
+import gangway.rpc.query.TaskReport;
 import gangway.transport.NodeAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -38,6 +40,9 @@ final class Attempt {
 
     private static final int CONFIRMATION_TIMEOUT_TICKS = 2;
 
+    /** Up to this cluster size, connections between all workers cost less than the extra hop of a relay. */
+    private static final int MAX_FULL_MESH_WORKER_COUNT = 32;
+
     /** Receives an attempt's events under its lock. */
     interface Listener {
         /** The result has become too large to withhold. */
@@ -55,11 +60,14 @@ final class Attempt {
     private final Catalog catalog;
     private final ResultSpool spool;
     private final Listener listener;
+    private final long startMillis = NodeTimer.readClockMillis();
+    private final StreamRelay relay = new StreamRelay(this::sendToWorker);
     private final SilenceDetector silenceDetector = new SilenceDetector();
     private final Map<Integer, InboundStream> resultStreams = new HashMap<>();
     private final Set<Integer> unconfirmedWorkers = new HashSet<>();
     private final Set<Integer> lostWorkers = new HashSet<>();
     private final List<QueryReport> reports = new ArrayList<>();
+    private final List<StragglerDetector.Sample> samples = new ArrayList<>();
     private @Nullable InputSender inputSender;
     private @Nullable QueryFailure failure;
     private int ticksSinceFailure;
@@ -102,7 +110,10 @@ final class Attempt {
     void start(QuerySpecification specification) {
         InputBuffer input = specification.findInput();
         StartMessages startMessages = new StartMessages(specification, plan, catalog);
-        List<StartQuery> messages = startMessages.createMessages(grant, services.workers());
+        if (plan.findWrite() == null && catalog.getLiveWorkers().length > MAX_FULL_MESH_WORKER_COUNT) {
+            relay.addTinyExchanges(grant.grantIndex(), plan.stages());
+        }
+        List<StartQuery> messages = startMessages.createMessages(grant, services.workers(), relay);
         synchronized (this) {
             messages.forEach(message -> unconfirmedWorkers.add(message.grant().workerIndex()));
             Stage root = plan.getRootStage();
@@ -142,6 +153,10 @@ final class Attempt {
     }
 
     synchronized void onStreamMessage(StreamMessage message) {
+        if (relay.isRelayed(message.streamId().exchangeId())) {
+            relay.forwardMessage(message);
+            return;
+        }
         switch (message) {
             case StreamData data -> spoolData(data);
             case StreamCredit credit -> requireNonNull(inputSender).getStream().addCredit(credit.byteCount());
@@ -154,8 +169,11 @@ final class Attempt {
             return;
         }
         reports.add(report);
+        addSample(report);
         if (report.failure() != null) {
             fail(report.failure());
+        } else if (relay.hasOpenStream(report.workerIndex())) {
+            failLostWorkers(List.of(report.workerIndex()), "a stream message from worker \"%s\" was lost");
         } else if (report.resultTail() != null) {
             spoolData(report.resultTail());
         }
@@ -200,6 +218,20 @@ final class Attempt {
         }
     }
 
+    private void addSample(QueryReport report) {
+        long rowCount = 0;
+        for (TaskReport task : report.tasks()) {
+            for (Stage stage : plan.stages()) {
+                if (stage.isSleeping() || stage.consumerStageId() == task.stageId()) {
+                    return;
+                }
+            }
+            rowCount += task.scannedRowCount() + task.outputRowCount();
+        }
+        samples.add(new StragglerDetector.Sample(
+                report.workerIndex(), NodeTimer.readClockMillis() - startMillis, rowCount));
+    }
+
     private void spoolData(StreamData data) {
         if (failure != null || isEnded) {
             return;
@@ -236,6 +268,7 @@ final class Attempt {
         }
         if (failure == null) {
             failure = CompletenessCheck.findViolation(plan, reports, resultStreams.values());
+            services.workers().getStragglerDetector().recordAttempt(samples, startMillis, NodeTimer.readClockMillis());
         }
         listener.onAttemptEnded(this, new Result(failure, List.copyOf(unconfirmedWorkers), reports));
     }

@@ -63,7 +63,7 @@ record CompactionPlanner(long tableId) implements Function<ExecutionTarget, Dist
             threadsByWorker[worker] = 1;
             tasks.add(new Task(0, worker, 1, List.of(new ScanAssignment(0, tableId, Ints.toArray(shards)))));
         });
-        Stage stage = new Stage(0, 0, root, new Partitioning.Result(), Stage.COORDINATOR, workers);
+        Stage stage = new Stage(0, 0, root, new Partitioning.Result(), Stage.COORDINATOR, workers, 0, false);
         return new DistributedPlan(
                 List.of(stage), tasks, ResourceVector.of(threadsByWorker), List.of(table), List.of());
     }

@@ -32,7 +32,7 @@ final class PlanSelector {
         int teamLimit = (definition == null ? TeamSettings.DEFAULT : definition.settings()).threadLimit();
         plan = work.planner()
                 .apply(new ExecutionTarget(
-                        catalog, Math.min(teamLimit, work.maxThreadsPerWorker()), workers.getSuspectedWorkers()));
+                        catalog, Math.min(teamLimit, work.maxThreadsPerWorker()), workers.getAvoidedWorkers()));
         return plan;
     }
 

@@ -2,6 +2,7 @@ package gangway.coordinator.execution;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.Replica;
@@ -75,7 +76,7 @@ final class StartMessages {
     }
 
     /** Returns a message for each worker of {@code grant} that has a task. */
-    List<StartQuery> createMessages(Grant grant, WorkerDirectory workers) {
+    List<StartQuery> createMessages(Grant grant, WorkerDirectory workers, StreamRelay relay) {
         Map<Integer, List<TaskAssignment>> tasksByWorker = new HashMap<>();
         for (Task task : plan.tasks()) {
             tasksByWorker.computeIfAbsent(task.worker(), _ -> new ArrayList<>()).add(bindTask(task));
@@ -85,7 +86,8 @@ final class StartMessages {
         for (WorkerGrant workerGrant : grant.splitByWorker()) {
             List<TaskAssignment> tasks = tasksByWorker.get(workerGrant.workerIndex());
             if (tasks != null) {
-                messages.add(new StartQuery(workerGrant, encodedPlan, tasks, collectPeerAddresses(tasks, workers)));
+                messages.add(
+                        new StartQuery(workerGrant, encodedPlan, tasks, collectPeerAddresses(tasks, workers, relay)));
             }
         }
         checkState(messages.size() == tasksByWorker.size(), "%s lacks a worker of the plan", grant.vector());
@@ -151,11 +153,15 @@ final class StartMessages {
         return replicasByShard;
     }
 
-    private Map<Integer, NodeAddress> collectPeerAddresses(List<TaskAssignment> tasks, WorkerDirectory workers) {
+    private Map<Integer, NodeAddress> collectPeerAddresses(
+            List<TaskAssignment> tasks, WorkerDirectory workers, StreamRelay relay) {
         List<int[]> peerGroups = new ArrayList<>();
         for (TaskAssignment task : tasks) {
-            peerGroups.add(task.output().peerIndexes());
-            task.inputs().forEach(input -> peerGroups.add(input.peerIndexes()));
+            for (TaskAssignment.Exchange exchange : Iterables.concat(task.inputs(), List.of(task.output()))) {
+                if (!relay.isRelayed(exchange.exchangeId())) {
+                    peerGroups.add(exchange.peerIndexes());
+                }
+            }
             peerGroups.addAll(task.replicasByShard().values());
         }
         Map<Integer, NodeAddress> addresses = new HashMap<>();

@@ -3,6 +3,7 @@ package gangway.coordinator.execution;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.Worker;
 import gangway.rpc.RpcEndpoint;
+import gangway.rpc.query.NodeTimer;
 import gangway.rpc.query.WorkerStatus;
 import gangway.transport.NodeAddress;
 import java.time.Duration;
@@ -32,6 +33,7 @@ final class WorkerDirectory {
     private final Supplier<Catalog> catalog;
     private final Map<String, NodeAddress> parsedAddresses = new ConcurrentHashMap<>();
     private final Map<Integer, CompletableFuture<?>> probesBySuspect = new ConcurrentHashMap<>();
+    private final StragglerDetector stragglerDetector = new StragglerDetector();
 
     WorkerDirectory(RpcEndpoint endpoint, Supplier<Catalog> catalog) {
         this.endpoint = endpoint;
@@ -48,6 +50,18 @@ final class WorkerDirectory {
 
     Set<Integer> getSuspectedWorkers() {
         return probesBySuspect.isEmpty() ? Set.of() : Set.copyOf(probesBySuspect.keySet());
+    }
+
+    /** Omits the stragglers while a worker is suspected, because a slow replica is better than an unreachable one. */
+    Set<Integer> getAvoidedWorkers() {
+        Set<Integer> suspectedWorkers = getSuspectedWorkers();
+        return suspectedWorkers.isEmpty()
+                ? stragglerDetector.findStragglers(NodeTimer.readClockMillis())
+                : suspectedWorkers;
+    }
+
+    StragglerDetector getStragglerDetector() {
+        return stragglerDetector;
     }
 
     void suspectWorker(int workerIndex) {

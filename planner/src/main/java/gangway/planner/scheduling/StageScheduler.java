@@ -157,7 +157,15 @@ public final class StageScheduler {
                     new Partitioning.ByShard(byShard.shardColumn(), draft.consumerWorkerMap);
                 case Partitioning.Result _, Partitioning.Broadcast _ -> draft.template.output();
             };
-            stages.add(new Stage(draft.id, draft.phase, draft.root, output, draft.consumerId, draft.workers));
+            stages.add(new Stage(
+                    draft.id,
+                    draft.phase,
+                    draft.root,
+                    output,
+                    draft.consumerId,
+                    draft.workers,
+                    draft.template.rowCount() * draft.template.rowBytes(),
+                    draft.isSleeping));
             rowCounts.add(draft.template.rowCount());
         }
         return new Schedule(

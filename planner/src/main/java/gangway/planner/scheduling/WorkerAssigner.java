@@ -22,6 +22,12 @@ final class WorkerAssigner {
     /** Below this work, starting further tasks costs more than their parallelism saves. */
     private static final double SMALL_STAGE_WORK = 1_500_000;
 
+    /** The number of workers that share the single-task stages of full-width queries. */
+    private static final int MIN_RECEIVER_COUNT = 32;
+
+    /** The number of queries whose shuffles can run at once on distinct receivers. */
+    private static final int RECEIVERS_PER_TASK = 8;
+
     private static final int[] NO_CANDIDATES = {};
 
     private final DataLayout layout;
@@ -150,15 +156,21 @@ final class WorkerAssigner {
         return Costs.chooseTaskCount(stage.work, producerCount, Integer.MAX_VALUE);
     }
 
-    /** Returns between 1 and {@code maxCount} workers. They are consecutive candidates, which keeps the vector short. */
+    /**
+     * Returns between 1 and {@code maxCount} workers. They are consecutive candidates, which keeps the vector short. Only
+     * the first candidates are used, because every producer keeps a connection to each worker that it has sent to.
+     */
     private int[] chooseWorkers(BitSet eligibleWorkers, int maxCount) {
         BitSet preferredWorkers = (BitSet) eligibleWorkers.clone();
         if (preferredWorkers.intersects(usedWorkers)) {
             preferredWorkers.and(usedWorkers);
         }
         int[] candidates = removeAvoidedWorkers(preferredWorkers.stream().toArray());
-        Ints.rotate(candidates, random.nextInt(candidates.length));
-        return Arrays.copyOf(candidates, Math.min(maxCount, candidates.length));
+        int receiverCount = Math.max(
+                RECEIVERS_PER_TASK * maxCount, MIN_RECEIVER_COUNT * candidates.length / layout.getLiveWorkers().length);
+        int[] receivers = Arrays.copyOf(candidates, Math.min(receiverCount, candidates.length));
+        Ints.rotate(receivers, random.nextInt(receivers.length));
+        return Arrays.copyOf(receivers, Math.min(maxCount, receivers.length));
     }
 
     private int[] removeAvoidedWorkers(int[] workers) {

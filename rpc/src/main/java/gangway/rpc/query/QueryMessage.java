@@ -11,7 +11,8 @@ public sealed interface QueryMessage {
      * Everything that one worker needs to run its part of a grant.
      *
      * @param encodedPlan a {@link SharedPlan}, encoded once for all workers and decoded only inside a permit
-     * @param peerAddresses the workers with which this one exchanges rows or segments
+     * @param peerAddresses the workers with which this one exchanges rows or segments directly. The coordinator
+     *     relays the streams of any other worker, and detects their loss.
      */
     record StartQuery(
             WorkerGrant grant, byte[] encodedPlan, List<TaskAssignment> tasks, Map<Integer, NodeAddress> peerAddresses)

@@ -1,5 +1,6 @@
 package gangway.rpc.query;
 
+import gangway.control.protocol.Timeouts;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -14,7 +15,7 @@ import java.util.Map;
  */
 public final class SilenceDetector {
     public static final Duration TICK_INTERVAL = Duration.ofMillis(500);
-    public static final Duration TIMEOUT = Duration.ofSeconds(6);
+    public static final Duration TIMEOUT = Duration.ofSeconds(6 * Timeouts.WORKER_TIMEOUT_FACTOR);
     private static final long TIMEOUT_TICKS = TIMEOUT.dividedBy(TICK_INTERVAL);
 
     private final Map<Integer, Integer> lastKeepAliveTicks = new HashMap<>();

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Sets;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -104,7 +105,7 @@ final class WorkerQuery implements QueryContext {
             fail(QueryFailure.fromLostNodes("a worker lost its connection to the coordinator", List.of()));
             return;
         }
-        for (int workerIndex : exchanges.listOpenPeers()) {
+        for (int workerIndex : listDirectPeers()) {
             if (getAddress(workerIndex).equals(address)) {
                 fail(QueryFailure.fromLostNodes(
                         "the worker at %s lost its connection to the worker at %s"
@@ -119,7 +120,7 @@ final class WorkerQuery implements QueryContext {
         if (!silenceDetector.advanceTick()) {
             return List.of();
         }
-        Set<Integer> peers = exchanges.listOpenPeers();
+        Set<Integer> peers = listDirectPeers();
         List<Integer> silentPeers = silenceDetector.findSilentNodes(peers);
         if (!silentPeers.isEmpty()) {
             // A worker that misses several peers at once is probably the one that is cut off.
@@ -264,11 +265,16 @@ final class WorkerQuery implements QueryContext {
         fail(new QueryFailure(new SqlError(state, message), List.of(grant.workerIndex())));
     }
 
+    private Set<Integer> listDirectPeers() {
+        return Sets.intersection(
+                exchanges.listOpenPeers(), start.peerAddresses().keySet());
+    }
+
     private void sendStreamMessage(int nodeIndex, StreamMessage message) {
         if (nodeIndex == grant.workerIndex()) {
             onStreamMessage(message);
         } else if (nodeIndex != StreamId.COORDINATOR) {
-            endpoint.send(getAddress(nodeIndex), message);
+            endpoint.send(start.peerAddresses().getOrDefault(nodeIndex, coordinator), message);
         } else if (message instanceof StreamData data && data.endMarker() != null) {
             resultTail = data;
         } else {

@@ -3,6 +3,8 @@ package gangway.cli.cluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Lists;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
@@ -20,31 +22,33 @@ import java.time.Duration;
 import java.util.List;
 
 /**
- * The JVM's ahead-of-time cache of a worker's loaded and linked classes. When many workers share each core, one
- * training run costs less than loading the same classes in all of them. See journal/worker-start-up.md.
+ * The JVM's ahead-of-time caches of the loaded and linked classes of workers and coordinators. When many nodes share
+ * each core, one training run costs less than loading the same classes in all of them.
+ * See journal/worker-start-up.md.
  */
-final class WorkerClassCache {
-    private static final int MIN_WORKERS_PER_CORE = 16;
+final class ClassCaches {
+    private static final int MIN_WORKERS_PER_CORE = 8;
+    private static final ImmutableList<NodeRole> CACHED_ROLES = ImmutableList.of(NodeRole.COORDINATOR, NodeRole.WORKER);
     private static final Duration DUMP_TIMEOUT = Duration.ofMinutes(2);
 
-    private WorkerClassCache() {}
+    private ClassCaches() {}
 
-    /** Creates the cache if it is worthwhile and missing. The training run needs the ports of {@code settings}. */
-    static void prepareCache(Path directory, ClusterSettings settings) throws IOException, InterruptedException {
+    /** Creates the caches if they are worthwhile and missing. The training run needs the ports of {@code settings}. */
+    static void prepareCaches(Path directory, ClusterSettings settings) throws IOException, InterruptedException {
         if (settings.workerCount()
                         >= MIN_WORKERS_PER_CORE * Runtime.getRuntime().availableProcessors()
-                && Files.notExists(getCacheFile(directory))) {
-            trainCache(directory, settings.basePort());
+                && Files.notExists(getCacheFile(directory, NodeRole.WORKER))) {
+            trainCaches(directory, settings.basePort());
         }
     }
 
     /** Returns the option that loads the cache, if the directory has one for this build and JVM. */
-    static List<String> listJvmOptions(Path directory) throws IOException {
-        Path cacheFile = getCacheFile(directory);
+    static List<String> listJvmOptions(Path directory, NodeRole role) throws IOException {
+        Path cacheFile = getCacheFile(directory, role);
         return Files.exists(cacheFile) ? List.of("-XX:AOTCache=" + cacheFile) : List.of();
     }
 
-    private static Path getCacheFile(Path directory) throws IOException {
+    private static Path getCacheFile(Path directory, NodeRole role) throws IOException {
         Hasher hasher = Hashing.crc32c().newHasher().putString(Runtime.version().toString(), UTF_8);
         for (Path jar : MoreFiles.listFiles(NodeCommandLine.getLibraryDirectory()).stream()
                 .sorted()
@@ -52,26 +56,33 @@ final class WorkerClassCache {
             hasher.putString(jar.toString(), UTF_8)
                     .putLong(Files.getLastModifiedTime(jar).toMillis());
         }
-        return directory.resolve("worker-classes-" + hasher.hash() + ".aot");
+        return directory.resolve(role + "-classes-" + hasher.hash() + ".aot");
     }
 
-    private static void trainCache(Path directory, int basePort) throws IOException, InterruptedException {
+    private static Path getOutputFile(LocalNode node) {
+        return Path.of(node.dataDirectory() + ".aot");
+    }
+
+    private static void trainCaches(Path directory, int basePort) throws IOException, InterruptedException {
         Path trainingDirectory = Files.createTempDirectory(directory, "training");
-        Path outputFile = trainingDirectory.resolve("output.aot");
+        List<String> recordingNames = Lists.transform(CACHED_ROLES, role -> role + "-0");
         LocalCluster cluster = new LocalCluster(trainingDirectory);
         ClusterSettings settings =
                 new ClusterSettings(1, 1, 2, basePort, ClusterSettings.DEFAULT.workerThreads(), null, false);
         ClusterFile nodes = cluster.startNodes(
                 settings,
-                node -> node.name().equals("worker-0") ? List.of("-XX:AOTCacheOutput=" + outputFile) : List.of());
+                node -> recordingNames.contains(node.name())
+                        ? List.of("-XX:AOTCacheOutput=" + getOutputFile(node))
+                        : List.of());
+        List<LocalNode> recordingNodes = Lists.transform(recordingNames, nodes::findNode);
         try (Connection connection = DriverManager.getConnection(
                         nodes.findNode("coordinator-0").formatJdbcUrl(), "admin", "");
                 Statement statement = connection.createStatement()) {
-            String script = Resources.toString(Resources.getResource(WorkerClassCache.class, "training.sql"), UTF_8);
+            String script = Resources.toString(Resources.getResource(ClassCaches.class, "training.sql"), UTF_8);
             for (String sql : Splitter.on("\n\n").split(script)) {
                 statement.execute(sql);
             }
-            LocalCluster.signalAndAwaitExit(nodes.listNodes(NodeRole.WORKER), ProcessHandle::destroy, DUMP_TIMEOUT);
+            LocalCluster.signalAndAwaitExit(recordingNodes, ProcessHandle::destroy, DUMP_TIMEOUT);
         } catch (SQLException exception) {
             throw new StartupException(
                     "the training run in %s failed: %s".formatted(trainingDirectory, exception.getMessage()),
@@ -79,7 +90,9 @@ final class WorkerClassCache {
         } finally {
             cluster.stopCluster();
         }
-        Files.move(outputFile, getCacheFile(directory));
+        for (LocalNode node : recordingNodes) {
+            Files.move(getOutputFile(node), getCacheFile(directory, node.role()));
+        }
         MoreFiles.deleteRecursively(trainingDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
     }
 }
