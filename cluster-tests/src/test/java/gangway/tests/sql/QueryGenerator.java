@@ -172,6 +172,11 @@ final class QueryGenerator {
                     + over;
         }
         if (usesPositions && choices.drawBoolean(50)) {
+            if (over.contains("BETWEEN 1 FOLLOWING") || over.contains("AND 1 PRECEDING")) {
+                // The two are equivalent in a frame without the current row, where PostgreSQL 18 misplaces the
+                // value functions' rows under EXCLUDE TIES. WindowFrameTest covers that case.
+                over = over.replace("EXCLUDE TIES", "EXCLUDE GROUP");
+            }
             return expressions.expandTemplate(
                             choices.pickOne(
                                     "{lag;lead;first_value;last_value}(#x)",
