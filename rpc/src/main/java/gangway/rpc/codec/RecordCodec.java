@@ -1,14 +1,11 @@
 package gangway.rpc.codec;
 
-import com.google.common.base.Throwables;
-import java.lang.reflect.Constructor;
-import java.lang.reflect.Field;
-import java.lang.reflect.RecordComponent;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes a record's fields, and decodes through its canonical constructor, so that its validation runs. */
 final class RecordCodec implements ValueCodec {
-    private record Layout(Constructor<?> constructor, Field[] fields, ValueCodec[] codecs) {}
+    private record Layout(RecordAccessor accessor, ValueCodec[] codecs) {}
 
     private final Class<?> type;
 
@@ -21,41 +18,37 @@ final class RecordCodec implements ValueCodec {
 
     @Override
     public void writeValue(ByteWriter writer, Object value) {
-        try {
-            Layout layout = getLayout();
-            Field[] fields = layout.fields();
-            writer.writeLength(fields.length);
-            for (int index = 0; index < fields.length; index++) {
-                layout.codecs()[index].writeNullable(writer, fields[index].get(value));
-            }
-        } catch (ReflectiveOperationException exception) {
-            throw new IllegalArgumentException("cannot encode " + type.getName(), exception);
+        Layout layout = getLayout();
+        ValueCodec[] codecs = layout.codecs();
+        @Nullable Object[] components = layout.accessor().getComponents(value);
+        writer.writeLength(codecs.length);
+        for (int index = 0; index < codecs.length; index++) {
+            codecs[index].writeNullable(writer, components[index]);
         }
     }
 
     @Override
     public Object readValue(ByteReader reader) {
+        Layout layout = getLayout();
+        ValueCodec[] codecs = layout.codecs();
+        int encodedCount = reader.readLength();
+        if (encodedCount > codecs.length) {
+            throw new CodecException("%s has %s components, but the input has %s; a newer version wrote it"
+                    .formatted(type.getName(), codecs.length, encodedCount));
+        }
+        @Nullable Object[] components = new Object[codecs.length];
+        for (int index = 0; index < codecs.length; index++) {
+            components[index] =
+                    index < encodedCount ? codecs[index].readNullable(reader) : codecs[index].getDefaultValue();
+        }
         try {
-            Layout layout = getLayout();
-            ValueCodec[] codecs = layout.codecs();
-            int encodedCount = reader.readLength();
-            if (encodedCount > codecs.length) {
-                throw new CodecException("%s has %s components, but the input has %s; a newer version wrote it"
-                        .formatted(type.getName(), codecs.length, encodedCount));
-            }
-            @Nullable Object[] components = new Object[codecs.length];
-            for (int index = 0; index < codecs.length; index++) {
-                components[index] =
-                        index < encodedCount ? codecs[index].readNullable(reader) : codecs[index].getDefaultValue();
-            }
-            return layout.constructor().newInstance(components);
-        } catch (ReflectiveOperationException exception) {
-            throw new CodecException(
-                    "cannot construct %s: %s".formatted(type.getName(), Throwables.getRootCause(exception)), exception);
+            return layout.accessor().createRecord(components);
+        } catch (RuntimeException exception) {
+            throw new CodecException("cannot construct %s: %s".formatted(type.getName(), exception), exception);
         }
     }
 
-    private Layout getLayout() throws ReflectiveOperationException {
+    private Layout getLayout() {
         Layout layout = cachedLayout;
         if (layout == null) {
             layout = resolveLayout();
@@ -64,19 +57,10 @@ final class RecordCodec implements ValueCodec {
         return layout;
     }
 
-    private Layout resolveLayout() throws ReflectiveOperationException {
-        RecordComponent[] components = type.getRecordComponents();
-        Class<?>[] parameterTypes = new Class<?>[components.length];
-        Field[] fields = new Field[components.length];
-        ValueCodec[] codecs = new ValueCodec[components.length];
-        for (int index = 0; index < components.length; index++) {
-            parameterTypes[index] = components[index].getType();
-            fields[index] = type.getDeclaredField(components[index].getName());
-            fields[index].setAccessible(true);
-            codecs[index] = ValueCodecs.getCodec(components[index].getGenericType());
-        }
-        Constructor<?> constructor = type.getDeclaredConstructor(parameterTypes);
-        constructor.setAccessible(true);
-        return new Layout(constructor, fields, codecs);
+    private Layout resolveLayout() {
+        ValueCodec[] codecs = Arrays.stream(type.getRecordComponents())
+                .map(component -> ValueCodecs.getCodec(component.getGenericType()))
+                .toArray(ValueCodec[]::new);
+        return new Layout(RecordAccessorGenerator.generateAccessor(type), codecs);
     }
 }

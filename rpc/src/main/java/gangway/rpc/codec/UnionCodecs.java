@@ -1,7 +1,10 @@
 package gangway.rpc.codec;
 
+import static java.util.Objects.requireNonNull;
+
 import gangway.columnar.Interval;
 import java.math.BigDecimal;
+import java.util.IdentityHashMap;
 import java.util.List;
 
 /** The codecs of types whose values are one of several alternatives. */
@@ -27,22 +30,28 @@ final class UnionCodecs {
     }
 
     static final class SealedCodec implements ValueCodec {
-        private final NameTags<Class<?>> cases;
+        private record Case(String name, ValueCodec codec) {}
+
+        private final IdentityHashMap<Class<?>, Case> casesByClass = new IdentityHashMap<>();
+        private final NameTags<Case> cases;
 
         SealedCodec(Class<?> type) {
-            cases = new NameTags<>(type, Codec.listCases(type), Class::getSimpleName);
+            for (Class<?> caseClass : Codec.listCases(type)) {
+                casesByClass.put(caseClass, new Case(caseClass.getSimpleName(), ValueCodecs.getCodec(caseClass)));
+            }
+            cases = new NameTags<>(type, List.copyOf(casesByClass.values()), Case::name);
         }
 
         @Override
         public void writeValue(ByteWriter writer, Object value) {
-            Class<?> valueCase = Codec.getCase(value);
-            writer.writeFixedInt(NameTags.computeTag(valueCase.getSimpleName()));
-            ValueCodecs.getCodec(valueCase).writeValue(writer, value);
+            Case valueCase = requireNonNull(casesByClass.get(Codec.getCase(value)));
+            writer.writeFixedInt(NameTags.computeTag(valueCase.name()));
+            valueCase.codec().writeValue(writer, value);
         }
 
         @Override
         public Object readValue(ByteReader reader) {
-            return ValueCodecs.getCodec(cases.readAlternative(reader)).readValue(reader);
+            return cases.readAlternative(reader).codec().readValue(reader);
         }
     }
 
