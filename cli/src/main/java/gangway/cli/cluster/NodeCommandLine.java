@@ -50,17 +50,37 @@ final class NodeCommandLine {
                 resources.coreCount() > 2 ? "-XX:+UseParallelGC" : "-XX:+UseSerialGC",
                 "-Xms" + formatSize(Math.min(resources.heapBytes() / 4, MAX_INITIAL_HEAP_BYTES)),
                 "-Xmx" + formatSize(resources.heapBytes()));
-        if (node.role() == NodeRole.WORKER && cluster.settings().workerCount() > machine.coreCount()) {
-            addWords(
-                    "-XX:+UnlockDiagnosticVMOptions",
-                    "-XX:CompilerDirectivesFile=" + configDirectory.resolve("shared-core-compiler-directives.json"));
-        }
+        addCompilerOptions(configDirectory);
         for (String variable :
                 List.of("GANGWAY_JAVA_OPTIONS", "GANGWAY_" + node.role().name() + "_JAVA_OPTIONS")) {
             words.addAll(Splitter.on(CharMatcher.whitespace())
                     .omitEmptyStrings()
                     .splitToList(System.getenv().getOrDefault(variable, "")));
         }
+    }
+
+    /**
+     * Limits the C2 compiler, which takes its CPU time from the workers here. For code that runs once per query, it pays
+     * off only after about 100,000 queries. See journal/control-path-cost.md.
+     */
+    private void addCompilerOptions(Path configDirectory) {
+        switch (node.role()) {
+            case MANAGER -> addWords("-XX:TieredStopAtLevel=1");
+            case COORDINATOR -> {
+                addCompilerDirectives(configDirectory.resolve("coordinator-compiler-directives.json"));
+                // An excluded method keeps its slow profiling code until it reaches the threshold of C2.
+                addWords("-XX:Tier4InvocationThreshold=250", "-XX:Tier3InvokeNotifyFreqLog=8");
+            }
+            case WORKER -> {
+                if (cluster.settings().workerCount() > machine.coreCount()) {
+                    addCompilerDirectives(configDirectory.resolve("shared-core-compiler-directives.json"));
+                }
+            }
+        }
+    }
+
+    private void addCompilerDirectives(Path file) {
+        addWords("-XX:+UnlockDiagnosticVMOptions", "-XX:CompilerDirectivesFile=" + file);
     }
 
     private void addMainClass() {

@@ -52,7 +52,9 @@ final class RecordAccessorGenerator {
                                         INIT_NAME,
                                         MTD_void,
                                         ACC_PUBLIC,
-                                        code -> code.aload(0).invokespecial(CD_Object, INIT_NAME, MTD_void).return_())
+                                        code -> code.aload(0)
+                                                .invokespecial(CD_Object, INIT_NAME, MTD_void)
+                                                .return_())
                                 .withMethodBody(
                                         "getComponents",
                                         MethodTypeDesc.of(OBJECT_ARRAY, CD_Object),
