@@ -60,10 +60,9 @@ final class DateTimeCodec extends TextCodec {
     /** Writes the magnitude of {@code micros} as {@code hh:mm:ss}, with a fraction only if there is one. */
     static void writeTime(long micros, OutputBuffer output) {
         output.writeDigits(micros / MICROS_PER_HOUR, 2);
-        output.writeByte(':');
-        output.writeDigits(micros / MICROS_PER_MINUTE % 60, 2);
-        output.writeByte(':');
-        output.writeDigits(micros / MICROS_PER_SECOND % 60, 2);
+        int secondOfHour = Math.abs((int) (micros % MICROS_PER_HOUR / MICROS_PER_SECOND));
+        output.writeTwoDigitField(':', secondOfHour / 60);
+        output.writeTwoDigitField(':', secondOfHour % 60);
         long fraction = micros % MICROS_PER_SECOND;
         if (fraction != 0) {
             int digitCount = 6;
@@ -162,11 +161,12 @@ final class DateTimeCodec extends TextCodec {
         long local = value + offsetSeconds * MICROS_PER_SECOND;
         long date = type.kind() == TypeKind.DATE ? value : DateTimes.getDate(local);
         int year = FieldExtraction.skipZero(DateTimes.getYear(date));
+        // Adjacent calls let the compiler share the calendar arithmetic.
+        int month = DateTimes.getMonth(date);
+        int day = DateTimes.getDayOfMonth(date);
         output.writeDigits(year, 4);
-        output.writeByte('-');
-        output.writeDigits(DateTimes.getMonth(date), 2);
-        output.writeByte('-');
-        output.writeDigits(DateTimes.getDayOfMonth(date), 2);
+        output.writeTwoDigitField('-', month);
+        output.writeTwoDigitField('-', day);
         if (type.kind() != TypeKind.DATE) {
             output.writeByte(' ');
             writeTime(DateTimes.getTimeOfDay(local), output);

@@ -6,6 +6,8 @@ import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.columnar.TypeKind;
+import gangway.columnar.DoubleVector;
+import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
 import gangway.expression.value.Floats;
 import gangway.expression.value.Numerics;
@@ -19,6 +21,9 @@ import java.util.regex.Pattern;
 /** Real and double precision. Output is the shortest text that reads back as the same value. */
 final class FloatCodec extends TextCodec {
     private static final Pattern DECIMAL = Pattern.compile("[+-]?(\\d++\\.?\\d*+|\\.\\d++)(?:e[+-]?\\d++)?");
+
+    /** The most fractional digits of a double that is formatted without allocation. */
+    private static final int SHORT_SCALE = 6;
 
     private final boolean isReal;
 
@@ -63,22 +68,36 @@ final class FloatCodec extends TextCodec {
         target.appendDouble(bytes[start] == '-' ? -magnitude : magnitude);
     }
 
+    /** No two decimals of at most 15 digits have the same double, so one that reads back is the shortest. */
+    @Override
+    public void formatRow(Vector vector, int rowIndex, OutputBuffer output) {
+        double value = ((DoubleVector) vector).values()[rowIndex];
+        double multiplier = (double) Numerics.getPowerOfTen(SHORT_SCALE);
+        long unscaled = Math.round(value * multiplier);
+        if (isReal || !(Math.abs(value) >= 1e-4 && Math.abs(value) < 1e9 && unscaled / multiplier == value)) {
+            super.formatRow(vector, rowIndex, output);
+            return;
+        }
+        int scale = SHORT_SCALE;
+        for (; scale > 0 && unscaled % 10 == 0; scale--) {
+            unscaled /= 10;
+        }
+        output.writeDecimal(unscaled, scale);
+    }
+
     @Override
     public String formatValue(Object value) {
         double number = (Double) value;
-        if (!Double.isFinite(number)) {
-            return Double.toString(number);
+        String text = isReal ? Float.toString((float) number) : Double.toString(number);
+        if (text.indexOf('E') < 0 && !(isReal && Double.isFinite(number) && Math.abs(number) >= 1e6)) {
+            return text.endsWith(".0") ? text.substring(0, text.length() - 2) : text;
         }
-        String sign = Math.copySign(1, number) < 0 ? "-" : "";
-        double magnitude = Math.abs(number);
-        BigDecimal decimal = new BigDecimal(isReal ? Float.toString((float) magnitude) : Double.toString(magnitude))
-                .stripTrailingZeros();
+        BigDecimal decimal = new BigDecimal(text).stripTrailingZeros();
         int exponent = decimal.precision() - decimal.scale() - 1;
         if (exponent >= -4 && exponent < (isReal ? 6 : 15)) {
-            return sign + decimal.toPlainString();
+            return decimal.toPlainString();
         }
-        return sign
-                + decimal.scaleByPowerOfTen(-exponent).toPlainString()
+        return decimal.scaleByPowerOfTen(-exponent).toPlainString()
                 + String.format(Locale.ROOT, "e%+03d", exponent);
     }
 }

@@ -55,18 +55,10 @@ final class NumericCodec extends TextCodec {
 
     @Override
     public void formatRow(Vector vector, int rowIndex, OutputBuffer output) {
-        if (!(vector instanceof LongVector longs)) {
+        if (vector instanceof LongVector longs) {
+            output.writeDecimal(longs.values()[rowIndex], type.scale());
+        } else {
             super.formatRow(vector, rowIndex, output);
-            return;
-        }
-        long unscaled = longs.values()[rowIndex];
-
-        if (unscaled < 0) {
-            output.writeByte('-');
-        }
-        output.writeDigits(unscaled, type.scale() + 1);
-        if (type.scale() > 0) {
-            output.insertBeforeLast(type.scale(), '.');
         }
     }
 

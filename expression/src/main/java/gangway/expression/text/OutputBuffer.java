@@ -12,6 +12,12 @@ import java.util.Arrays;
 /** A growable byte array with big-endian and decimal writes. Not thread-safe. */
 public final class OutputBuffer {
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+    /** The digits of a smaller magnitude fit in one 64-bit word. */
+    private static final long WORD_LIMIT = 100_000_000;
+
+    private static final long ASCII_ZEROS = 0x3030_3030_3030_3030L;
 
     private byte[] bytes = new byte[64];
     private int length;
@@ -70,26 +76,36 @@ public final class OutputBuffer {
         INTS.set(bytes, offset, value);
     }
 
-    /** Writes the decimal digits of the magnitude of {@code value}, zero-padded to {@code minDigitCount}. */
+    /** Writes the decimal digits of the magnitude of {@code value}, zero-padded to {@code minDigitCount} (at least 1). */
     public void writeDigits(long value, int minDigitCount) {
-        // The negative range includes the magnitude of Long.MIN_VALUE.
-        long remaining = value > 0 ? -value : value;
-        int digitCount = Math.max(
-                LongMath.log10(-Math.clamp(remaining, -Long.MAX_VALUE, -1L), RoundingMode.FLOOR) + 1, minDigitCount);
-        reserveBytes(digitCount);
-        for (int offset = length + digitCount - 1; offset >= length; offset--) {
-            long quotient = remaining / 10;
-            bytes[offset] = (byte) ('0' + quotient * 10 - remaining);
-            remaining = quotient;
+        if (value <= -WORD_LIMIT || value >= WORD_LIMIT || minDigitCount > Long.BYTES) {
+            writeDigits(value / WORD_LIMIT, Math.max(minDigitCount - Long.BYTES, 1));
+            writeDigitWord(Math.abs((int) (value % WORD_LIMIT)), Long.BYTES);
+        } else {
+            writeDigitWord(Math.abs((int) value), minDigitCount);
         }
-        length += digitCount;
     }
 
-    /** Inserts {@code value} before the last {@code count} bytes, such as a decimal point before a fraction. */
-    public void insertBeforeLast(int count, char value) {
-        reserveBytes(1);
-        System.arraycopy(bytes, length - count, bytes, length - count + 1, count);
-        bytes[length++ - count] = (byte) value;
+    /** Writes {@code separator}, and then {@code value}, which is from 0 to 99, as two digits. */
+    void writeTwoDigitField(char separator, int value) {
+        reserveBytes(3);
+        bytes[length] = (byte) separator;
+        bytes[length + 1] = (byte) ('0' + value / 10);
+        bytes[length + 2] = (byte) ('0' + value % 10);
+        length += 3;
+    }
+
+    /** Writes {@code unscaledValue} divided by ten to the power {@code scale}, with that many fractional digits. */
+    void writeDecimal(long unscaledValue, int scale) {
+        if (unscaledValue < 0) {
+            writeByte('-');
+        }
+        writeDigits(unscaledValue, scale + 1);
+        if (scale > 0) {
+            reserveBytes(1);
+            System.arraycopy(bytes, length - scale, bytes, length - scale + 1, scale);
+            bytes[length++ - scale] = '.';
+        }
     }
 
     public byte[] toByteArray() {
@@ -100,6 +116,19 @@ public final class OutputBuffer {
     @Override
     public String toString() {
         return new String(bytes, 0, length, UTF_8);
+    }
+
+    /** Splits {@code value} into lanes of four, two and one digits, with one multiplication for all lanes. */
+    private void writeDigitWord(int value, int minDigitCount) {
+        long quadruples = (value / 10_000) | ((long) (value % 10_000) << 32);
+        long hundreds = ((quadruples * 5243) >>> 19) & 0x0000007F_0000007FL;
+        long pairs = hundreds | ((quadruples - hundreds * 100) << 16);
+        long tens = ((pairs * 103) >>> 10) & 0x000F_000F_000F_000FL;
+        long digits = tens | ((pairs - tens * 10) << 8);
+        int skippedCount = Math.min(Long.numberOfTrailingZeros(digits) / Byte.SIZE, Long.BYTES - minDigitCount);
+        reserveBytes(Long.BYTES);
+        WORDS.set(bytes, length, (digits | ASCII_ZEROS) >>> (skippedCount * Byte.SIZE));
+        length += Long.BYTES - skippedCount;
     }
 
     private void reserveBytes(int count) {
