@@ -8,6 +8,7 @@ import gangway.columnar.SqlState;
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 
 /** Waits on behalf of a statement, and reports failures as {@link SqlException}. */
@@ -30,6 +31,14 @@ public final class Blocking {
             while (!condition.getAsBoolean()) {
                 monitor.wait();
             }
+        } catch (InterruptedException exception) {
+            throw convertInterrupt(exception);
+        }
+    }
+
+    static void acquirePermit(Semaphore semaphore) {
+        try {
+            semaphore.acquire();
         } catch (InterruptedException exception) {
             throw convertInterrupt(exception);
         }

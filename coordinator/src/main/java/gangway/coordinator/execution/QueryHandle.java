@@ -9,6 +9,7 @@ import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.ticket.QueueStatus;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,9 @@ public final class QueryHandle implements AutoCloseable {
 
     private final Consumer<SqlError> canceller;
     private final CompletableFuture<Long> ticketId = new CompletableFuture<>();
+    /** Wakes the waiting thread directly. {@code notify} would wake a virtual thread through a further JDK thread. */
+    private final Semaphore changes = new Semaphore(0);
+
     private @Nullable QueueNotice notice;
     private @Nullable ResultSpool spool;
     private @Nullable QueryStatistics statistics;
@@ -104,15 +108,17 @@ public final class QueryHandle implements AutoCloseable {
         }
     }
 
-    synchronized void publishNotice(QueueNotice newNotice) {
-        notice = newNotice;
-        notifyAll();
+    void publishNotice(QueueNotice newNotice) {
+        synchronized (this) {
+            notice = newNotice;
+        }
+        changes.release();
     }
 
     /** Lets the client read from {@code result} before it is complete. */
     synchronized void publishSpool(ResultSpool result) {
         spool = result;
-        notifyAll();
+        changes.release();
     }
 
     void publishSuccess(
@@ -122,9 +128,10 @@ public final class QueryHandle implements AutoCloseable {
             write = pendingWrite;
             isEnded = true;
             result.markComplete();
-            publishSpool(result);
+            spool = result;
         }
         releaseResources();
+        changes.release();
     }
 
     void publishFailure(SqlError error) {
@@ -135,13 +142,24 @@ public final class QueryHandle implements AutoCloseable {
             if (spool != null) {
                 spool.markFailed(error);
             }
-            notifyAll();
         }
         releaseResources();
+        changes.release();
     }
 
-    private synchronized @Nullable QueueNotice awaitNoticeOrResult() {
-        Blocking.waitUntil(this, () -> notice != null || spool != null || failure != null);
+    private @Nullable QueueNotice awaitNoticeOrResult() {
+        while (!hasNoticeOrResult()) {
+            Blocking.acquirePermit(changes);
+        }
+        return takeNotice();
+    }
+
+    private synchronized boolean hasNoticeOrResult() {
+        return notice != null || spool != null || failure != null;
+    }
+
+    /** Throws the statement's failure once no notice is left. */
+    private synchronized @Nullable QueueNotice takeNotice() {
         QueueNotice next = notice;
         notice = null;
         if (next == null && failure != null) {
