@@ -12,6 +12,8 @@ import gangway.expression.ComparisonOperator;
 import gangway.expression.Expression;
 import gangway.expression.function.FunctionRegistry;
 import gangway.plan.Partitioning;
+import gangway.plan.node.JoinKey;
+import gangway.plan.node.JoinType;
 import gangway.plan.node.PlanNode;
 import gangway.plan.node.ShardRule;
 import gangway.plan.node.SortKey;
@@ -108,6 +110,18 @@ class TaskExecutionTest {
                 .isInstanceOfSatisfying(
                         SqlException.class,
                         exception -> assertThat(exception.getState()).isEqualTo(SqlState.DISK_FULL));
+    }
+
+    @Test
+    void succeedsWhenOtherQueriesHoldAllMemory() {
+        host.memory.hardLimit = 0;
+        PlanNode groups = AggregationTest.createTwoSteps(addNumbers(30_000), List.of(0, 1), List.of());
+        PlanNode join = new PlanNode.Join(
+                JoinType.INNER, addNumbers(40_000), groups, List.of(new JoinKey(0, 0, false)), null, List.of(0, 3));
+
+        TestRows.assertSameRows(
+                host.runPlan(new PlanNode.Sort(join, List.of(new SortKey(0, false, false)))),
+                TestRows.createRows(30_000, index -> List.of(index, "name" + index % 50)));
     }
 
     private PlanNode addNumbers(int rowCount) {

@@ -66,17 +66,25 @@ final class TestHost implements TaskContext {
 
         @Override
         public synchronized boolean tryReserve(long byteCount) {
-            boolean fits = usedBytes + byteCount <= softLimit;
+            return tryReserveWithin(byteCount, softLimit);
+        }
+
+        private boolean tryReserveWithin(long byteCount, long limit) {
+            boolean fits = usedBytes + byteCount <= limit;
             usedBytes += fits ? byteCount : 0;
             return fits;
         }
 
         @Override
-        public synchronized void reserve(long byteCount) {
-            if (usedBytes + byteCount > hardLimit) {
+        public synchronized boolean tryOverdraw(long byteCount) {
+            return tryReserveWithin(byteCount, hardLimit);
+        }
+
+        @Override
+        public void reserve(long byteCount) {
+            if (!tryOverdraw(byteCount)) {
                 throw new SqlException(errorState, "hardLimit of " + hardLimit + " bytes exceeded");
             }
-            usedBytes += byteCount;
         }
 
         @Override

@@ -5,9 +5,13 @@ public interface Quota {
     /** Reserves {@code byteCount} bytes if they are free. After a refusal of memory the caller spills. */
     boolean tryReserve(long byteCount);
 
+    /** Like {@link #tryReserve}, but may go somewhat beyond its limit. */
+    default boolean tryOverdraw(long byteCount) {
+        return tryReserve(byteCount);
+    }
+
     /**
-     * Reserves {@code byteCount} bytes that the caller cannot do without. A memory quota should grant them somewhat
-     * beyond the limit of {@link #tryReserve}.
+     * Like {@link #tryOverdraw}, for bytes that the caller cannot do without.
      *
      * @throws SqlException with SQLSTATE 53200 for memory or 53100 for disk space
      */

@@ -60,14 +60,14 @@ final class BitmapKeyIndex {
 
     /** Only the middle of its three loops is scalar, and being short, it keeps many cache misses in flight. */
     private final class Finder implements KeyFinder {
-        private long[] loadedWords = {};
+        private int[] bitsUpToKey = {};
 
         @Override
         public void findKeys(Vector[] keys, int rowCount, int[] ids) {
-            loadedWords = Buffers.ensureCapacity(loadedWords, rowCount);
+            bitsUpToKey = Buffers.ensureCapacity(bitsUpToKey, rowCount);
             computeOffsets(((LongVector) keys[0]).values(), rowCount, minimum, absentOffset, ids);
-            loadWords(words, ids, rowCount, loadedWords);
-            replaceOffsetsByRanks(loadedWords, rowCount, ids);
+            loadWords(words, ids, rowCount, bitsUpToKey);
+            addRanks(bitsUpToKey, rowCount, ids);
         }
     }
 
@@ -79,18 +79,20 @@ final class BitmapKeyIndex {
         }
     }
 
-    private static void loadWords(long[] words, int[] offsets, int rowCount, long[] loadedWords) {
+    /** Replaces each offset by the key count of earlier words, and shifts its word's bitmap so that its bit is the sign. */
+    private static void loadWords(long[] words, int[] offsets, int rowCount, int[] bitsUpToKey) {
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            loadedWords[rowIndex] = words[offsets[rowIndex] >>> 5];
+            int offset = offsets[rowIndex];
+            long word = words[offset >>> 5];
+            bitsUpToKey[rowIndex] = (int) word << ~offset;
+            offsets[rowIndex] = (int) (word >>> Integer.SIZE);
         }
     }
 
-    private static void replaceOffsetsByRanks(long[] loadedWords, int rowCount, int[] offsets) {
+    private static void addRanks(int[] bitsUpToKey, int rowCount, int[] ids) {
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            long word = loadedWords[rowIndex];
-            int bitsUpToKey = (int) word << ~offsets[rowIndex];
-            offsets[rowIndex] =
-                    (((int) (word >>> Integer.SIZE) + Integer.bitCount(bitsUpToKey)) & (bitsUpToKey >> 31)) - 1;
+            int bits = bitsUpToKey[rowIndex];
+            ids[rowIndex] = ((ids[rowIndex] + Integer.bitCount(bits)) & (bits >> 31)) - 1;
         }
     }
 

@@ -77,7 +77,8 @@ public final class HashJoin {
             }
         }
         finishedBuffers.forEach(buffer -> tableMemory.absorbReservation(buffer.memory));
-        tableMemory.resize(
+        // The buffers reserved more than the table needs, so only rounding can make this an increase.
+        var _ = tableMemory.tryResize(
                 layout.type == JoinType.NULL_AWARE_MARK
                         ? rowBytes + 2 * table.getRetainedBytes()
                         : table.getRetainedBytes());

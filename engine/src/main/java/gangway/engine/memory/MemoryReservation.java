@@ -9,8 +9,8 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 public final class MemoryReservation {
     private static final long GRANULE_BYTES = 256 << 10;
-    /** A structure of up to this size never spills, which guarantees progress. */
-    private static final long MIN_SPILL_BYTES = 1 << 20;
+    /** A structure of up to this size may overdraw the quota, because spilling it would gain little. */
+    private static final long MAX_OVERDRAWING_BYTES = 1 << 20;
     /** A larger structure always spills, which keeps its arrays within the range of an int. */
     private static final long MAX_IN_MEMORY_BYTES = 1L << 31;
 
@@ -26,11 +26,14 @@ public final class MemoryReservation {
     /** Sets the size to {@code byteCount}, or returns false and keeps the previous size if the caller should spill. */
     public boolean tryResize(long byteCount) {
         long increase = computeIncrease(byteCount);
-        if (increase <= 0 || byteCount <= MIN_SPILL_BYTES) {
+        if (increase <= 0) {
             resize(byteCount);
             return true;
         }
-        if (byteCount > MAX_IN_MEMORY_BYTES || !quota.tryReserve(increase)) {
+        boolean isGranted = byteCount <= MAX_OVERDRAWING_BYTES
+                ? quota.tryOverdraw(increase)
+                : byteCount <= MAX_IN_MEMORY_BYTES && quota.tryReserve(increase);
+        if (!isGranted) {
             return false;
         }
         recordIncrease(increase);

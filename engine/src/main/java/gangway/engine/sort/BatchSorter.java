@@ -36,11 +36,14 @@ final class BatchSorter {
     private final int[] rows;
     private final long[] images;
     private final RadixSorter radixSorter;
+    private final Runnable checkpoint;
+    private int comparisonCount;
 
     private BatchSorter(List<DataType> types, List<SortKey> keys, Batch batch, Runnable checkpoint) {
         this.types = types;
         this.keys = keys;
         this.batch = batch;
+        this.checkpoint = checkpoint;
         rows = Columns.createRange(0, batch.rowCount());
         images = new long[batch.rowCount()];
         radixSorter = new RadixSorter(images, rows, checkpoint);
@@ -155,6 +158,11 @@ final class BatchSorter {
 
     private void sortByComparison(int keyIndex, int start, int end) {
         RowComparator comparator = new RowComparator(types, keys.subList(keyIndex, keys.size()));
-        Ints.asList(rows).subList(start, end).sort((left, right) -> comparator.compareRows(batch, left, batch, right));
+        Ints.asList(rows).subList(start, end).sort((left, right) -> {
+            if (++comparisonCount % Batch.MAX_ROW_COUNT == 0) {
+                checkpoint.run();
+            }
+            return comparator.compareRows(batch, left, batch, right);
+        });
     }
 }

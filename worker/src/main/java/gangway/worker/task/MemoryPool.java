@@ -62,20 +62,28 @@ public final class MemoryPool {
         }
 
         @Override
-        public synchronized void reserve(long byteCount) {
+        public synchronized boolean tryOverdraw(long byteCount) {
             if (tryReserve(byteCount)) {
-                return;
+                return true;
             }
             long missingBytes = byteCount - getSpareBytes();
             if (overdrawnBytes + missingBytes > overdraft.getLimitBytes() / 2 || !overdraft.tryReserve(missingBytes)) {
-                throw new SqlException(
-                        SqlState.OUT_OF_MEMORY,
-                        "out of memory: the query holds %s bytes and needs %s more, on a worker with %s bytes of query memory"
-                                .formatted(usedBytes, byteCount, memoryBytes),
-                        "Increase the workers' --memory.");
+                return false;
             }
             overdrawnBytes += missingBytes;
             usedBytes += byteCount;
+            return true;
+        }
+
+        @Override
+        public synchronized void reserve(long byteCount) {
+            if (!tryOverdraw(byteCount)) {
+                throw new SqlException(
+                        SqlState.OUT_OF_MEMORY,
+                        "out of memory: the query holds %s bytes and needs %s more, on a worker with %s bytes of query memory"
+                                .formatted(usedBytes, byteCount - getSpareBytes(), memoryBytes),
+                        "Increase the workers' --memory.");
+            }
         }
 
         @Override
