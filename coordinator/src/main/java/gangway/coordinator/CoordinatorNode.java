@@ -8,6 +8,7 @@ import gangway.coordinator.execution.QueryService;
 import gangway.coordinator.execution.SegmentFetcher;
 import gangway.coordinator.http.HttpApiServer;
 import gangway.coordinator.local.VirtualTables;
+import gangway.coordinator.monitoring.QueueHistory;
 import gangway.coordinator.pgcatalog.PostgresCatalog;
 import gangway.coordinator.pgwire.PostgresServer;
 import gangway.coordinator.security.Authenticator;
@@ -64,7 +65,9 @@ public final class CoordinatorNode implements AutoCloseable {
         queries.start(sessions::analyzeDetached);
         warmUp.join();
         sqlServer.start(sessions, authenticator, credentials == null ? null : credentials.sslContext());
-        resources.register(HttpApiServer.start(config, httpPort, queries, authenticator::authenticate)::close);
+        QueueHistory history = new QueueHistory();
+        resources.register(Thread.startVirtualThread(() -> history.runSampler(queries.getControlPlane()))::interrupt);
+        resources.register(HttpApiServer.start(config, httpPort, queries, history, authenticator::authenticate)::close);
     }
 
     @Override

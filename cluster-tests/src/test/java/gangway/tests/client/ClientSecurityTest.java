@@ -85,6 +85,13 @@ class ClientSecurityTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"/metrics", "/console/api/cluster"})
+    void requiresThePasswordForMonitoring(String path) throws Exception {
+        assertThat(sendRequest("admin", "", "GET", path, "").statusCode()).isEqualTo(401);
+        assertThat(sendRequest("ana", PASSWORD, "GET", path, "").body()).contains("finance");
+    }
+
+    @ParameterizedTest
     @ValueSource(
             strings = {
                 "TABLE ledger.salaries",
@@ -238,13 +245,19 @@ class ClientSecurityTest {
 
     private static HttpResponse<String> sendHttp(
             String user, String password, String method, String pathSuffix, String sql) throws Exception {
+        return sendRequest(
+                user, password, method, "/v1/queries" + pathSuffix, sql.isEmpty() ? "" : "{\"sql\": \"" + sql + "\"}");
+    }
+
+    private static HttpResponse<String> sendRequest(
+            String user, String password, String method, String path, String body) throws Exception {
         HttpRequest request = HttpRequest.newBuilder(
-                        URI.create("https://127.0.0.1:" + (ports.getBasePort() + 1) + "/v1/queries" + pathSuffix))
+                        URI.create("https://127.0.0.1:" + (ports.getBasePort() + 1) + path))
                 .header(
                         "Authorization",
                         "Basic " + Base64.getEncoder().encodeToString((user + ":" + password).getBytes(UTF_8)))
                 .header("Content-Type", "application/json")
-                .method(method, HttpRequest.BodyPublishers.ofString(sql.isEmpty() ? "" : "{\"sql\": \"" + sql + "\"}"))
+                .method(method, HttpRequest.BodyPublishers.ofString(body))
                 .build();
         try (HttpClient httpClient =
                 HttpClient.newBuilder().sslContext(credentials.sslContext()).build()) {

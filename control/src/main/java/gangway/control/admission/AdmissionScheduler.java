@@ -3,6 +3,7 @@ package gangway.control.admission;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.Team;
@@ -154,6 +155,15 @@ public final class AdmissionScheduler {
     public ReadResult.TeamStatus getTeamStatus(String teamName) {
         TeamQueue team = getTeam(teamName);
         return new ReadResult.TeamStatus(team.definition, team.requestsBySequence.size(), team.grantCount);
+    }
+
+    public long getReservedThreads(String teamName) {
+        return getTeam(teamName).reservedThreads.getTotal();
+    }
+
+    /** Returns the first request of the team's queue, or null. */
+    public @Nullable AdmissionRequest findHead(String teamName) {
+        return Iterables.getFirst(getTeam(teamName).requestsBySequence.values(), null);
     }
 
     /** Returns false while grants that predate a lowered limit keep the team above it. */

@@ -1,5 +1,8 @@
 package gangway.control.protocol;
 
+import gangway.control.ticket.TicketState;
+import org.jspecify.annotations.Nullable;
+
 /** A linearizable read of the replicated state. Each case has one case of {@link ReadResult}. */
 public sealed interface ReadRequest {
     /** Returns {@link ReadResult.Tickets} with at most one element. */
@@ -13,6 +16,18 @@ public sealed interface ReadRequest {
 
     /** Returns one page of the {@link ReadResult.Tickets} that finished before {@code cursor}, newest first. */
     record ListFinishedTickets(long cursor) implements ReadRequest {}
+
+    /**
+     * Returns up to {@code maxCount} {@link ReadResult.Tickets} in {@code state}: the oldest unfinished or the latest
+     * finished ones. A null {@code team} matches every team.
+     */
+    record SearchTickets(@Nullable String team, TicketState state, int maxCount) implements ReadRequest {}
+
+    /** Returns {@link ReadResult.Tickets} with the first ticket of each non-empty queue. */
+    record ListQueueHeads() implements ReadRequest {}
+
+    /** Returns {@link ReadResult.TeamActivities}. */
+    record ListTeamActivities() implements ReadRequest {}
 
     /** Returns {@link ReadResult.Reservations}. */
     record ListReservations() implements ReadRequest {}

@@ -1,6 +1,7 @@
 package gangway.control.protocol;
 
 import gangway.control.catalog.Team;
+import gangway.control.ticket.TeamUsage;
 import gangway.control.ticket.Ticket;
 import gangway.plan.ResourceVector;
 import java.util.List;
@@ -14,12 +15,30 @@ public sealed interface ReadResult {
 
     record Teams(List<TeamStatus> teams) implements ReadResult {}
 
+    record TeamActivities(List<TeamActivity> teams) implements ReadResult {}
+
     /** The latest boot of each coordinator name. */
     record Coordinators(List<CoordinatorStatus> coordinators) implements ReadResult {}
 
     record Reservation(long ticketId, long grantIndex, String team, ResourceVector vector) {}
 
     record TeamStatus(Team team, int queuedCount, int runningCount) {}
+
+    /**
+     * What monitoring shows of a team.
+     *
+     * @param reservedThreads the sum over all workers
+     * @param headSubmittedAtMillis the submission time of the first queued ticket, or 0 if the queue is empty
+     */
+    record TeamActivity(TeamStatus status, long reservedThreads, long headSubmittedAtMillis, TeamUsage usage) {
+        public String getName() {
+            return status.team().name();
+        }
+
+        public long getLongestWaitMillis(long nowMillis) {
+            return headSubmittedAtMillis == 0 ? 0 : Math.max(0, nowMillis - headSubmittedAtMillis);
+        }
+    }
 
     record CoordinatorStatus(int coordinatorId, CoordinatorIdentity identity, boolean hasLease) {}
 }

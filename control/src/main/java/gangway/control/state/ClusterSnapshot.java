@@ -33,7 +33,8 @@ public record ClusterSnapshot(
                         tickets.lastTicketId() + SKIPPED_INDEX_COUNT,
                         tickets.lastAdmissionIndex(),
                         tickets.liveTickets(),
-                        tickets.history()),
+                        tickets.history(),
+                        tickets.usageByTeam()),
                 deferredReplies);
     }
 }

@@ -41,7 +41,7 @@ public final class ClusterStateMachine {
             List.of(),
             new CoordinatorRegistry.Snapshot(0, List.of()),
             new AdmissionScheduler.Snapshot(Map.of(), 0, 0),
-            new TicketRegistry.Snapshot(0, 0, List.of(), new TicketHistory.Snapshot(0, List.of())),
+            new TicketRegistry.Snapshot(0, 0, List.of(), new TicketHistory.Snapshot(0, List.of()), Map.of()),
             List.of());
 
     /** While a deadline is pending, cluster time is logged this often, so that a restart loses little of it. */
@@ -152,6 +152,12 @@ public final class ClusterStateMachine {
                 readTicket(tickets.findTicketId(userName, requestId));
             case ReadRequest.ListUnfinishedTickets() -> tickets.listUnfinished(catalog);
             case ReadRequest.ListFinishedTickets(long cursor) -> tickets.listFinished(cursor);
+            case ReadRequest.SearchTickets search -> new ReadResult.Tickets(tickets.searchTickets(search, catalog), 0);
+            case ReadRequest.ListQueueHeads() -> new ReadResult.Tickets(tickets.listQueueHeads(catalog), 0);
+            case ReadRequest.ListTeamActivities() ->
+                new ReadResult.TeamActivities(catalog.teams().keySet().stream()
+                        .map(tickets::getTeamActivity)
+                        .toList());
             case ReadRequest.ListReservations() ->
                 new ReadResult.Reservations(scheduler.getLedger().listReservations());
             case ReadRequest.ListTeams() ->
@@ -350,6 +356,7 @@ public final class ClusterStateMachine {
         Event event = new Event.CatalogChanged(changes);
         coordinators.listLeaseHolders().forEach(holder -> coordinators.sendEvent(holder.getCoordinatorId(), event));
         if (hasNewTeams) {
+            tickets.retainUsage(catalog.teams().keySet());
             scheduler.setTeams(catalog.teams());
         }
         if (hasNewTeams || hasNewWorkers) {

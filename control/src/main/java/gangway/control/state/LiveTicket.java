@@ -29,7 +29,8 @@ public final class LiveTicket {
             long admissionIndex,
             int attempt,
             long admittedAtMillis,
-            long cpuMillis) {}
+            long cpuMillis,
+            long grantedAtClusterMillis) {}
 
     final QueryRequest request;
     final AdmissionRequest admission;
@@ -51,6 +52,8 @@ public final class LiveTicket {
     int attempt;
     long admittedAtMillis;
     long cpuMillis;
+    /** The cluster time of the latest grant. */
+    long grantedAtClusterMillis;
 
     LiveTicket(QueryRequest request, AdmissionRequest admission, long submittedAtMillis) {
         this.request = request;
@@ -69,6 +72,7 @@ public final class LiveTicket {
         attempt = snapshot.attempt();
         admittedAtMillis = snapshot.admittedAtMillis();
         cpuMillis = snapshot.cpuMillis();
+        grantedAtClusterMillis = snapshot.grantedAtClusterMillis();
     }
 
     long getTicketId() {
@@ -102,7 +106,8 @@ public final class LiveTicket {
                 admissionIndex,
                 attempt,
                 admittedAtMillis,
-                cpuMillis);
+                cpuMillis,
+                grantedAtClusterMillis);
     }
 
     private Ticket createStatus(

@@ -7,6 +7,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The latest finished tickets, and the request ids of all tickets that can be looked up. */
@@ -67,11 +68,15 @@ public final class TicketHistory {
     }
 
     ReadResult.Tickets listPage(long cursor) {
-        List<Ticket> page = tickets.reversed().stream()
+        List<Ticket> page = streamNewestFirst()
                 .skip(Math.max(0, finishedCount - cursor))
                 .limit(PAGE_TICKET_COUNT)
                 .toList();
         return new ReadResult.Tickets(page, page.size() < PAGE_TICKET_COUNT ? 0 : cursor - page.size());
+    }
+
+    Stream<Ticket> streamNewestFirst() {
+        return tickets.reversed().stream();
     }
 
     Snapshot createSnapshot() {

@@ -15,25 +15,30 @@ import gangway.control.catalog.Worker;
 import gangway.control.protocol.Command;
 import gangway.control.protocol.Event;
 import gangway.control.protocol.Outcome;
+import gangway.control.protocol.ReadRequest;
 import gangway.control.protocol.ReadResult;
 import gangway.control.protocol.Timeouts;
 import gangway.control.ticket.Grant;
 import gangway.control.ticket.QueryRequest;
+import gangway.control.ticket.TeamUsage;
 import gangway.control.ticket.Ticket;
 import gangway.control.ticket.TicketState;
 import gangway.plan.ResourceVector;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The life cycle of tickets: submission, plans, grants, retries, write intents, deadlines and changes of owner. */
@@ -45,12 +50,14 @@ public final class TicketRegistry {
             long lastTicketId,
             long lastAdmissionIndex,
             List<LiveTicket.Snapshot> liveTickets,
-            TicketHistory.Snapshot history) {}
+            TicketHistory.Snapshot history,
+            Map<String, TeamUsage> usageByTeam) {}
 
     private final LogPosition position;
     private final AdmissionScheduler scheduler;
     private final CoordinatorRegistry coordinators;
     private final TicketHistory history;
+    private final UsageLedger usage;
 
     /** In ticket order. */
     private final Map<Long, LiveTicket> ticketsById = new LinkedHashMap<>();
@@ -77,6 +84,7 @@ public final class TicketRegistry {
         lastTicketId = saved.lastTicketId();
         lastAdmissionIndex = saved.lastAdmissionIndex();
         history = new TicketHistory(saved.history());
+        usage = new UsageLedger(saved.usageByTeam());
         Map<Long, AdmissionRequest> requests = scheduler.restoreSnapshot(
                 snapshot.scheduler(), Lists.transform(saved.liveTickets(), LiveTicket.Snapshot::admission));
         for (LiveTicket.Snapshot savedTicket : saved.liveTickets()) {
@@ -133,6 +141,7 @@ public final class TicketRegistry {
         }
         LiveTicket ticket = getTicket(holder);
         ticket.cpuMillis += release.cpuMillis();
+        recordGrantEnd(ticket, release.cpuMillis());
         release.unconfirmedWorkers().forEach(this::raiseFence);
         scheduler.withdrawRequest(holder);
         setDeadline(ticket, 0);
@@ -286,17 +295,48 @@ public final class TicketRegistry {
     }
 
     ReadResult.Tickets listUnfinished(Catalog catalog) {
-        QueueExplainer explainer = scheduler.createExplainer(catalog);
-        Map<String, Integer> queuedCounts = new HashMap<>();
-        List<Ticket> statuses = new ArrayList<>(ticketsById.size());
-        for (LiveTicket ticket : ticketsById.values()) {
-            statuses.add(ticket.describeUnfinished(
-                    ticket.admission.isQueued()
-                            ? explainer.explainRequest(
-                                    ticket.admission, queuedCounts.merge(ticket.request.team(), 1, Integer::sum))
-                            : null));
+        return new ReadResult.Tickets(describeUnfinished(ticketsById.values(), catalog), history.getCursor());
+    }
+
+    List<Ticket> searchTickets(ReadRequest.SearchTickets search, Catalog catalog) {
+        Predicate<String> matchesTeam = team -> search.team() == null || team.equals(search.team());
+        if (search.state().isFinished()) {
+            return history.streamNewestFirst()
+                    .filter(ticket -> ticket.state() == search.state() && matchesTeam.test(ticket.team()))
+                    .limit(search.maxCount())
+                    .toList();
         }
-        return new ReadResult.Tickets(statuses, history.getCursor());
+        boolean isQueued = search.state() == TicketState.QUEUED;
+        return describeUnfinished(
+                ticketsById.values().stream()
+                        .filter(ticket ->
+                                ticket.admission.isQueued() == isQueued && matchesTeam.test(ticket.request.team()))
+                        .limit(search.maxCount())
+                        .toList(),
+                catalog);
+    }
+
+    List<Ticket> listQueueHeads(Catalog catalog) {
+        return describeUnfinished(
+                catalog.teams().keySet().stream()
+                        .flatMap(team -> Stream.ofNullable(scheduler.findHead(team)))
+                        .map(this::getTicket)
+                        .toList(),
+                catalog);
+    }
+
+    ReadResult.TeamActivity getTeamActivity(String team) {
+        AdmissionRequest head = scheduler.findHead(team);
+        return new ReadResult.TeamActivity(
+                scheduler.getTeamStatus(team),
+                scheduler.getReservedThreads(team),
+                head == null ? 0 : getTicket(head).submittedAtMillis,
+                usage.getUsage(team));
+    }
+
+    /** Removes the usage of dropped teams, so that a new team of the same name starts from zero. */
+    void retainUsage(Set<String> teams) {
+        usage.retainTeams(teams);
     }
 
     ReadResult.Tickets listFinished(long cursor) {
@@ -308,7 +348,23 @@ public final class TicketRegistry {
                 lastTicketId,
                 lastAdmissionIndex,
                 ticketsById.values().stream().map(LiveTicket::createSnapshot).toList(),
-                history.createSnapshot());
+                history.createSnapshot(),
+                usage.createSnapshot());
+    }
+
+    /** The queued ones among {@code tickets} must be a prefix of each team's queue, in order. */
+    private List<Ticket> describeUnfinished(Collection<LiveTicket> tickets, Catalog catalog) {
+        QueueExplainer explainer = scheduler.createExplainer(catalog);
+        Map<String, Integer> queuedCounts = new HashMap<>();
+        List<Ticket> statuses = new ArrayList<>(tickets.size());
+        for (LiveTicket ticket : tickets) {
+            statuses.add(ticket.describeUnfinished(
+                    ticket.admission.isQueued()
+                            ? explainer.explainRequest(
+                                    ticket.admission, queuedCounts.merge(ticket.request.team(), 1, Integer::sum))
+                            : null));
+        }
+        return statuses;
     }
 
     private void issueGrant(LiveTicket ticket) {
@@ -318,7 +374,11 @@ public final class TicketRegistry {
         if (ticket.attempt++ == 0) {
             ticket.admissionIndex = ++lastAdmissionIndex;
             ticket.admittedAtMillis = position.wallTimeMillis;
+            // The clock of a new leader can be behind that of the last one.
+            usage.recordAdmission(
+                    ticket.request.team(), Math.max(0, ticket.admittedAtMillis - ticket.submittedAtMillis));
         }
+        ticket.grantedAtClusterMillis = position.clusterTimeMillis;
         setDeadline(ticket, position.clusterTimeMillis + settings.maxRunTimeMillis());
         if (ticket.request.isWrite()) {
             setWriteId(ticket, grantIndex);
@@ -390,11 +450,20 @@ public final class TicketRegistry {
 
     /** Ends a grant that no worker has confirmed. */
     private void revokeGrant(LiveTicket ticket) {
+        recordGrantEnd(ticket, 0);
         for (ResourceVector.Run run : ticket.admission.requireVector().runs()) {
             IntStream.range(run.firstWorker(), run.getEndWorker()).forEach(this::raiseFence);
         }
         scheduler.withdrawRequest(ticket.admission);
         setDeadline(ticket, 0);
+    }
+
+    private void recordGrantEnd(LiveTicket ticket, long cpuMillis) {
+        long durationMillis = position.clusterTimeMillis - ticket.grantedAtClusterMillis;
+        usage.recordGrantEnd(
+                ticket.request.team(),
+                cpuMillis,
+                durationMillis * ticket.admission.requireVector().getTotalThreads());
     }
 
     private void revokeTicket(LiveTicket ticket, TicketState state, SqlError error) {
@@ -410,6 +479,7 @@ public final class TicketRegistry {
         setDeadline(ticket, 0);
         setWriteId(ticket, 0);
         ticketsById.remove(ticket.getTicketId());
+        usage.recordFinish(ticket.request.team(), state);
         history.addTicket(ticket.describeFinished(state, position.wallTimeMillis, error));
     }
 

@@ -24,7 +24,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 
 /** Translates the statements about teams. The catalog checks the ranges of their settings. */
-final class TeamChanges {
+public final class TeamChanges {
     private TeamChanges() {}
 
     static CatalogChange createTeam(AdministrationStatement.CreateTeam statement) {
@@ -62,7 +62,7 @@ final class TeamChanges {
         return List.of(new CatalogChange.DropTeam(name));
     }
 
-    static TeamOptions parseOptions(List<Option> options) {
+    public static TeamOptions parseOptions(List<Option> options) {
         Integer threadLimit = null;
         Double weight = null;
         Long maxRunTimeMillis = null;

@@ -13,6 +13,7 @@ import gangway.rpc.query.OutboundStream;
 import gangway.rpc.query.QueryFailure;
 import gangway.rpc.query.QueryMessage.CancelQuery;
 import gangway.rpc.query.QueryMessage.StartQuery;
+import gangway.rpc.query.QueryProgress;
 import gangway.rpc.query.QueryReport;
 import gangway.rpc.query.SilenceDetector;
 import gangway.rpc.query.StreamId;
@@ -22,12 +23,14 @@ import gangway.rpc.query.StreamMessage.StreamCredit;
 import gangway.rpc.query.StreamMessage.StreamData;
 import gangway.rpc.query.TaskReport;
 import gangway.transport.NodeAddress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +42,7 @@ final class Attempt {
     private static final long WITHHELD_RESULT_BYTES = 1 << 20;
 
     private static final int CONFIRMATION_TIMEOUT_TICKS = 2;
+    private static final Duration PROGRESS_TIMEOUT = Duration.ofMillis(400);
 
     /** Up to this cluster size, connections between all workers cost less than the extra hop of a relay. */
     private static final int MAX_FULL_MESH_WORKER_COUNT = 32;
@@ -138,6 +142,20 @@ final class Attempt {
         } catch (RuntimeException exception) {
             fail(QueryFailure.fromThrowable(exception));
         }
+    }
+
+    /** Adds the counters of all started tasks to {@code profile}, except on workers that do not answer in time. */
+    synchronized CompletableFuture<QueryProfile> fetchProgress(QueryProfile profile) {
+        CompletableFuture<QueryProfile> sum = CompletableFuture.completedFuture(profile.addReports(reports));
+        var request = new QueryProgress.ProgressRequest(grant.grantIndex());
+        for (int workerIndex : List.copyOf(unconfirmedWorkers)) {
+            sum = sum.thenCombine(
+                    services.endpoint()
+                            .request(getAddress(workerIndex), request, QueryProgress.class, PROGRESS_TIMEOUT)
+                            .exceptionally(_ -> QueryProgress.EMPTY),
+                    QueryProfile::addProgress);
+        }
+        return sum;
     }
 
     /** Cancels the workers' tasks. Only the first failure counts. */

@@ -15,6 +15,7 @@ record ExecutionServices(
         ControlPlane controlPlane,
         WorkerDirectory workers,
         RetainedResults retainedResults,
+        QueryProfiles profiles,
         SpoolSpace spoolSpace,
         NodeTimer timer,
         Map<Long, Attempt> attempts) {}

@@ -8,8 +8,10 @@ import gangway.control.catalog.TeamSettings;
 import gangway.plan.DistributedPlan;
 import gangway.plan.ResourceVector;
 import gangway.plan.node.PlanNode;
+import gangway.planner.BoundQuery;
 import gangway.planner.ExecutionTarget;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +43,18 @@ final class PlanSelector {
         return plan != null && plan.isValid(catalog) && !usesUnavailableWorker(plan.vector(), catalog)
                 ? plan
                 : createPlan(catalog);
+    }
+
+    /** Returns the profile of the current plan, without progress, or null if there is no plan yet. */
+    @Nullable
+    QueryProfile createProfile(Catalog catalog) {
+        return plan == null
+                ? null
+                : QueryProfile.fromPlan(
+                        plan,
+                        work.planner() instanceof StatementPlanner(BoundQuery query)
+                                ? query.explainPlan(plan, catalog, _ -> List.of())
+                                : List.of());
     }
 
     long getDeletedTableId() {

@@ -17,9 +17,12 @@ import gangway.plan.DistributedPlan;
 import gangway.plan.ResourceVector;
 import gangway.plan.node.PlanNode;
 import gangway.rpc.query.QueryFailure;
+import gangway.rpc.query.QueryReport;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
@@ -50,6 +53,7 @@ final class QueryExecution implements Attempt.Listener {
     private final Executor events;
     private final Runnable onEnded;
     private final QueryHandle handle;
+    private final long startNanos = System.nanoTime();
 
     /** Null for local work. */
     private final @Nullable PlanSelector plans;
@@ -64,6 +68,12 @@ final class QueryExecution implements Attempt.Listener {
 
     private boolean hasLostTicket;
     private int attemptCount;
+
+    /** The latest ticket, or 0. Other threads read it. */
+    private volatile long currentTicketId;
+
+    private long attemptStartNanos;
+    private Duration runTime = Duration.ZERO;
     private long planDelayMillis;
     private boolean isResultPublished;
     private boolean isEnded;
@@ -89,6 +99,15 @@ final class QueryExecution implements Attempt.Listener {
 
     QueryHandle getHandle() {
         return handle;
+    }
+
+    long getTicketId() {
+        return currentTicketId;
+    }
+
+    /** May be called from any thread. The result is empty if the query has ended or has no plan. */
+    CompletableFuture<Optional<QueryProfile>> fetchProfile() {
+        return CompletableFuture.completedFuture(this).thenComposeAsync(QueryExecution::collectProfile, events);
     }
 
     /** Plans on the catalog replica, and returns the vector to request. */
@@ -119,10 +138,15 @@ final class QueryExecution implements Attempt.Listener {
             }
         } catch (RuntimeException | Error exception) {
             if (!(exception instanceof SqlException)) {
-                LOG.error("Query {} failed", queryId, exception);
+                LOG.error("event=internal_error ticket_id={}", currentTicketId, exception);
             }
             cancelQuery(SqlError.fromThrowable(exception));
         }
+    }
+
+    void onAccepted(long ticketId) {
+        currentTicketId = ticketId;
+        handle.getTicketId().complete(ticketId);
     }
 
     void onPlanRequired() {
@@ -141,6 +165,7 @@ final class QueryExecution implements Attempt.Listener {
 
     void onGranted(Grant grant, Catalog committedCatalog) {
         attemptCount = grant.attempt();
+        attemptStartNanos = System.nanoTime();
         try {
             if (specification.work() instanceof QuerySpecification.LocalWork work) {
                 runLocalWork(grant, work);
@@ -177,7 +202,7 @@ final class QueryExecution implements Attempt.Listener {
         handle.getTicketId().complete(ticketId);
         discardInput(null);
         if (specification.request().isDetached()) {
-            endQuery();
+            endQuery(null);
             return;
         }
         joinThread = Thread.startVirtualThread(() -> {
@@ -189,7 +214,7 @@ final class QueryExecution implements Attempt.Listener {
                     } else {
                         retainResult(ticketId, answer.spool(), answer.write());
                         handle.publishSuccess(answer.spool(), null, answer.write());
-                        endQuery();
+                        endQuery(null);
                     }
                 });
             } catch (RuntimeException exception) {
@@ -245,6 +270,10 @@ final class QueryExecution implements Attempt.Listener {
 
     private void finishAttempt(Attempt ended, Attempt.Result result) {
         attempt = null;
+        runTime = Duration.ofNanos(System.nanoTime() - attemptStartNanos);
+        if (runTime.compareTo(QueryProfiles.SLOW_RUN_TIME) >= 0) {
+            retainProfile(result.reports());
+        }
         SqlError loss = ticketLoss;
         if (loss != null) {
             ticketLoss = null;
@@ -281,7 +310,25 @@ final class QueryExecution implements Attempt.Listener {
             write = null;
         }
         handle.publishSuccess(ended.getSpool(), statistics, write);
-        endQuery();
+        endQuery(null);
+    }
+
+    private CompletableFuture<Optional<QueryProfile>> collectProfile() {
+        QueryProfile profile = isEnded || plans == null ? null : plans.createProfile(controlPlane.getCatalog());
+        return profile == null || attempt == null
+                ? CompletableFuture.completedFuture(Optional.ofNullable(profile))
+                : attempt.fetchProgress(profile).thenApply(Optional::of);
+    }
+
+    private void retainProfile(List<QueryReport> reports) {
+        try {
+            QueryProfile profile = requireNonNull(plans).createProfile(controlPlane.getCatalog());
+            services.profiles()
+                    .retainProfile(currentTicketId, requireNonNull(profile).addReports(reports));
+        } catch (RuntimeException exception) {
+            // A plan that can't be formatted must not fail its query.
+            LOG.warn("event=profile_failed ticket_id={}", currentTicketId, exception);
+        }
     }
 
     /** Finds a write whose commit is already certain to fail, while it can still be repeated. */
@@ -308,11 +355,7 @@ final class QueryExecution implements Attempt.Listener {
         if (!failure.isRetryable() || !isRepeatable()) {
             return new Outcome.Failed(failure.error());
         }
-        LOG.info(
-                "ticket_id={} attempt={} failed: {}",
-                grant.ticketId(),
-                grant.attempt(),
-                failure.error().message());
+        TicketLog.logRetry(grant, failure.error());
         try {
             ResourceVector vector = planVector();
             if (!requireNonNull(plans).usesUnavailableWorker(vector, controlPlane.getCatalog())) {
@@ -336,7 +379,7 @@ final class QueryExecution implements Attempt.Listener {
         retainResult(grant.ticketId(), spool, null);
         releaseGrant(grant, List.of(), 0, new Outcome.Succeeded());
         handle.publishSuccess(spool, null, null);
-        endQuery();
+        endQuery(null);
     }
 
     /** Must precede the release, because a client may ask for the result as soon as the ticket has succeeded. */
@@ -363,7 +406,7 @@ final class QueryExecution implements Attempt.Listener {
         if (!isEnded) {
             discardInput(error);
             handle.publishFailure(error);
-            endQuery();
+            endQuery(error);
         }
     }
 
@@ -374,7 +417,15 @@ final class QueryExecution implements Attempt.Listener {
         }
     }
 
-    private void endQuery() {
+    private void endQuery(@Nullable SqlError error) {
+        if (currentTicketId != 0) {
+            TicketLog.logEnd(
+                    currentTicketId,
+                    specification.request(),
+                    Duration.ofNanos(System.nanoTime() - startNanos),
+                    runTime,
+                    error);
+        }
         isEnded = true;
         if (timeout != null) {
             timeout.cancel(false);

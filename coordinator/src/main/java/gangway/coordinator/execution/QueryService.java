@@ -31,6 +31,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the statements of one coordinator under tickets, and routes messages and timer ticks to them. Thread-safe. */
@@ -56,7 +57,11 @@ public final class QueryService implements AutoCloseable {
         compactor = new Compactor(controlPlane, this::submitQuery);
         RetainedResults retainedResults = new RetainedResults(endpoint, spoolSpace);
         WorkerDirectory workers = new WorkerDirectory(endpoint, controlPlane::getCatalog);
-        services = new ExecutionServices(endpoint, controlPlane, workers, retainedResults, spoolSpace, timer, attempts);
+        QueryProfiles profiles = new QueryProfiles(
+                endpoint,
+                () -> mailboxesByQueryId.values().stream().flatMap(mailbox -> Stream.ofNullable(mailbox.execution)));
+        services = new ExecutionServices(
+                endpoint, controlPlane, workers, retainedResults, profiles, spoolSpace, timer, attempts);
 
         endpoint.onMessage(CoordinatorMessage.class, controlPlane::onMessage);
         endpoint.onMessage(
@@ -93,6 +98,10 @@ public final class QueryService implements AutoCloseable {
 
     public ControlPlane getControlPlane() {
         return services.controlPlane();
+    }
+
+    public QueryProfiles getProfiles() {
+        return services.profiles();
     }
 
     /** Plans on the calling thread and requests a ticket. Throws {@link SqlException} if there is no plan. */
@@ -156,7 +165,7 @@ public final class QueryService implements AutoCloseable {
     private void routeEffect(CoordinatorEffect effect) {
         switch (effect) {
             case CoordinatorEffect.TicketAccepted(long queryId, long ticketId) ->
-                routeToQuery(queryId, query -> query.getHandle().getTicketId().complete(ticketId));
+                routeToQuery(queryId, query -> query.onAccepted(ticketId));
             case CoordinatorEffect.TicketQueued(long queryId, long ticketId, QueueStatus status) ->
                 routeToQuery(
                         queryId,
@@ -168,20 +177,23 @@ public final class QueryService implements AutoCloseable {
                 routeToQuery(queryId, query -> query.onGranted(grant, catalog));
             case CoordinatorEffect.QueryEnded(long queryId, SqlError error) ->
                 routeToQuery(queryId, query -> query.onTicketEnded(error));
-            case CoordinatorEffect.TicketAdopted adopted -> adoptTicket(adopted.queryId(), adopted.request());
+            case CoordinatorEffect.TicketAdopted adopted ->
+                adoptTicket(adopted.queryId(), adopted.ticketId(), adopted.request());
             case CoordinatorEffect.WorkerLost(int workerIndex) ->
                 notifyAttempts(attempt -> attempt.onWorkerLost(workerIndex));
             default -> throw new IllegalArgumentException("effect does not concern a query: " + effect);
         }
     }
 
-    private void adoptTicket(long queryId, QueryRequest request) {
+    private void adoptTicket(long queryId, long ticketId, QueryRequest request) {
         Mailbox mailbox = new Mailbox();
         mailboxesByQueryId.put(queryId, mailbox);
         mailbox.events.execute(() -> {
             try {
-                createExecution(queryId, requireNonNull(detachedAnalyzer).apply(request), mailbox)
-                        .startTimeout();
+                QueryExecution execution = createExecution(
+                        queryId, requireNonNull(detachedAnalyzer).apply(request), mailbox);
+                execution.onAccepted(ticketId);
+                execution.startTimeout();
             } catch (RuntimeException exception) {
                 mailboxesByQueryId.remove(queryId);
                 services.controlPlane()

@@ -1,13 +1,12 @@
 package gangway.coordinator.http;
 
-import static java.net.HttpURLConnection.HTTP_BAD_METHOD;
 import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
 import static java.net.HttpURLConnection.HTTP_INTERNAL_ERROR;
-import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -16,16 +15,19 @@ import com.sun.net.httpserver.HttpsServer;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
-import gangway.coordinator.execution.ControlPlane;
 import gangway.coordinator.execution.QueryService;
+import gangway.coordinator.monitoring.ClusterMonitor;
+import gangway.coordinator.monitoring.PrometheusScrape;
+import gangway.coordinator.monitoring.QueueHistory;
 import gangway.coordinator.security.Identity;
+import gangway.coordinator.state.SettingValue;
 import gangway.coordinator.system.ClusterReader;
 import gangway.rpc.node.Credentials;
 import gangway.rpc.node.NodeConfig;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.List;
+import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -50,15 +52,19 @@ public final class HttpApiServer implements AutoCloseable {
     }
 
     private final HttpServer server;
-    private final ControlPlane controlPlane;
+    private final QueryService queries;
     private final RequestGuard guard;
     private final TicketResource tickets;
+    private final ClusterMonitor monitor;
+    private final ConsoleResource console;
 
-    private HttpApiServer(HttpServer server, QueryService queries, RequestGuard guard) {
+    private HttpApiServer(HttpServer server, QueryService queries, QueueHistory history, RequestGuard guard) {
         this.server = server;
         this.guard = guard;
-        controlPlane = queries.getControlPlane();
+        this.queries = queries;
         tickets = new TicketResource(queries);
+        monitor = new ClusterMonitor(queries);
+        console = new ConsoleResource(queries, tickets, monitor, history);
     }
 
     /**
@@ -67,12 +73,17 @@ public final class HttpApiServer implements AutoCloseable {
      * @param authenticator maps a user name and a password to an identity, or throws {@link SqlException}
      */
     public static HttpApiServer start(
-            NodeConfig config, int port, QueryService queries, BiFunction<String, String, Identity> authenticator)
+            NodeConfig config,
+            int port,
+            QueryService queries,
+            QueueHistory history,
+            BiFunction<String, String, Identity> authenticator)
             throws IOException {
         Credentials credentials = config.credentials();
         HttpServer server = credentials == null ? HttpServer.create() : createTlsServer(credentials);
         server.bind(new InetSocketAddress(config.listenAddress(), port), ACCEPT_BACKLOG);
-        HttpApiServer api = new HttpApiServer(server, queries, new RequestGuard(credentials != null, authenticator));
+        HttpApiServer api =
+                new HttpApiServer(server, queries, history, new RequestGuard(credentials != null, authenticator));
         server.createContext("/", api::handleExchange);
         server.setExecutor(Thread::startVirtualThread);
         server.start();
@@ -114,54 +125,65 @@ public final class HttpApiServer implements AutoCloseable {
         String path = exchange.getRequestURI().getPath();
         Matcher ticketPath = TICKET_PATH.matcher(path);
         if (path.equals("/health")) {
-            checkMethod(exchange, "GET", "HEAD");
+            Requests.checkMethod(exchange, "GET", "HEAD");
             sendHealth(exchange);
+        } else if (path.equals("/metrics")) {
+            Requests.checkMethod(exchange, "GET");
+            guard.requirePasswordIfSecured(exchange.getRequestHeaders());
+            sendMetrics(exchange);
+        } else if (path.startsWith(ConsoleResource.PATH_PREFIX)) {
+            console.routeRequest(exchange, guard.authenticateUser(exchange.getRequestHeaders()));
+        } else if (path.equals("/") || path.startsWith(ConsoleAssets.PATH_PREFIX)) {
+            Requests.checkMethod(exchange, "GET", "HEAD");
+            ConsoleAssets.sendAsset(exchange);
         } else if (path.equals("/v1/queries")) {
-            checkMethod(exchange, "POST");
+            Requests.checkMethod(exchange, "POST");
             tickets.submitQuery(exchange, guard.authenticateUser(exchange.getRequestHeaders()));
         } else if (ticketPath.matches()) {
             Identity identity = guard.authenticateUser(exchange.getRequestHeaders());
             long ticketId = Long.parseLong(ticketPath.group("ticketId"));
             if (ticketPath.group("result") != null) {
-                checkMethod(exchange, "GET");
+                Requests.checkMethod(exchange, "GET");
                 tickets.sendResult(exchange, identity, ticketId);
             } else if (exchange.getRequestMethod().equals("DELETE")) {
                 tickets.cancelTicket(exchange, identity, ticketId);
             } else {
-                checkMethod(exchange, "GET", "DELETE");
+                Requests.checkMethod(exchange, "GET", "DELETE");
                 tickets.sendTicket(exchange, identity, ticketId);
             }
         } else {
-            throw new HttpException(
-                    HTTP_NOT_FOUND, SqlState.UNDEFINED_OBJECT, "path \"%s\" does not exist".formatted(path));
+            throw Requests.createUnknownPath(exchange);
         }
+    }
+
+    private void sendMetrics(HttpExchange exchange) throws IOException {
+        String scope = Objects.requireNonNullElse(Requests.findParameter(exchange, "scope"), "cluster");
+        boolean includesCluster = new SettingValue("scope", scope)
+                .parseChoice("cluster", "coordinator")
+                .equals("cluster");
+        Responses.sendBytes(
+                exchange,
+                HTTP_OK,
+                PrometheusScrape.CONTENT_TYPE,
+                PrometheusScrape.formatMetrics(queries, includesCluster ? monitor : null)
+                        .getBytes(UTF_8));
     }
 
     /** The coordinator is ready if it can commit a command and the cluster has a worker. */
     private void sendHealth(HttpExchange exchange) throws IOException {
-        if (ClusterReader.awaitReply(controlPlane.synchronizeCatalog(), HEALTH_TIMEOUT)
+        if (ClusterReader.awaitReply(queries.getControlPlane().synchronizeCatalog(), HEALTH_TIMEOUT)
                         .getLiveWorkers()
                         .length
                 == 0) {
             throw new SqlException(SqlState.CANNOT_CONNECT_NOW, "the cluster has no live worker");
         }
-        JsonResponses.sendObject(
-                exchange, HTTP_OK, JsonResponses.MAPPER.createObjectNode().put("status", "ready"));
-    }
-
-    private static void checkMethod(HttpExchange exchange, String... allowedMethods) {
-        if (!List.of(allowedMethods).contains(exchange.getRequestMethod())) {
-            exchange.getResponseHeaders().set("Allow", String.join(", ", allowedMethods));
-            throw new HttpException(
-                    HTTP_BAD_METHOD,
-                    SqlState.PROTOCOL_VIOLATION,
-                    "method %s is not allowed for this path".formatted(exchange.getRequestMethod()));
-        }
+        Responses.sendJson(
+                exchange, HTTP_OK, Responses.MAPPER.createObjectNode().put("status", "ready"));
     }
 
     private static void sendFailure(HttpExchange exchange, RuntimeException exception) throws IOException {
         if (exception instanceof HttpException failure) {
-            JsonResponses.sendError(exchange, failure.getStatus(), failure.getError());
+            Responses.sendError(exchange, failure.getStatus(), failure.getError());
             return;
         }
         SqlError error = SqlError.fromThrowable(exception);
@@ -178,6 +200,6 @@ public final class HttpApiServer implements AutoCloseable {
         } else if (status == HTTP_INTERNAL_ERROR) {
             LOG.error("HTTP request failed", exception);
         }
-        JsonResponses.sendError(exchange, status, error);
+        Responses.sendError(exchange, status, error);
     }
 }

@@ -47,6 +47,13 @@ final class RequestGuard {
         }
     }
 
+    /** Admits any user, and on a local cluster also a request that names none. */
+    void requirePasswordIfSecured(Headers headers) {
+        if (usesTls) {
+            authenticateUser(headers);
+        }
+    }
+
     Identity authenticateUser(Headers headers) {
         String credentials = decodeCredentials(Objects.requireNonNullElse(headers.getFirst("Authorization"), ""));
         int separatorIndex = credentials.indexOf(':');

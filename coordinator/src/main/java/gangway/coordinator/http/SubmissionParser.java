@@ -1,6 +1,5 @@
 package gangway.coordinator.http;
 
-import static java.net.HttpURLConnection.HTTP_ENTITY_TOO_LARGE;
 import static java.util.Objects.requireNonNull;
 
 import gangway.columnar.SqlException;
@@ -14,34 +13,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
 /** Parses the body of {@code POST /v1/queries}. */
 final class SubmissionParser {
-    static final int MAX_BODY_BYTES = 1 << 20;
     private static final int MAX_REQUEST_ID_LENGTH = 256;
     private static final Set<String> FIELD_NAMES = Set.of("sql", "request_id");
 
     private SubmissionParser() {}
 
     static QueryRequest parseSubmission(InputStream body, Identity identity) throws IOException {
-        byte[] bytes = body.readNBytes(MAX_BODY_BYTES + 1);
-        if (bytes.length > MAX_BODY_BYTES) {
-            throw new HttpException(
-                    HTTP_ENTITY_TOO_LARGE,
-                    SqlState.PROGRAM_LIMIT_EXCEEDED,
-                    "the request body exceeds " + MAX_BODY_BYTES + " bytes");
-        }
-        JsonNode fields;
-        try {
-            fields = JsonResponses.MAPPER.readTree(bytes);
-        } catch (JacksonException exception) {
-            throw new SqlException(
-                    SqlState.INVALID_TEXT_REPRESENTATION,
-                    "the request body is not valid JSON: " + exception.getOriginalMessage(),
-                    exception);
-        }
+        JsonNode fields = Requests.readJson(body);
         // A misspelled request_id would otherwise make a retry run twice.
         for (String name : fields.propertyNames()) {
             checkField(FIELD_NAMES.contains(name), name, "is unknown; the fields are \"sql\" and \"request_id\"");

@@ -57,11 +57,11 @@ final class TicketResource {
             }
         }
         exchange.getResponseHeaders().set("Location", "/v1/queries/" + ticket.ticketId());
-        JsonResponses.sendObject(exchange, HTTP_ACCEPTED, formatTicket(ticket));
+        Responses.sendJson(exchange, HTTP_ACCEPTED, formatTicket(ticket));
     }
 
     void sendTicket(HttpExchange exchange, Identity identity, long ticketId) throws IOException {
-        JsonResponses.sendObject(exchange, HTTP_OK, formatTicket(requireTicket(ticketId, identity)));
+        Responses.sendJson(exchange, HTTP_OK, formatTicket(requireTicket(ticketId, identity)));
     }
 
     /** Replies with the ticket, whose state shows whether it had already finished. */
@@ -74,7 +74,7 @@ final class TicketResource {
     void sendResult(HttpExchange exchange, Identity identity, long ticketId) throws IOException {
         Ticket ticket = requireTicket(ticketId, identity);
         if (ticket.state() != TicketState.SUCCEEDED) {
-            JsonResponses.sendObject(exchange, HTTP_CONFLICT, formatTicket(ticket));
+            Responses.sendJson(exchange, HTTP_CONFLICT, formatTicket(ticket));
             return;
         }
         TicketResult result = queries.openResult(ticket);
@@ -88,7 +88,7 @@ final class TicketResource {
         boolean isCsv = Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst("Accept"), "")
                 .contains("text/csv");
         exchange.getResponseHeaders()
-                .set("Content-Type", isCsv ? "text/csv; charset=utf-8" : JsonResponses.CONTENT_TYPE);
+                .set("Content-Type", isCsv ? "text/csv; charset=utf-8" : Responses.JSON_CONTENT_TYPE);
         exchange.sendResponseHeaders(HTTP_OK, 0);
         if (isCsv) {
             ResultWriter.writeCsv(result, exchange.getResponseBody());
@@ -97,7 +97,7 @@ final class TicketResource {
         }
     }
 
-    private Ticket requireTicket(long ticketId, Identity identity) {
+    Ticket requireTicket(long ticketId, Identity identity) {
         Ticket ticket = reader.findTicket(ticketId, identity);
         if (ticket == null) {
             throw new HttpException(
@@ -108,8 +108,8 @@ final class TicketResource {
         return ticket;
     }
 
-    private ObjectNode formatTicket(Ticket ticket) {
-        ObjectNode fields = JsonResponses.MAPPER.createObjectNode();
+    ObjectNode formatTicket(Ticket ticket) {
+        ObjectNode fields = Responses.MAPPER.createObjectNode();
         for (VirtualTable.Column<Ticket> field : ticketFields) {
             switch (field.extractor().apply(ticket)) {
                 case null -> fields.putNull(field.name());
@@ -124,6 +124,6 @@ final class TicketResource {
         }
         return ticket.error() == null
                 ? fields.putNull("error")
-                : fields.set("error", JsonResponses.formatError(ticket.error()));
+                : fields.set("error", Responses.formatError(ticket.error()));
     }
 }

@@ -2,6 +2,7 @@ package gangway.coordinator.query;
 
 import gangway.columnar.Batch;
 import gangway.coordinator.execution.QuerySpecification;
+import gangway.coordinator.execution.StatementPlanner;
 import gangway.coordinator.local.LocalExecution;
 import gangway.coordinator.state.CatalogView;
 import gangway.coordinator.state.Settings;
@@ -32,7 +33,8 @@ public record QueryInvocation(
     }
 
     QuerySpecification.Work createDistributedWork(Settings settings) {
-        return new QuerySpecification.DistributedWork(bound::planDistributed, settings.getMaxThreadsPerWorker(), null);
+        return new QuerySpecification.DistributedWork(
+                new StatementPlanner(bound), settings.getMaxThreadsPerWorker(), null);
     }
 
     Batch runLocalPlan(LocalPlan plan) {

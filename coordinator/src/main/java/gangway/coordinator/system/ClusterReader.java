@@ -7,6 +7,7 @@ import gangway.control.catalog.Catalog;
 import gangway.control.protocol.ReadRequest;
 import gangway.control.protocol.ReadResult;
 import gangway.control.ticket.Ticket;
+import gangway.control.ticket.TicketState;
 import gangway.coordinator.execution.Blocking;
 import gangway.coordinator.execution.ControlPlane;
 import gangway.coordinator.security.Identity;
@@ -60,6 +61,17 @@ public final class ClusterReader {
     /** Returns the queued and running tickets, in ticket order. */
     public List<Ticket> listUnfinishedTickets(Identity identity) {
         return filterVisible(readTickets(new ReadRequest.ListUnfinishedTickets()), identity);
+    }
+
+    /** Runs a {@link ReadRequest.SearchTickets}. A null {@code team} means every team that {@code identity} may see. */
+    public List<Ticket> searchTickets(@Nullable String team, TicketState state, int maxCount, Identity identity) {
+        String searchedTeam = team == null && !identity.isAdministrator() ? identity.team() : team;
+        return filterVisible(readTickets(new ReadRequest.SearchTickets(searchedTeam, state, maxCount)), identity);
+    }
+
+    /** Returns the first queued ticket of each team. */
+    public List<Ticket> listQueueHeads(Identity identity) {
+        return filterVisible(readTickets(new ReadRequest.ListQueueHeads()), identity);
     }
 
     /** Returns the unfinished and the retained finished tickets as of one instant, in ticket order. */

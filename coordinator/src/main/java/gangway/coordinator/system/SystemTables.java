@@ -8,7 +8,6 @@ import gangway.control.catalog.Segment;
 import gangway.control.catalog.Shard;
 import gangway.control.catalog.Table;
 import gangway.control.catalog.Worker;
-import gangway.control.coordinator.ManagerStatus;
 import gangway.control.protocol.ReadRequest;
 import gangway.control.protocol.ReadResult;
 import gangway.coordinator.execution.Blocking;
@@ -32,8 +31,6 @@ public final class SystemTables {
     private record WorkerThreadsRow(String worker, WorkerStatus.TeamThreads threads) {}
 
     private record WorkerRow(Worker worker, WorkerStatus status) {}
-
-    private record NodeRow(String name, String role, String state, boolean isLeader, String address) {}
 
     private record ShardRow(QualifiedName table, int shardIndex, Shard shard, Replica replica, Worker worker) {
         String getState() {
@@ -60,6 +57,7 @@ public final class SystemTables {
                 tables.createWorkerThreads(),
                 tables.createWorkers(),
                 tables.createTeams(),
+                tables.createTeamUsage(),
                 tables.createNodes(),
                 tables.createShards());
     }
@@ -159,13 +157,40 @@ public final class SystemTables {
                 .withColumn("is_paused", DataType.BOOLEAN, row -> row.team().isPaused());
     }
 
-    private VirtualTable<NodeRow> createNodes() {
-        return new VirtualTable<NodeRow>(SCHEMA_NAME, "nodes", _ -> listNodes())
-                .withColumn("name", DataType.TEXT, NodeRow::name)
-                .withColumn("role", DataType.TEXT, NodeRow::role)
-                .withColumn("state", DataType.TEXT, NodeRow::state)
-                .withColumn("is_leader", DataType.BOOLEAN, NodeRow::isLeader)
-                .withColumn("address", DataType.TEXT, NodeRow::address);
+    private VirtualTable<ReadResult.TeamActivity> createTeamUsage() {
+        return new VirtualTable<ReadResult.TeamActivity>(
+                        SCHEMA_NAME,
+                        "team_usage",
+                        _ -> reader.readState(new ReadRequest.ListTeamActivities(), ReadResult.TeamActivities.class)
+                                .teams())
+                .withColumn("team", DataType.TEXT, ReadResult.TeamActivity::getName)
+                .withColumn(
+                        "admitted_count", DataType.BIGINT, row -> row.usage().countAdmitted())
+                .withColumn(
+                        "succeeded_count", DataType.BIGINT, row -> row.usage().succeededCount())
+                .withColumn("failed_count", DataType.BIGINT, row -> row.usage().failedCount())
+                .withColumn(
+                        "cancelled_count", DataType.BIGINT, row -> row.usage().cancelledCount())
+                .withColumn("wait_ms", DataType.BIGINT, row -> row.usage().waitMillis())
+                .withColumn("cpu_ms", DataType.BIGINT, row -> row.usage().cpuMillis())
+                .withColumn(
+                        "reserved_thread_ms",
+                        DataType.BIGINT,
+                        row -> row.usage().reservedThreadMillis());
+    }
+
+    private VirtualTable<NodeStatus> createNodes() {
+        return new VirtualTable<NodeStatus>(
+                        SCHEMA_NAME,
+                        "nodes",
+                        _ -> NodeStatus.listNodes(
+                                queries.getControlPlane(),
+                                reader.readState(new ReadRequest.ListCoordinators(), ReadResult.Coordinators.class)))
+                .withColumn("name", DataType.TEXT, NodeStatus::name)
+                .withColumn("role", DataType.TEXT, NodeStatus::role)
+                .withColumn("state", DataType.TEXT, NodeStatus::state)
+                .withColumn("is_leader", DataType.BOOLEAN, NodeStatus::isLeader)
+                .withColumn("address", DataType.TEXT, NodeStatus::address);
     }
 
     private VirtualTable<ShardRow> createShards() {
@@ -231,37 +256,6 @@ public final class SystemTables {
                 .toList();
     }
 
-    private List<NodeRow> listNodes() {
-        ReadResult.Coordinators coordinators =
-                reader.readState(new ReadRequest.ListCoordinators(), ReadResult.Coordinators.class);
-        List<NodeRow> rows = new ArrayList<>();
-        for (ManagerStatus manager : queries.getControlPlane().listManagers()) {
-            rows.add(new NodeRow(
-                    manager.name(),
-                    "manager",
-                    formatLiveness(manager.isAlive()),
-                    manager.isLeader(),
-                    manager.address()));
-        }
-        for (ReadResult.CoordinatorStatus coordinator : coordinators.coordinators()) {
-            rows.add(new NodeRow(
-                    coordinator.identity().name(),
-                    "coordinator",
-                    formatLiveness(coordinator.hasLease()),
-                    false,
-                    coordinator.identity().address()));
-        }
-        for (Worker worker : queries.getControlPlane().getCatalog().workers()) {
-            if (worker.membership() != Worker.Membership.DROPPED) {
-                String state = worker.isAlive() && !worker.isActive()
-                        ? Ascii.toLowerCase(worker.membership().name())
-                        : formatLiveness(worker.isAlive());
-                rows.add(new NodeRow(worker.getName(), "worker", state, false, worker.getAddress()));
-            }
-        }
-        return rows;
-    }
-
     private List<ShardRow> listShards() {
         Catalog catalog = reader.readCatalog();
         List<ShardRow> rows = new ArrayList<>();
@@ -279,9 +273,5 @@ public final class SystemTables {
             }
         }
         return rows;
-    }
-
-    private static String formatLiveness(boolean isAlive) {
-        return isAlive ? "live" : "dead";
     }
 }

@@ -15,6 +15,7 @@ import gangway.rpc.query.NodeTimer;
 import gangway.rpc.query.QueryFailure;
 import gangway.rpc.query.QueryMessage.CancelQuery;
 import gangway.rpc.query.QueryMessage.StartQuery;
+import gangway.rpc.query.QueryProgress;
 import gangway.rpc.query.QueryReport;
 import gangway.rpc.query.SilenceDetector;
 import gangway.rpc.query.StreamMessage;
@@ -72,6 +73,10 @@ public final class QueryRegistry {
         endpoint.onMessage(CancelQuery.class, this::cancelQuery);
         endpoint.onMessage(StreamMessage.class, (_, message) -> routeStreamMessage(message));
         endpoint.onMessage(KeepAlive.class, (_, keepAlive) -> routeKeepAlive(keepAlive));
+        endpoint.onBlockingRequest(QueryProgress.ProgressRequest.class, (_, request) -> {
+            WorkerQuery query = queriesByGrantIndex.get(request.grantIndex());
+            return query == null ? QueryProgress.EMPTY : query.getProgress();
+        });
         endpoint.onRequest(WorkerStatus.Request.class, (_, _) -> CompletableFuture.completedFuture(getStatus()));
         endpoint.onConnectionLost(
                 address -> queriesByGrantIndex.values().forEach(query -> query.onConnectionLost(address)));

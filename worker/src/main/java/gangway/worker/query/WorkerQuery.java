@@ -13,6 +13,7 @@ import gangway.engine.context.Quota;
 import gangway.rpc.RpcEndpoint;
 import gangway.rpc.query.QueryFailure;
 import gangway.rpc.query.QueryMessage.StartQuery;
+import gangway.rpc.query.QueryProgress;
 import gangway.rpc.query.QueryReport;
 import gangway.rpc.query.SharedPlan;
 import gangway.rpc.query.SilenceDetector;
@@ -59,6 +60,7 @@ final class WorkerQuery implements QueryContext {
     private final QueryDisk disk;
     private final SilenceDetector silenceDetector = new SilenceDetector();
     private final List<Driver> drivers = new ArrayList<>();
+    private final List<TaskRunner> runningTasks = new ArrayList<>();
     private final List<TaskReport> taskReports = new ArrayList<>();
     private int currentPhase = Integer.MIN_VALUE;
     private int peakDriverCount;
@@ -142,6 +144,16 @@ final class WorkerQuery implements QueryContext {
             failure = cause;
             drivers.forEach(Driver::wakeForFailure);
         }
+    }
+
+    QueryProgress getProgress() {
+        List<TaskRunner> running;
+        List<TaskReport> finished;
+        synchronized (this) {
+            running = List.copyOf(runningTasks);
+            finished = List.copyOf(taskReports);
+        }
+        return new QueryProgress(running.stream().map(TaskRunner::createReport).toList(), finished);
     }
 
     /** Frees the query's buffers and confirms the grant. No driver exists. */
@@ -231,7 +243,9 @@ final class WorkerQuery implements QueryContext {
         currentPhase = nextPhase;
         for (TaskAssignment task : start.tasks()) {
             if (task.phase() == currentPhase) {
-                startDriver(new TaskRunner(this, task, exchanges, services));
+                TaskRunner runner = new TaskRunner(this, task, exchanges, services);
+                runningTasks.add(runner);
+                startDriver(runner);
             }
         }
         return !drivers.isEmpty();
@@ -239,7 +253,7 @@ final class WorkerQuery implements QueryContext {
 
     private void runDriver(TaskRunner task, Driver driver) {
         try {
-            task.runDriver(driver, this::addTaskReport);
+            task.runDriver(driver, report -> addTaskReport(task, report));
         } catch (RuntimeException | Error exception) {
             failWithException(exception);
         }
@@ -249,7 +263,8 @@ final class WorkerQuery implements QueryContext {
         }
     }
 
-    private synchronized void addTaskReport(TaskReport report) {
+    private synchronized void addTaskReport(TaskRunner task, TaskReport report) {
+        runningTasks.remove(task);
         taskReports.add(report);
     }
 

@@ -132,7 +132,8 @@ public final class TaskRunner implements TaskContext {
         return ++exitedDriverCount == startedDriverCount;
     }
 
-    private synchronized TaskReport createReport() {
+    /** Returns the counters so far. They are exact once the last driver has exited. */
+    public synchronized TaskReport createReport() {
         long scannedRowCount = 0;
         List<ScanAssignment> scannedShards = new ArrayList<>(scans.size());
         for (ScanSource scan : scans) {

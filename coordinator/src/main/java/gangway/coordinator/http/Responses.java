@@ -6,16 +6,20 @@ import java.io.IOException;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Writes JSON responses. */
-final class JsonResponses {
+/** Writes responses whose length is known. */
+final class Responses {
     static final JsonMapper MAPPER = JsonMapper.shared();
-    static final String CONTENT_TYPE = "application/json";
+    static final String JSON_CONTENT_TYPE = "application/json";
 
-    private JsonResponses() {}
+    private Responses() {}
 
-    static void sendObject(HttpExchange exchange, int status, ObjectNode body) throws IOException {
-        byte[] bytes = MAPPER.writeValueAsBytes(body);
-        exchange.getResponseHeaders().set("Content-Type", CONTENT_TYPE);
+    /** Sends a JSON node, or a record, list or map as JSON. */
+    static void sendJson(HttpExchange exchange, int status, Object body) throws IOException {
+        sendBytes(exchange, status, JSON_CONTENT_TYPE, MAPPER.writeValueAsBytes(body));
+    }
+
+    static void sendBytes(HttpExchange exchange, int status, String contentType, byte[] bytes) throws IOException {
+        exchange.getResponseHeaders().set("Content-Type", contentType);
         if (exchange.getRequestMethod().equals("HEAD")) {
             exchange.sendResponseHeaders(status, -1);
         } else {
@@ -25,7 +29,7 @@ final class JsonResponses {
     }
 
     static void sendError(HttpExchange exchange, int status, SqlError error) throws IOException {
-        sendObject(exchange, status, MAPPER.createObjectNode().set("error", formatError(error)));
+        sendJson(exchange, status, MAPPER.createObjectNode().set("error", formatError(error)));
     }
 
     static ObjectNode formatError(SqlError error) {

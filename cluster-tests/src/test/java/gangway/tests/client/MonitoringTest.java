@@ -1,0 +1,71 @@
+package gangway.tests.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gangway.tests.fixture.GangwayCommand;
+import java.nio.file.Files;
+import java.sql.SQLException;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Checks the console, the metrics, the usage counters and the ticket log on a running cluster. */
+class MonitoringTest extends ClientTestBase {
+    @Test
+    void passesBrowserTests() throws SQLException {
+        client.execute(
+                "CREATE TABLE parcels (id int) WITH (shards = 8) DISTRIBUTED BY (id)",
+                "INSERT INTO parcels SELECT generate_series(1, 100)");
+        String browser = GangwayCommand.runProcess(new ProcessBuilder(
+                        GangwayCommand.HOME.resolve("bin/find-browser").toString()))
+                .requireSuccess()
+                .lines()
+                .toList()
+                .getLast();
+        ProcessBuilder node = new ProcessBuilder(
+                        "node", "--test", "--test-reporter=tap", "src/test/javascript/console.test.js")
+                .directory(GangwayCommand.HOME.resolve("coordinator").toFile());
+        node.environment()
+                .putAll(Map.of(
+                        "GANGWAY_BROWSER",
+                        browser,
+                        "CLUSTER_DIRECTORY",
+                        cluster.getDirectory().toString()));
+
+        assertThat(GangwayCommand.runProcess(node).requireSuccess()).containsPattern("# pass [1-9]");
+    }
+
+    @Test
+    void reportsUsageInSqlAndMetricsAfterManagerRestart() throws Exception {
+        try (SqlClient analyst = connect(0, "a \"team\"")) {
+            analyst.execute(
+                    "CREATE TABLE amounts (amount int)",
+                    "INSERT INTO amounts VALUES (0)",
+                    "SELECT pg_sleep(1) FROM amounts");
+            SqlClient.assertSqlState(
+                    "22P02", () -> analyst.execute("SELECT (amount || chr(10) || 'forged')::int FROM amounts"));
+        }
+        String usageSql =
+                "SELECT count(*) FROM gangway.team_usage WHERE team = 'a \"team\"' AND admitted_count = 3 AND succeeded_count = 2"
+                        + " AND failed_count = 1 AND cancelled_count = 0 AND reserved_thread_ms >= 1000";
+        otherClient.waitForRows(usageSql, "1");
+        cluster.killNode("manager-0");
+        assertThat(cluster.sendHttp(0, "admin", "GET", "/metrics", "").body())
+                .contains("gangway_managers_reachable 0.0", "jvm_memory_used_bytes");
+        cluster.startNode("manager-0");
+        otherClient.waitForRows(usageSql, "1");
+
+        assertThat(cluster.sendHttp(1, "admin", "GET", "/metrics", "").body().lines())
+                .contains(
+                        "gangway_managers_reachable 1.0",
+                        "gangway_team_finished_tickets_total{state=\"failed\",team=\"a \\\"team\\\"\"} 1.0",
+                        "gangway_team_admissions_total{le=\"+Inf\",team=\"a \\\"team\\\"\"} 3.0",
+                        "gangway_nodes{role=\"worker\",state=\"live\"} 2.0");
+        assertThat(cluster.sendHttp(1, "admin", "GET", "/metrics?scope=coordinator", "")
+                        .body())
+                .contains("gangway_coordinator_queries")
+                .doesNotContain("gangway_team");
+        assertThat(Files.readString(cluster.getDirectory().resolve("logs/coordinator-0.log")))
+                .containsPattern("event=query_ended ticket_id=[0-9]+ team=.* run_ms=[0-9]{4,} sqlstate=00000")
+                .containsPattern("event=query_ended ticket_id=[0-9]+ .* sqlstate=22P02 message=.*0\\\\nforged");
+    }
+}

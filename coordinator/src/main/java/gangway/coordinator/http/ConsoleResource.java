@@ -1,0 +1,145 @@
+package gangway.coordinator.http;
+
+import static java.net.HttpURLConnection.HTTP_OK;
+
+import com.google.common.base.Ascii;
+import com.google.common.primitives.Longs;
+import com.sun.net.httpserver.HttpExchange;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.control.catalog.Catalog;
+import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.Team;
+import gangway.control.ticket.Ticket;
+import gangway.control.ticket.TicketState;
+import gangway.coordinator.administration.TeamChanges;
+import gangway.coordinator.execution.Blocking;
+import gangway.coordinator.execution.ControlPlane;
+import gangway.coordinator.execution.QueryService;
+import gangway.coordinator.monitoring.ClusterMonitor;
+import gangway.coordinator.monitoring.QueueHistory;
+import gangway.coordinator.security.Identity;
+import gangway.coordinator.system.ClusterReader;
+import gangway.coordinator.system.TicketsTable;
+import gangway.planner.syntax.Option;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The requests of the console's script. They are not a public interface; {@code types.d.ts} declares the replies. */
+final class ConsoleResource {
+    static final String PATH_PREFIX = "/console/api/";
+
+    private static final int MAX_LISTED_TICKET_COUNT = 100;
+    private static final long COMMIT_REPLY_TIMEOUT_MILLIS = 500;
+
+    private final QueryService queries;
+    private final ControlPlane controlPlane;
+    private final ClusterReader reader;
+    private final TicketResource tickets;
+    private final ClusterMonitor monitor;
+    private final QueueHistory history;
+
+    ConsoleResource(QueryService queries, TicketResource tickets, ClusterMonitor monitor, QueueHistory history) {
+        this.queries = queries;
+        this.tickets = tickets;
+        this.monitor = monitor;
+        this.history = history;
+        controlPlane = queries.getControlPlane();
+        reader = new ClusterReader(controlPlane);
+    }
+
+    void routeRequest(HttpExchange exchange, Identity identity) throws IOException {
+        String name = exchange.getRequestURI().getPath().substring(PATH_PREFIX.length());
+        Requests.checkMethod(exchange, name.equals("team") ? "PATCH" : "GET");
+        String team = Requests.findParameter(exchange, "team");
+        Object reply = switch (name) {
+            case "identity" -> identity;
+            case "cluster" -> monitor.getOverview();
+            case "history" -> history.listPoints(team, parsePeriod(exchange));
+            case "queue-heads" -> formatTickets(reader.listQueueHeads(identity));
+            case "tickets" ->
+                formatTickets(reader.searchTickets(team, parseState(exchange), MAX_LISTED_TICKET_COUNT, identity));
+            case "ticket" -> describeTicket(tickets.requireTicket(parseTicketId(exchange), identity));
+            case "team" -> alterTeam(exchange, identity);
+            default -> throw Requests.createUnknownPath(exchange);
+        };
+        Responses.sendJson(exchange, HTTP_OK, reply);
+    }
+
+    private List<ObjectNode> formatTickets(List<Ticket> list) {
+        return list.stream().map(tickets::formatTicket).toList();
+    }
+
+    private ObjectNode describeTicket(Ticket ticket) {
+        return tickets.formatTicket(ticket)
+                .putPOJO("profile", queries.getProfiles().fetchProfile(ticket));
+    }
+
+    /** Applies {@code is_paused} and the options of {@code ALTER TEAM}, and returns the team as committed. */
+    private Team alterTeam(HttpExchange exchange, Identity identity) throws IOException {
+        if (!identity.isAdministrator()) {
+            throw new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, "must be an administrator to alter a team");
+        }
+        String name = Requests.requireParameter(exchange, "team").text();
+        CompletableFuture<Catalog> commit = controlPlane.commitTransaction(
+                parseTeamChanges(name, Requests.readJson(exchange.getRequestBody())), List.of());
+        // The reply to a lowered limit waits until the team is within it, which can take max_run_time. A barrier is
+        // applied after the commit, so its reply already has the change.
+        Catalog catalog = ClusterReader.awaitReply(controlPlane.synchronizeCatalog());
+        Team team = Blocking.awaitFuture(
+                        commit.copy().completeOnTimeout(catalog, COMMIT_REPLY_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS))
+                .teams()
+                .get(name);
+        if (team == null) {
+            throw new SqlException(SqlState.UNDEFINED_OBJECT, "team \"%s\" does not exist".formatted(name));
+        }
+        return team;
+    }
+
+    private static List<CatalogChange> parseTeamChanges(String team, JsonNode fields) {
+        List<CatalogChange> changes = new ArrayList<>();
+        List<Option> options = new ArrayList<>();
+        for (Map.Entry<String, JsonNode> field : fields.properties()) {
+            JsonNode value = field.getValue();
+            Option option =
+                    new Option(field.getKey(), List.of(value.isString() ? value.stringValue() : value.toString()), 0);
+            if (option.name().equals("is_paused")) {
+                changes.add(new CatalogChange.SetTeamPaused(team, option.requireBoolean()));
+            } else {
+                options.add(option);
+            }
+        }
+        changes.add(new CatalogChange.AlterTeam(team, TeamChanges.parseOptions(options)));
+        return changes;
+    }
+
+    private static Duration parsePeriod(HttpExchange exchange) {
+        return Duration.ofSeconds(Requests.requireParameter(exchange, "seconds")
+                .parseInteger(1, Math.toIntExact(QueueHistory.RETENTION.toSeconds())));
+    }
+
+    private static TicketState parseState(HttpExchange exchange) {
+        String[] names =
+                Stream.of(TicketState.values()).map(TicketsTable::formatState).toArray(String[]::new);
+        return TicketState.valueOf(
+                Ascii.toUpperCase(Requests.requireParameter(exchange, "state").parseChoice(names)));
+    }
+
+    private static long parseTicketId(HttpExchange exchange) {
+        String text = Requests.requireParameter(exchange, "id").text();
+        Long ticketId = Longs.tryParse(text);
+        if (ticketId == null) {
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER_VALUE, "a ticket id must be an integer, got \"%s\"".formatted(text));
+        }
+        return ticketId;
+    }
+}

@@ -1,0 +1,46 @@
+package gangway.coordinator.system;
+
+import com.google.common.base.Ascii;
+import gangway.control.catalog.Worker;
+import gangway.control.coordinator.ManagerStatus;
+import gangway.control.protocol.ReadResult;
+import gangway.coordinator.execution.ControlPlane;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A row of {@code gangway.nodes}. */
+public record NodeStatus(String name, String role, String state, boolean isLeader, String address) {
+    /** Lists the managers, the coordinators, and the workers in index order. */
+    public static List<NodeStatus> listNodes(ControlPlane controlPlane, ReadResult.Coordinators coordinators) {
+        List<NodeStatus> nodes = new ArrayList<>();
+        for (ManagerStatus manager : controlPlane.listManagers()) {
+            nodes.add(new NodeStatus(
+                    manager.name(),
+                    "manager",
+                    formatLiveness(manager.isAlive()),
+                    manager.isLeader(),
+                    manager.address()));
+        }
+        for (ReadResult.CoordinatorStatus coordinator : coordinators.coordinators()) {
+            nodes.add(new NodeStatus(
+                    coordinator.identity().name(),
+                    "coordinator",
+                    formatLiveness(coordinator.hasLease()),
+                    false,
+                    coordinator.identity().address()));
+        }
+        for (Worker worker : controlPlane.getCatalog().workers()) {
+            if (worker.membership() != Worker.Membership.DROPPED) {
+                String state = worker.isAlive() && !worker.isActive()
+                        ? Ascii.toLowerCase(worker.membership().name())
+                        : formatLiveness(worker.isAlive());
+                nodes.add(new NodeStatus(worker.getName(), "worker", state, false, worker.getAddress()));
+            }
+        }
+        return nodes;
+    }
+
+    private static String formatLiveness(boolean isAlive) {
+        return isAlive ? "live" : "dead";
+    }
+}

@@ -1,0 +1,109 @@
+// The controls that change the cluster. The coordinator checks each request's authorization.
+
+/** @import { Team, Ticket } from "./types.js" */
+import { alterTeam, cancelTicket } from "./api.js";
+import { createElement } from "./dom.js";
+
+const TOAST_DURATION_MILLIS = 8000;
+const toast = /** @type {HTMLElement} */ (document.getElementById("toast"));
+let toastTimer = 0;
+
+/** Makes the current page read its data again. */
+export function requestRefresh() {
+  dispatchEvent(new Event("refresh"));
+}
+
+/** @param {() => Promise<string>} action returns the message that reports its success */
+async function runAction(action) {
+  try {
+    toast.textContent = await action();
+    toast.className = "banner good";
+  } catch (error) {
+    toast.textContent = /** @type {Error} */ (error).message;
+    toast.className = "banner bad";
+  }
+  toast.hidden = false;
+  clearTimeout(toastTimer);
+  toastTimer = window.setTimeout(() => (toast.hidden = true), TOAST_DURATION_MILLIS);
+  requestRefresh();
+}
+
+/**
+ * Rows move between refreshes, so `question` must name the action's target.
+ *
+ * @type {(label: string, question: string, action: () => Promise<string>) => HTMLElement}
+ */
+const createActionButton = (label, question, action) =>
+  createElement("button", { onclick: () => confirm(question) && runAction(action) }, label);
+
+/** @param {Ticket} ticket */
+export function createCancelButton({ ticket_id: ticketId, team, finished_at: finishedAt }) {
+  return (
+    finishedAt === null &&
+    createActionButton("Cancel", `Cancel ticket ${ticketId} of team "${team}"?`, async () => {
+      const { state } = await cancelTicket(ticketId);
+      return `Ticket ${ticketId} ${state === "cancelled" ? "is cancelled" : `had already ${state}`}.`;
+    })
+  );
+}
+
+/** @param {Team} team */
+export function createPauseButton({ name, isPaused }) {
+  const question = isPaused
+    ? `Resume team "${name}"?`
+    : `Pause team "${name}"? Its running queries continue, and no other starts.`;
+  return createActionButton(isPaused ? "Resume" : "Pause", question, async () => {
+    const team = await alterTeam(name, { is_paused: !isPaused });
+    return `Team "${name}" is ${team.isPaused ? "paused" : "resumed"}.`;
+  });
+}
+
+/**
+ * Returns a form that submits only the edited settings, so that it does not undo another administrator's change.
+ *
+ * @param {Team} team
+ * @param {boolean} isEditable
+ */
+export function createSettingsForm({ name, settings }, isEditable) {
+  /** @type {(name: string, value: number, step?: string) => HTMLInputElement} */
+  const createNumberInput = (name, value, step = "1") =>
+    createElement("input", { name, type: "number", step, required: true, value: String(value) });
+  const inputsByLabel = {
+    "Thread limit per worker": createNumberInput("thread_limit", settings.threadLimit),
+    Weight: createNumberInput("weight", settings.weight, "any"),
+    "Maximum queue length": createNumberInput("max_queued_count", settings.maxQueuedCount),
+    "Maximum run time": createElement("input", {
+      name: "max_run_time",
+      required: true,
+      value: `${settings.maxRunTimeMillis / 1000} seconds`,
+    }),
+    "Queue order": createElement(
+      "select",
+      { name: "queue_order" },
+      ...["fifo", "backfill"].map((order) =>
+        createElement("option", { selected: order === settings.queueOrder.toLowerCase() }, order),
+      ),
+    ),
+  };
+  const inputs = Object.values(inputsByLabel);
+  const initialValues = inputs.map((input) => input.value);
+  const form = createElement(
+    "form",
+    {},
+    createElement(
+      "fieldset",
+      { disabled: !isEditable },
+      ...Object.entries(inputsByLabel).map(([label, input]) => createElement("label", {}, label, input)),
+      isEditable && createElement("button", { className: "primary" }, "Save"),
+    ),
+  );
+  form.onsubmit = (event) => {
+    event.preventDefault();
+    const edited = inputs.filter((input, index) => input.value !== initialValues[index]);
+    runAction(async () => {
+      await alterTeam(name, Object.fromEntries(edited.map((input) => [input.name, input.value])));
+      return "Saved. The settings apply to new grants; running queries keep their threads.";
+    });
+  };
+  return form;
+}

@@ -1,0 +1,77 @@
+// The requests to the coordinator.
+
+/** @import { ClusterOverview, Identity, Point, QueryProfile, Team, Ticket } from "./types.js" */
+
+/** A local cluster has no passwords, so the console names the user. With TLS the browser asks for credentials. */
+export const IS_LOCAL_CLUSTER = location.protocol === "http:";
+
+export class ApiError extends Error {
+  /**
+   * @param {number} status
+   * @param {string} message
+   */
+  constructor(status, message) {
+    super(message);
+    this.status = status;
+  }
+}
+
+/** @param {string} userName */
+export function setLocalUser(userName) {
+  sessionStorage.setItem("user", userName);
+}
+
+/**
+ * @template Reply
+ * @param {string} path
+ * @param {RequestInit} [options]
+ * @returns {Promise<Reply>}
+ */
+async function sendRequest(path, options = {}) {
+  const credentials = new TextEncoder().encode(`${sessionStorage.getItem("user") || "admin"}:`);
+  /** @type {RequestInit} */
+  const localOptions = {
+    credentials: "omit",
+    headers: { Authorization: `Basic ${btoa(String.fromCharCode(...credentials))}` },
+  };
+  const response = await fetch(location.origin + path, IS_LOCAL_CLUSTER ? { ...localOptions, ...options } : options);
+  const body = await response.json();
+  if (!response.ok) {
+    throw new ApiError(response.status, body.error.message);
+  }
+  return body;
+}
+
+/**
+ * @param {string} name
+ * @param {Record<string, string | number | null>} [parameters] a null value is omitted
+ */
+function formatPath(name, parameters = {}) {
+  const pairs = Object.entries(parameters).flatMap(([key, value]) => (value === null ? [] : [[key, String(value)]]));
+  return `/console/api/${name}?${new URLSearchParams(pairs)}`;
+}
+
+/** @type {() => Promise<Identity>} */
+export const fetchIdentity = () => sendRequest(formatPath("identity"));
+
+/** @type {() => Promise<ClusterOverview>} */
+export const fetchCluster = () => sendRequest(formatPath("cluster"));
+
+/** @type {(team: string | null, seconds: number) => Promise<Point[]>} */
+export const fetchHistory = (team, seconds) => sendRequest(formatPath("history", { team, seconds }));
+
+/** @type {() => Promise<Ticket[]>} */
+export const fetchQueueHeads = () => sendRequest(formatPath("queue-heads"));
+
+/** @type {(team: string | null, state: string) => Promise<Ticket[]>} */
+export const fetchTickets = (team, state) => sendRequest(formatPath("tickets", { team, state }));
+
+/** @type {(id: string) => Promise<Ticket & { profile: QueryProfile | null }>} */
+export const fetchTicket = (id) => sendRequest(formatPath("ticket", { id }));
+
+/** @type {(ticketId: number) => Promise<Ticket>} */
+export const cancelTicket = (ticketId) => sendRequest(`/v1/queries/${ticketId}`, { method: "DELETE" });
+
+/** @type {(team: string, options: Record<string, string | boolean>) => Promise<Team>} */
+export const alterTeam = (team, options) =>
+  sendRequest(formatPath("team", { team }), { method: "PATCH", body: JSON.stringify(options) });

@@ -1,0 +1,97 @@
+// Routes the URL's fragment to a page, and refreshes that page.
+
+/** @import { Identity, Page } from "./types.js" */
+import { ApiError, fetchIdentity, IS_LOCAL_CLUSTER, setLocalUser } from "./api.js";
+import { hideTooltip } from "./components.js";
+import { createNodesPage } from "./nodes-page.js";
+import { createOverviewPage } from "./overview-page.js";
+import { createQueryPage, createTicketCard } from "./query-pages.js";
+import { createTeamPage, createTeamsPage } from "./team-pages.js";
+
+const REFRESH_INTERVAL_MILLIS = 2000;
+const HTTP_UNAUTHORIZED = 401;
+
+const container = /** @type {HTMLElement} */ (document.getElementById("page"));
+const errorBanner = /** @type {HTMLElement} */ (document.getElementById("refresh-error"));
+const liveCheckbox = /** @type {HTMLInputElement} */ (document.getElementById("live"));
+const userInput = /** @type {HTMLInputElement} */ (document.getElementById("user"));
+const ticketInput = /** @type {HTMLInputElement} */ (document.getElementById("ticket-search"));
+
+/** @type {{ fragment: string, page: Page } | null} */
+let route = null;
+let isRefreshing = false;
+let isRefreshRequested = false;
+
+/** @type {(fragment: string, identity: Identity) => Page} */
+function createPage(fragment, identity) {
+  const [, section, name] = fragment.split("/").map(decodeURIComponent);
+  switch (section) {
+    case "teams":
+      return name ? createTeamPage(identity, name) : createTeamsPage(identity);
+    case "queries":
+      return name ? createQueryPage(name) : createTicketCard(null);
+    case "nodes":
+      return createNodesPage();
+    default:
+      return createOverviewPage(identity);
+  }
+}
+
+async function refreshPage() {
+  const fragment = location.hash;
+  if (route?.fragment !== fragment) {
+    container.ariaBusy = "true";
+    hideTooltip();
+    for (const link of document.querySelectorAll("nav a")) {
+      link.ariaCurrent = link.getAttribute("href") === `#/${fragment.split("/")[1] ?? ""}` ? "page" : null;
+    }
+    const identity = await fetchIdentity();
+    userInput.value = identity.userName;
+    route = { fragment, page: createPage(fragment, identity) };
+    document.title = `${route.page.title} · Gangway`;
+    container.replaceChildren(route.page.element);
+  }
+  await route.page.refresh();
+  container.ariaBusy = null;
+}
+
+/** Runs one refresh at a time, so that a slow cluster gets no backlog and an old reply never replaces a newer one. */
+async function scheduleRefresh() {
+  isRefreshRequested = true;
+  while (isRefreshRequested && !isRefreshing) {
+    isRefreshRequested = false;
+    isRefreshing = true;
+    try {
+      await refreshPage();
+      errorBanner.hidden = true;
+    } catch (error) {
+      errorBanner.textContent = `This page could not be updated: ${/** @type {Error} */ (error).message}`;
+      errorBanner.hidden = false;
+      if (error instanceof ApiError && error.status === HTTP_UNAUTHORIZED) {
+        // Each further request would open the browser's password dialog again.
+        liveCheckbox.checked = false;
+      }
+    }
+    isRefreshing = false;
+  }
+}
+
+userInput.disabled = !IS_LOCAL_CLUSTER;
+userInput.onchange = () => {
+  setLocalUser(userInput.value.trim());
+  location.reload();
+};
+ticketInput.onkeydown = (/** @type {KeyboardEvent} */ event) => {
+  if (event.key === "Enter") {
+    location.hash = `#/queries/${encodeURIComponent(ticketInput.value.trim())}`;
+    ticketInput.value = "";
+  }
+};
+for (const eventName of ["hashchange", "refresh"]) {
+  addEventListener(eventName, scheduleRefresh);
+}
+setInterval(
+  () => liveCheckbox.checked && !document.hidden && !isRefreshing && scheduleRefresh(),
+  REFRESH_INTERVAL_MILLIS,
+);
+scheduleRefresh();

@@ -1,0 +1,202 @@
+// The list of tickets, and the page of one ticket.
+
+/** @import { Column, Page, QueryProfile, StageProgress, Ticket, WorkerLoad } from "./types.js" */
+/** @import { HeatMapRow } from "./heat-map.js" */
+import { createCancelButton, requestRefresh } from "./actions.js";
+import { fetchCluster, fetchTicket, fetchTickets } from "./api.js";
+import {
+  createBadge,
+  createCard,
+  createNumberColumn,
+  createProgressBar,
+  createSelector,
+  createStatistic,
+  createTable,
+  createTeamLink,
+  createTicketLink,
+} from "./components.js";
+import { createDiv, createElement, createSpan, updateChildren } from "./dom.js";
+import { formatBytes, formatCount, formatDuration, formatQuantity, sumBy } from "./format.js";
+import { HeatMap } from "./heat-map.js";
+
+/** @type {(start: string, end: string | null) => string} */
+const formatInterval = (start, end) =>
+  formatDuration((end === null ? Date.now() : Date.parse(end)) - Date.parse(start));
+
+/** @type {(ticket: Ticket) => string} */
+const formatWait = (ticket) => formatInterval(ticket.submitted_at, ticket.admitted_at ?? ticket.finished_at);
+
+/** @type {(ticket: Ticket) => string} */
+const formatRunTime = (ticket) =>
+  ticket.admitted_at === null ? "–" : formatInterval(ticket.admitted_at, ticket.finished_at);
+
+/** @type {Column<Ticket>[]} */
+const TICKET_COLUMNS = [
+  { title: "Ticket", render: (ticket) => createTicketLink(ticket.ticket_id) },
+  { title: "Team", render: (ticket) => createTeamLink(ticket.team) },
+  { title: "User", render: (ticket) => ticket.user_name },
+  createNumberColumn("Workers", (ticket) => formatCount(ticket.worker_count)),
+  createNumberColumn("Threads", (ticket) => formatCount(ticket.reserved_threads)),
+  createNumberColumn("Wait", formatWait),
+  createNumberColumn("Run time", formatRunTime),
+  {
+    title: "Statement",
+    className: "wide",
+    render: (ticket) => [
+      createElement("code", {}, ticket.sql),
+      createDiv(
+        "muted",
+        ticket.position === null
+          ? (ticket.error?.message ?? null)
+          : `Position ${ticket.position} · ${ticket.blocked_reason}`,
+      ),
+    ],
+  },
+  { title: "", render: createCancelButton },
+];
+
+/**
+ * @param {string | null} team null for every team that the user may see
+ * @returns {Page}
+ */
+export function createTicketCard(team) {
+  let state = "running";
+  const selector = createSelector(["running", "queued", "succeeded", "failed", "cancelled"], (choice) => {
+    state = choice;
+    requestRefresh();
+  });
+  const summary = createSpan("muted");
+  const table = createDiv("");
+  return {
+    title: "Queries",
+    element: createCard("Queries", [summary, selector], table),
+    async refresh() {
+      const tickets = await fetchTickets(team, state);
+      summary.textContent =
+        tickets.length > 1 ? `The ${tickets.length} ${tickets[0].finished_at === null ? "oldest" : "latest"}` : "";
+      updateChildren(table, createTable(tickets, TICKET_COLUMNS, `No ${state} queries.`));
+    },
+  };
+}
+
+/** @param {Ticket} ticket */
+function createSummary(ticket) {
+  const blockerId = ticket.blocked_by_ticket_id;
+  return [
+    createDiv(
+      "heading",
+      createElement("h1", {}, `Ticket ${ticket.ticket_id}`),
+      createBadge(ticket.state),
+      createSpan(
+        "muted",
+        "Team ",
+        createTeamLink(ticket.team),
+        ` · user ${ticket.user_name}`,
+        ticket.application_name && ` · ${ticket.application_name}`,
+      ),
+      createCancelButton(ticket),
+    ),
+    ticket.position !== null &&
+      createDiv(
+        "banner warning",
+        createElement("strong", {}, `Waiting at position ${ticket.position} of the team's queue`),
+        createDiv("", ticket.blocked_reason),
+        blockerId !== null && createDiv("", "Blocked by ticket ", createTicketLink(blockerId)),
+      ),
+    ticket.error &&
+      createDiv(
+        "banner bad",
+        createElement("strong", {}, `SQLSTATE ${ticket.error.sqlstate}`),
+        createDiv("", ticket.error.message),
+      ),
+    createDiv(
+      "statistics",
+      createStatistic("Wait", formatWait(ticket), `from ${new Date(ticket.submitted_at).toLocaleString()}`),
+      createStatistic(
+        "Run time",
+        formatRunTime(ticket),
+        `${formatQuantity(ticket.attempt, "attempt")} on ${ticket.coordinator}`,
+      ),
+      createStatistic(
+        "Threads",
+        formatCount(ticket.reserved_threads),
+        `on ${formatQuantity(ticket.worker_count, "worker")}`,
+      ),
+      createStatistic(
+        "CPU time",
+        ticket.finished_at === null ? "–" : formatDuration(ticket.cpu_ms),
+        "reported when the query ends",
+      ),
+    ),
+    createCard("Statement", [], createElement("pre", { className: "statement" }, ticket.sql)),
+  ];
+}
+
+/** @param {StageProgress[]} stages */
+function createStageTable(stages) {
+  return createTable(
+    stages,
+    [
+      { title: "Stage", render: (stage) => String(stage.stageId) },
+      { title: "Phase", render: (stage) => String(stage.phase) },
+      {
+        title: "Ended tasks",
+        className: "wide",
+        render: (stage) =>
+          createProgressBar(
+            stage.finishedTaskCount,
+            stage.taskCount,
+            `${stage.finishedTaskCount} of ${stage.taskCount}`,
+          ),
+      },
+      createNumberColumn("Running tasks", (stage) => formatCount(stage.runningTaskCount)),
+      createNumberColumn("Rows scanned", (stage) => formatCount(stage.scannedRowCount)),
+      createNumberColumn("Rows produced", (stage) => formatCount(stage.outputRowCount)),
+      createNumberColumn("Sent", (stage) => formatBytes(stage.outputBytes)),
+      createNumberColumn("Spilled", (stage) => formatBytes(stage.spilledBytes)),
+    ],
+    "No plan is available. A coordinator has the plans of its unfinished queries, and of recent ones that ran for at least 1 s.",
+  );
+}
+
+/** @type {(profile: QueryProfile, workers: WorkerLoad[], threadLimit: number) => HeatMapRow} */
+function createVectorRow({ vector: { runs } }, workers, threadLimit) {
+  const threadCounts = workers.map(
+    ({ index }) =>
+      runs.find((run) => index >= run.firstWorker && index < run.firstWorker + run.workerCount)?.threadCount ?? 0,
+  );
+  const maxThreadCount = Math.max(1, ...threadCounts);
+  return {
+    label: `Up to ${maxThreadCount} per worker`,
+    summary: formatCount(sumBy(threadCounts, Number)),
+    getFraction: (index) => threadCounts[index] / threadLimit,
+    describeCell: (index) => [formatQuantity(threadCounts[index], "thread")],
+  };
+}
+
+/** @type {(ticketId: string) => Page} */
+export function createQueryPage(ticketId) {
+  const summary = createDiv("stack");
+  const stages = createDiv("");
+  const vector = new HeatMap("team limit");
+  const plan = createElement("pre");
+  const vectorCard = createCard("Resource vector", [], vector.element);
+  const planCard = createCard("Plan", [], plan);
+  return {
+    title: `Ticket ${ticketId}`,
+    element: createDiv("stack", summary, createCard("Progress", [], stages), vectorCard, planCard),
+    async refresh() {
+      const [ticket, { teams, workers }] = await Promise.all([fetchTicket(ticketId), fetchCluster()]);
+      const { profile } = ticket;
+      updateChildren(summary, ...createSummary(ticket));
+      updateChildren(stages, createStageTable(profile?.stages ?? []));
+      vectorCard.hidden = !profile;
+      planCard.hidden = !profile?.planLines.length;
+      if (profile) {
+        const team = teams.find(({ status }) => status.team.name === ticket.team)?.status.team;
+        vector.setRows(workers, [createVectorRow(profile, workers, team?.settings.threadLimit ?? 1)]);
+        updateChildren(plan, profile.planLines.join("\n"));
+      }
+    },
+  };
+}

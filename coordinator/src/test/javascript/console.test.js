@@ -1,0 +1,207 @@
+// Drives the console in a browser. MonitoringTest starts the cluster, and creates the table `parcels`.
+
+/** @import { Page } from "playwright-core" */
+/** @import { ClusterOverview } from "../../main/resources/gangway/coordinator/console/types.js" */
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { after, afterEach, test } from "node:test";
+import { chromium } from "playwright-core";
+
+const MARKUP_TEAM = `<img src=x> a/b & "é"`;
+const MARKUP_SQL = "SELECT pg_sleep(600), '</pre><img src=x>' FROM parcels";
+
+/** @type {{ name: string, pid: number, http_port: number }[]} */
+const nodes = JSON.parse(readFileSync(`${process.env.CLUSTER_DIRECTORY}/cluster.json`, "utf8")).nodes;
+const nodesByName = Object.fromEntries(nodes.map((node) => [node.name, node]));
+const browser = await chromium.launch({ executablePath: process.env.GANGWAY_BROWSER });
+/** @type {Error[]} */
+const scriptErrors = [];
+
+after(() => browser.close());
+afterEach(async () => {
+  await Promise.all(browser.contexts().map((context) => context.close()));
+  assert.deepEqual(scriptErrors.splice(0), []);
+});
+
+/**
+ * Sends a request to the coordinator that the browser does not use.
+ *
+ * @param {string} user
+ * @param {string} method
+ * @param {string} path
+ * @param {object} [body]
+ */
+async function sendRequest(user, method, path, body) {
+  const response = await fetch(`http://127.0.0.1:${nodesByName["coordinator-1"].http_port}${path}`, {
+    method,
+    headers: { Authorization: `Basic ${Buffer.from(`${user}:`).toString("base64")}` },
+    body: JSON.stringify(body),
+  });
+  return { status: response.status, body: await response.json() };
+}
+
+/** @type {(user: string, sql: string) => Promise<number>} */
+async function submitQuery(user, sql) {
+  const { status, body } = await sendRequest(user, "POST", "/v1/queries", { sql });
+  assert.equal(status, 202, JSON.stringify(body));
+  return body.ticket_id;
+}
+
+/** @type {(page: Page, fragment: string) => Promise<unknown>} */
+const openRoute = (page, fragment) =>
+  page.goto(`http://127.0.0.1:${nodesByName["coordinator-0"].http_port}/#/${fragment}`);
+
+/** @param {string} fragment */
+async function openConsole(fragment) {
+  const page = await browser.newPage({ viewport: { width: 1440, height: 900 } });
+  page.on("pageerror", (error) => scriptErrors.push(error));
+  page.on("dialog", (dialog) => dialog.accept());
+  await openRoute(page, fragment);
+  return page;
+}
+
+/** @type {(page: Page, text: string | RegExp) => Promise<void>} */
+const waitForText = (page, text) => page.getByText(text).first().waitFor();
+
+/** @type {(page: Page, name: string) => Promise<void>} */
+const clickButton = (page, name) => page.getByRole("button", { name, exact: true }).click();
+
+/** @type {(page: Page, name: string) => Promise<unknown>} */
+const saveScreenshot = (page, name) => page.screenshot({ path: `target/screenshots/${name}.png`, fullPage: true });
+
+test("finds why a query waits and frees it, with markup shown as text", async () => {
+  const holderId = await submitQuery(MARKUP_TEAM, MARKUP_SQL);
+  const page = await openConsole("");
+  await page.getByRole("region", { name: "Threads by team" }).getByRole("link", { name: MARKUP_TEAM }).click();
+  await page.getByLabel("Thread limit").fill("0");
+  await clickButton(page, "Save");
+  await waitForText(page, "thread_limit must be positive, got 0");
+  await page.getByLabel("Thread limit").fill("1");
+  await clickButton(page, "Save");
+  await waitForText(page, "Saved.");
+
+  const waiterId = await submitQuery(MARKUP_TEAM, "SELECT count(*) FROM parcels");
+  await clickButton(page, "queued");
+  await waitForText(page, "Position 1");
+  await saveScreenshot(page, "team");
+  assert.equal(await page.locator("main img").count(), 0);
+  await page.getByRole("link", { name: String(waiterId), exact: true }).click();
+  await waitForText(page, "Waiting at position 1");
+  await waitForText(page, `where team "${MARKUP_TEAM}" has reserved`);
+  await page.getByRole("region", { name: "Plan" }).getByText("parcels").waitFor();
+  await saveScreenshot(page, "queued-query");
+
+  await page.getByRole("link", { name: String(holderId), exact: true }).click();
+  await waitForText(page, MARKUP_SQL);
+  await page.getByRole("row", { name: /0 of 2 (0 )?2 [1-9]/ }).waitFor();
+  assert.equal(await page.locator("main img").count(), 0);
+  await clickButton(page, "Cancel");
+  await waitForText(page, "SQLSTATE 57014");
+  await page.getByLabel("Ticket id").fill(String(waiterId));
+  await page.keyboard.press("Enter");
+  await waitForText(page, "succeeded");
+});
+
+test("pauses and resumes a team, and keeps the plan of its slow query", async () => {
+  await submitQuery("audit", "SELECT 1");
+  const page = await openConsole("teams/audit");
+  await clickButton(page, "Pause");
+  await waitForText(page, 'Team "audit" is paused.');
+  const ticketId = await submitQuery("audit", "SELECT pg_sleep(1) FROM parcels WHERE id = 1");
+  await page.waitForFunction(() =>
+    [...(document.querySelector("polyline")?.points ?? [])].some((point) => point.y < 100),
+  );
+  const chart = page.getByRole("img", { name: "Queued, Running" });
+  await chart.hover({ position: { x: await chart.evaluate((element) => element.clientWidth - 2), y: 50 } });
+  await waitForText(page, "Queued: 1");
+
+  await openRoute(page, "teams");
+  await waitForText(page, 'pause: team "audit" is paused');
+  await clickButton(page, "Resume");
+  await openRoute(page, `queries/${ticketId}`);
+  await waitForText(page, "succeeded");
+  await waitForText(page, "1 of 1");
+});
+
+test("hides other teams' tickets and refuses their changes", async () => {
+  const ticketId = await submitQuery("payroll", "SELECT pg_sleep(600), 'confidential' FROM parcels");
+  await sendRequest("admin", "PATCH", "/console/api/team?team=payroll", { is_paused: true });
+  const queuedId = await submitQuery("payroll", "SELECT 'confidential' FROM parcels");
+  for (const path of [
+    `ticket?id=${ticketId}`,
+    "tickets?state=running",
+    "tickets?state=queued&team=payroll",
+    "queue-heads",
+  ]) {
+    assert.match(JSON.stringify(await sendRequest("payroll", "GET", `/console/api/${path}`)), /confidential/);
+    assert.doesNotMatch(JSON.stringify(await sendRequest("sales", "GET", `/console/api/${path}`)), /confidential/);
+  }
+  assert.equal((await sendRequest("payroll", "PATCH", "/console/api/team?team=payroll", { weight: 9 })).status, 403);
+  assert.equal((await sendRequest("admin", "PATCH", "/console/api/team?team=payroll", { wieght: 9 })).status, 400);
+  assert.equal((await sendRequest("admin", "GET", "/console/..%2fpgcatalog/columns.txt")).status, 404);
+
+  const page = await openConsole(`queries/${ticketId}`);
+  await waitForText(page, "confidential");
+  await page.getByLabel("User").fill("sales");
+  await page.keyboard.press("Enter");
+  await waitForText(page, `ticket ${ticketId} does not exist in team "sales"`);
+  await openRoute(page, "teams/payroll");
+  assert.ok(await page.getByLabel("Thread limit").isDisabled());
+  assert.equal(await page.getByRole("button", { name: /Resume|Save|Cancel/ }).count(), 0);
+  await Promise.all([ticketId, queuedId].map((id) => sendRequest("payroll", "DELETE", `/v1/queries/${id}`)));
+});
+
+test("shows the one worker of 1,000 on which a team is at its limit", async () => {
+  /** @type {ClusterOverview} */
+  const cluster = (await sendRequest("admin", "GET", "/console/api/cluster")).body;
+  const [template] = cluster.teams;
+  const indexes = [...Array(1000).keys()];
+  cluster.threads = indexes.slice(0, 60).map((teamIndex) => {
+    const reserved = indexes.map((index) =>
+      teamIndex === 0 ? 12 : (Math.floor(index / (20 + teamIndex)) * teamIndex) % 6,
+    );
+    return { team: `team-${teamIndex}`, reserved, running: reserved.map((count) => count >> 1) };
+  });
+  cluster.threads[0].reserved[617] = 48;
+  cluster.teams = cluster.threads.map(({ team: name }) => ({
+    ...template,
+    status: {
+      ...template.status,
+      team: { name, isPaused: false, settings: { ...template.status.team.settings, threadLimit: 48 } },
+    },
+  }));
+  cluster.workers = indexes.map((index) => ({
+    ...cluster.workers[0],
+    index,
+    name: `worker-${index}`,
+    hasReplied: true,
+  }));
+  const page = await openConsole("");
+  await page.route("**/api/cluster*", (route) => route.fulfill({ json: cluster }));
+  await waitForText(page, "1,000 workers · each cell is the busiest of 4");
+
+  const canvas = page.locator("canvas");
+  const fullXs = await canvas.evaluate((/** @type {HTMLCanvasElement} */ element) => {
+    const pixels = element.getContext("2d")?.getImageData(0, 30, element.width, 1).data ?? [];
+    return [...Array(element.width).keys()].filter((x) => pixels[4 * x] > 2 * pixels[4 * x + 2]);
+  });
+  assert.ok(fullXs.length >= 4 && fullXs.length <= 5, `the orange cell is ${fullXs.length} pixels wide`);
+  await canvas.hover({ position: { x: fullXs[2], y: 30 } });
+  assert.match(await page.getByRole("tooltip").innerText(), /worker-617\s+team-0\s+48 reserved of limit 48/);
+  await saveScreenshot(page, "1000-workers");
+  await canvas.click({ position: { x: fullXs[2], y: 30 } });
+  await waitForText(page, "worker-585");
+});
+
+test("shows a stopped worker and its degraded replicas", async () => {
+  const page = await openConsole("nodes");
+  process.kill(nodesByName["worker-1"].pid, "SIGSTOP");
+  try {
+    await page.getByRole("row", { name: "worker-1 dead" }).waitFor();
+    await page.getByRole("row", { name: "parcels degraded 8 8 0 1 100" }).waitFor();
+    await saveScreenshot(page, "nodes");
+  } finally {
+    process.kill(nodesByName["worker-1"].pid, "SIGCONT");
+  }
+  await page.getByRole("row", { name: "parcels healthy" }).waitFor();
+});
