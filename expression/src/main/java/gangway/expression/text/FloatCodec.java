@@ -3,10 +3,10 @@ package gangway.expression.text;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import gangway.columnar.DataType;
+import gangway.columnar.DoubleVector;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.columnar.TypeKind;
-import gangway.columnar.DoubleVector;
 import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
 import gangway.expression.value.Floats;
@@ -97,7 +97,6 @@ final class FloatCodec extends TextCodec {
         if (exponent >= -4 && exponent < (isReal ? 6 : 15)) {
             return decimal.toPlainString();
         }
-        return decimal.scaleByPowerOfTen(-exponent).toPlainString()
-                + String.format(Locale.ROOT, "e%+03d", exponent);
+        return decimal.scaleByPowerOfTen(-exponent).toPlainString() + String.format(Locale.ROOT, "e%+03d", exponent);
     }
 }

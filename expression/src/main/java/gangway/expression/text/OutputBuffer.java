@@ -2,10 +2,8 @@ package gangway.expression.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.math.LongMath;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.math.RoundingMode;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 
