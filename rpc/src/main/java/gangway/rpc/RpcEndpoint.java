@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
+import gangway.control.protocol.Timeouts;
 import gangway.rpc.codec.ByteReader;
 import gangway.rpc.codec.ByteWriter;
 import gangway.rpc.codec.CodecException;
@@ -45,7 +46,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class RpcEndpoint implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RpcEndpoint.class);
-    private static final Duration LIVENESS_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration LIVENESS_TIMEOUT = Duration.ofSeconds(10 * Timeouts.WORKER_TIMEOUT_FACTOR);
     private static final int CORES_PER_IO_THREAD = 4;
     private static final int MAX_IO_THREADS = 8;
 

@@ -85,7 +85,7 @@ final class Connection implements FrameDecoder.Sink {
 
     /**
      * Queues a frame without waking a thread: if the loop is awake it writes the frame together with those that follow,
-     * and otherwise the caller writes it.
+     * and otherwise the caller writes it. An {@link UrgentSenderThread} always does.
      */
     void sendFrame(Frame frame) {
         isAwaitingInput = true;
@@ -97,7 +97,9 @@ final class Connection implements FrameDecoder.Sink {
         if (queuedBytes > QUEUE_LIMIT_BYTES) {
             closeLater(new ProtocolException("the peer has not read " + queuedBytes + " queued bytes"));
         } else if (hasWriter.compareAndSet(false, true)) {
-            if (loop.isAwake() && queuedBytes < COALESCING_LIMIT_BYTES) {
+            if (loop.isAwake()
+                    && queuedBytes < COALESCING_LIMIT_BYTES
+                    && !(Thread.currentThread() instanceof UrgentSenderThread)) {
                 loop.submitTask(this::flushQueue);
             } else {
                 flushQueue();

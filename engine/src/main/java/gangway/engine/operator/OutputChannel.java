@@ -7,15 +7,17 @@ import gangway.engine.vector.BatchBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Coalesces the rows for one receiver into full batches. Confined to one driver. */
+/** Coalesces the rows for one receiver into batches. Confined to one driver. */
 final class OutputChannel {
     private final BatchSink sink;
     private final int worker;
+    private final int flushRowCount;
     private final BatchBuffer buffer;
 
-    OutputChannel(List<DataType> types, BatchSink sink, int worker) {
+    OutputChannel(List<DataType> types, BatchSink sink, int worker, int flushRowCount) {
         this.sink = sink;
         this.worker = worker;
+        this.flushRowCount = flushRowCount;
         buffer = new BatchBuffer(types, 0);
     }
 
@@ -28,7 +30,7 @@ final class OutputChannel {
         }
         for (int appendedCount = 0; appendedCount < count; ) {
             appendedCount += buffer.appendRows(batch, selection, offset + appendedCount, count - appendedCount);
-            if (buffer.isFull()) {
+            if (buffer.isFull() || buffer.getRowCount() >= flushRowCount) {
                 flushRows();
             }
         }

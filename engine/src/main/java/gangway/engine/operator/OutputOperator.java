@@ -21,11 +21,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes the rows of a task to the driver's sink, in order for each receiver. */
 public final class OutputOperator implements Operator {
+    /** The rows that all channels together buffer, so that a driver's memory does not grow with the cluster. */
+    private static final int BUFFERED_ROW_COUNT = 32 * Batch.MAX_ROW_COUNT;
+
     private final List<DataType> types;
     private final Partitioning partitioning;
     private final BatchSink sink;
     private final KeyHasher hasher;
     private final RowRouter router;
+    private final int flushRowCount;
     /** Indexed by {@code worker + 1}, so that the first channel stands for {@link Partitioning#NO_WORKER}. */
     private final @Nullable OutputChannel[] channels;
 
@@ -36,12 +40,13 @@ public final class OutputOperator implements Operator {
         this.types = types;
         this.partitioning = partitioning;
         this.sink = sink;
-        int maxWorker = switch (partitioning) {
-            case Partitioning.Hash hash -> Ints.max(hash.workerByPartition());
-            case Partitioning.ByShard byShard -> Ints.max(byShard.workerByShard());
-            case Partitioning.Result _, Partitioning.Broadcast _ -> Partitioning.NO_WORKER;
+        int[] receivers = switch (partitioning) {
+            case Partitioning.Hash hash -> hash.workerByPartition();
+            case Partitioning.ByShard byShard -> byShard.workerByShard();
+            case Partitioning.Result _, Partitioning.Broadcast _ -> new int[] {Partitioning.NO_WORKER};
         };
-        channels = new OutputChannel[maxWorker + 2];
+        channels = new OutputChannel[Ints.max(receivers) + 2];
+        flushRowCount = BUFFERED_ROW_COUNT / Math.min(receivers.length, channels.length);
         router = new RowRouter(channels.length);
         hasher = new KeyHasher(
                 types, partitioning instanceof Partitioning.Hash hash ? Ints.toArray(hash.keyColumns()) : new int[0]);
@@ -130,7 +135,7 @@ public final class OutputOperator implements Operator {
     private OutputChannel getChannel(int channelIndex) {
         OutputChannel channel = channels[channelIndex];
         if (channel == null) {
-            channel = new OutputChannel(types, sink, channelIndex - 1);
+            channel = new OutputChannel(types, sink, channelIndex - 1, flushRowCount);
             channels[channelIndex] = channel;
         }
         return channel;

@@ -1,5 +1,6 @@
 package gangway.rpc.query;
 
+import gangway.transport.UrgentSenderThread;
 import java.time.Duration;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -14,8 +15,7 @@ public final class NodeTimer implements AutoCloseable {
     private final ScheduledThreadPoolExecutor executor;
 
     public NodeTimer(String threadName) {
-        executor = new ScheduledThreadPoolExecutor(
-                1, Thread.ofPlatform().name(threadName).daemon().factory(), (_, _) -> {});
+        executor = new ScheduledThreadPoolExecutor(1, task -> new UrgentSenderThread(task, threadName), (_, _) -> {});
         executor.setRemoveOnCancelPolicy(true);
     }
 
