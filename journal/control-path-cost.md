@@ -1,0 +1,55 @@
+# Cut the CPU time that month-end spends outside operators
+
+## Problem and evidence
+
+Month-end (scale 1, 3,000 clients, 4 workers, 2 coordinators, 3 managers, `taskset` to 16 cores) used about twice as much
+CPU time on the first replay after a start as on later ones. The profiles of coordinators and managers were flat, except
+that the C2 compiler had 56% of a cold coordinator's samples.
+
+The machine was shared, with a load average of 100 to 600 on 32 cores, so wall time meant nothing and CPU time was
+inflated by cache contention. All figures are CPU seconds from single runs. Differences under 10% are noise.
+
+## Compilers of managers and coordinators
+
+Three consecutive replays of a light trace: all 4,200 narrow queries and 446 of the others. Sums over a role's processes.
+
+| Option | Managers | Coordinators |
+| --- | --- | --- |
+| Default tiered compilation | 13.9, 5.0, 1.7 | 48.6, 20.5, 14.7 |
+| C2 thresholds 10 to 40 times as high | 6.6, 2.5, 2.1 | 30.3, 17.2, 16.8 |
+| C1 only | **4.8, 2.4, 1.4** | 18.2, 8.3, 8.3 |
+| C2 only for per-row code, low threshold, generated record accessors | | **24.8, 8.2, 7.5** |
+| C1 only, generated record accessors | 4.0, 1.6, 1.3 | |
+
+Coordinators keep C2 for per-row code, because they parse `COPY` input and format results: loading 20.8 million rows took
+18.6 s of their time before and 17.7 s after. Fully compiled, they would save about 0.3 to 0.4 ms per query, so 48 s of
+compilation pays off after an estimated 100,000 queries or more. The limits therefore apply only to a local cluster, where
+the compiler takes cores from workers.
+
+## Compiler and heap of workers
+
+Each worker of one cluster had other options, so that they saw the same noise. First and second replay of the full trace,
+for one worker. Rows between two "Default" rows are from one cluster.
+
+| Option | Total | Of which C2 |
+| --- | --- | --- |
+| Default, with a profiler during the first replay | 62.2, 24.4 | 18.7, 4.2 |
+| `FreqInlineSize=70`, `InlineSmallCode=800`, `MaxInlineLevel=6` | 46.8, 22.3 | 8.7, 1.0 |
+| C2 only for the data path, without constructors | 52.5, 24.3 | 13.0, 2.6 |
+| C2 thresholds 7 to 10 times as high | 47.8, 22.9 | 9.7, 1.6 |
+| Default | 54.9, 26.6 | 15.7, 4.0 |
+| `FreqInlineSize=70` | **47.4, 24.7** | 9.4, 1.9 |
+| The same with transparent huge pages | 50.3, 23.7 | 8.9, 1.6 |
+
+## Wrong guesses
+
+- **Raising C2's thresholds is a gentler form of switching it off.** Methods then stay in the profiling tier, which took
+  twice the time of plain C1 code (13.3 against 6.8 s on the coordinators' carrier threads). An excluded method leaves
+  that tier only at C2's threshold, so the threshold has to be lowered.
+- **Less inlining is always safe for batch code.** With `MaxInlineLevel=6` and `InlineSmallCode=800`, the Vector API's
+  conversions allocated their vectors: 8 GB per worker and replay.
+- **A small young generation keeps allocation in the cache.** With 600 MB in place of 3.3 GB, drivers gained at most 5%,
+  and collection grew from 0.3 to 8 s per worker, because the hash tables of interleaved queries were promoted.
+- **Coordinators waste much time on idle carriers.** Four carriers in place of 16 saved 1 s each, under 1% of a replay,
+  and would limit parallel `COPY`. Platform threads as socket pollers saved nothing measurable.
+- **Time slices of 2 ms evict the caches.** Slices of 16 ms saved 4% of the drivers' time, which is within the noise.
