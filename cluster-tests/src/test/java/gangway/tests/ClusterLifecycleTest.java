@@ -99,7 +99,7 @@ final class ClusterLifecycleTest {
                     port + 1);
             assertError(
                     "--credentials is required",
-                    "worker",
+                    "manager",
                     "--data-directory",
                     directory,
                     "--managers",

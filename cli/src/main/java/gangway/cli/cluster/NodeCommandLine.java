@@ -42,6 +42,9 @@ final class NodeCommandLine {
     private void addJvmOptions() {
         Path configDirectory = Path.of(System.getProperty("gangway.home"), "conf");
         addWords(Path.of(System.getProperty("java.home"), "bin", "java"), "@" + configDirectory.resolve("jvm.options"));
+        if (node.role() != NodeRole.MANAGER) {
+            addWords("@" + configDirectory.resolve("engine-jvm.options"));
+        }
         if (node.role() == NodeRole.WORKER) {
             addWords("@" + configDirectory.resolve("worker-jvm.options"));
         }
