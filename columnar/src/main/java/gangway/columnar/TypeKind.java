@@ -37,7 +37,9 @@ public enum TypeKind {
     /** The result of a function such as {@code pg_sleep}: the empty string. */
     VOID("void", "void", 2278, 0, Representation.TEXT),
     /** A string literal, NULL or parameter whose type is not resolved yet. */
-    UNKNOWN("unknown", "unknown", 705, 0, Representation.TEXT);
+    UNKNOWN("unknown", "unknown", 705, 0, Representation.TEXT),
+    /** Held as its output text, which does not sort as the values do. */
+    JSONB("jsonb", "jsonb", 3802, 3807, Representation.TEXT);
 
     /** The vector classes that can hold values of a kind. */
     public enum Representation {

@@ -18,6 +18,7 @@ import gangway.engine.operator.LimitOperator;
 import gangway.engine.operator.OutputOperator;
 import gangway.engine.operator.ProjectOperator;
 import gangway.engine.operator.ProjectSetOperator;
+import gangway.engine.partition.PartitionedRows;
 import gangway.engine.pipeline.OperatorFactory;
 import gangway.engine.pipeline.Pipeline;
 import gangway.engine.pipeline.RangeReader;
@@ -47,20 +48,28 @@ final class StepPlanner {
     private final TaskResources resources;
     private final List<Step> steps = new ArrayList<>();
 
-    private StepPlanner(TaskContext context, TaskResources resources) {
+    /** The recursion of which this plans one iteration, or null if it plans a task. */
+    private final @Nullable RecursiveUnion recursion;
+
+    private StepPlanner(TaskContext context, TaskResources resources, @Nullable RecursiveUnion recursion) {
         this.context = context;
         this.resources = resources;
+        this.recursion = recursion;
     }
 
     static List<Step> planSteps(PlanNode root, Partitioning output, TaskContext context, TaskResources resources) {
         List<DataType> types = (root instanceof PlanNode.TableWrite write ? write.input() : root).getOutputTypes();
-        StepPlanner planner = new StepPlanner(context, resources);
+        StepPlanner planner = new StepPlanner(context, resources, null);
         planner.addNode(root, List.of(), driver -> new OutputOperator(types, output, driver.sink()));
         return planner.steps;
     }
 
     /** Appends the steps that push the rows of {@code node} to {@code consumer}. */
     private void addNode(PlanNode node, List<RuntimeFilter> filters, OperatorFactory consumer) {
+        if (recursion != null && recursion.isInvariant(node)) {
+            addStoredRows(recursion.getInvariantRows(node), consumer);
+            return;
+        }
         switch (node) {
             case PlanNode.TableScan scan -> addSource(() -> RuntimeFilter.applyFilters(filters, scan), consumer);
             case PlanNode.VirtualScan _, PlanNode.ExchangeSource _, PlanNode.ClientInput _ ->
@@ -82,6 +91,8 @@ final class StepPlanner {
             case PlanNode.Join join -> addJoin(join, filters, consumer);
             case PlanNode.Aggregate aggregate -> addAggregate(aggregate, filters, consumer);
             case PlanNode.UnionAll union -> union.inputs().forEach(input -> addNode(input, filters, consumer));
+            case PlanNode.Recursion union -> addRecursion(union, consumer);
+            case PlanNode.WorkTable _ -> addStoredRows(requireNonNull(recursion).getWorkTable(), consumer);
             case PlanNode.Window window -> {
                 SharedWindow sharedWindow = new SharedWindow(window, resources);
                 addNode(window.input(), List.of(), _ -> sharedWindow.createCollector());
@@ -164,7 +175,8 @@ final class StepPlanner {
     }
 
     private void addJoin(PlanNode.Join node, List<RuntimeFilter> filters, OperatorFactory consumer) {
-        HashJoin join = new HashJoin(node, resources);
+        HashJoin builtJoin = recursion == null ? null : recursion.findBuiltJoin(node);
+        HashJoin join = builtJoin == null ? new HashJoin(node, resources) : builtJoin;
         // A filter reaches a side only if the join never pads that side, so dropping its rows creates no output row.
         List<RuntimeFilter> probeFilters = new ArrayList<>();
         List<RuntimeFilter> buildFilters = new ArrayList<>();
@@ -179,11 +191,17 @@ final class StepPlanner {
         for (JoinKey key : node.keys()) {
             probeFilters.add(new RuntimeFilter(key.probeColumn(), () -> join.computeProbeDomain(key)));
         }
-        addNode(node.build(), buildFilters, join::createBuildCollector);
-        steps.add(Step.createSerial(join::finishBuild));
+        if (builtJoin == null) {
+            addNode(node.build(), buildFilters, join::createBuildCollector);
+            steps.add(Step.createSerial(join::finishBuild));
+        }
         addNode(node.probe(), probeFilters, driver -> join.createProbe(consumer, driver));
         steps.add(_ -> join.startRemainingOutput(consumer));
-        steps.add(Step.createSerial(_ -> join.releaseTable()));
+        steps.add(Step.createSerial(_ -> {
+            if (recursion == null || !recursion.retainJoin(node, join)) {
+                join.releaseTable();
+            }
+        }));
     }
 
     private void addAggregate(PlanNode.Aggregate node, List<RuntimeFilter> filters, OperatorFactory consumer) {
@@ -198,6 +216,23 @@ final class StepPlanner {
         SharedAggregation aggregation = new SharedAggregation(layout, resources);
         addNode(node.input(), inputFilters, aggregation::createCollector);
         steps.add(driver -> aggregation.startOutput(consumer, driver));
+    }
+
+    private void addRecursion(PlanNode.Recursion node, OperatorFactory consumer) {
+        RecursiveUnion union = new RecursiveUnion(node, resources);
+        for (PlanNode input : union.getInvariants()) {
+            addNode(input, List.of(), _ -> union.getInvariantRows(input).createWriter());
+        }
+        steps.add(Step.createSerial(driver -> union.emitRows(consumer, driver, (term, collector) -> {
+            StepPlanner planner = new StepPlanner(context, resources, union);
+            planner.addNode(term, List.of(), collector);
+            return planner.steps;
+        })));
+    }
+
+    private void addStoredRows(PartitionedRows rows, OperatorFactory consumer) {
+        steps.add(Step.createSerial(
+                driver -> Pipeline.runPipeline(rows.getPartition(0).openReader(driver), consumer, driver)));
     }
 
     private void addSort(PlanNode input, List<SortKey> keys, long rowLimit, OperatorFactory consumer) {

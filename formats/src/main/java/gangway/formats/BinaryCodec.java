@@ -3,6 +3,7 @@ package gangway.formats;
 import static gangway.expression.value.DateTimes.MICROS_PER_DAY;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Ints;
 import gangway.columnar.DataType;
 import gangway.columnar.Interval;
 import gangway.columnar.SqlException;
@@ -34,6 +35,8 @@ public final class BinaryCodec {
     private static final long EPOCH_DATE = 10_957;
 
     private static final long EPOCH_TIMESTAMP = EPOCH_DATE * MICROS_PER_DAY;
+
+    private static final int JSONB_VERSION = 1;
 
     private BinaryCodec() {}
 
@@ -87,10 +90,14 @@ public final class BinaryCodec {
             case REAL -> (double) input.getFloat();
             case DOUBLE -> input.getDouble();
             case NUMERIC -> Numerics.applyModifiers(BinaryNumerics.readNumeric(input), type);
-            case DATE -> DateTimes.checkDate(input.getInt() + EPOCH_DATE);
+            case DATE -> decodeDate(input.getInt());
             case TIME -> DateTimes.applyPrecision(checkTime(input.getLong()), type);
-            case TIMESTAMP, TIMESTAMPTZ ->
-                DateTimes.applyPrecision(DateTimes.addMicros(EPOCH_TIMESTAMP, input.getLong()), type);
+            case TIMESTAMP, TIMESTAMPTZ -> {
+                long micros = input.getLong();
+                yield DateTimes.isInfinite(micros)
+                        ? micros
+                        : DateTimes.applyPrecision(DateTimes.addMicros(EPOCH_TIMESTAMP, micros), type);
+            }
             case INTERVAL -> {
                 long micros = input.getLong();
                 int days = input.getInt();
@@ -99,7 +106,10 @@ public final class BinaryCodec {
             case UUID -> parseText(type, HexFormat.of().formatHex(readBytes(input, 16)));
             case BYTEA -> ByteaText.formatBytes(readBytes(input, input.remaining()));
             case ARRAY -> readArray(type, input);
-            case TEXT, VARCHAR, CHAR, NAME, INTERNAL_CHAR, JSON, VOID, UNKNOWN -> {
+            case TEXT, VARCHAR, CHAR, NAME, INTERNAL_CHAR, JSON, JSONB, VOID, UNKNOWN -> {
+                if (type.kind() == TypeKind.JSONB && input.get() != JSONB_VERSION) {
+                    throw createFormatError(type);
+                }
                 byte[] bytes = readBytes(input, input.remaining());
                 yield parseText(type, Utf8Text.decode(bytes, 0, bytes.length));
             }
@@ -141,6 +151,18 @@ public final class BinaryCodec {
         return TextCodec.forType(type, SessionValues.DEFAULT).parseValue(text);
     }
 
+    private static long decodeDate(int days) {
+        return switch (days) {
+            case Integer.MAX_VALUE -> DateTimes.INFINITY;
+            case Integer.MIN_VALUE -> DateTimes.NEGATIVE_INFINITY;
+            default -> DateTimes.checkDate(days + EPOCH_DATE);
+        };
+    }
+
+    private static long subtractEpoch(long value, long epoch) {
+        return DateTimes.isInfinite(value) ? value : value - epoch;
+    }
+
     private static long checkTime(long micros) {
         if (micros < 0 || micros > MICROS_PER_DAY) {
             throw ValueErrors.createDateTimeOverflow("time");
@@ -157,8 +179,8 @@ public final class BinaryCodec {
             case REAL -> output.writeInt(Float.floatToIntBits(((Double) value).floatValue()));
             case DOUBLE -> output.writeLong(Double.doubleToLongBits((Double) value));
             case NUMERIC -> BinaryNumerics.writeNumeric(Numerics.applyModifiers((BigDecimal) value, type), output);
-            case DATE -> output.writeInt((int) ((Long) value - EPOCH_DATE));
-            case TIMESTAMP, TIMESTAMPTZ -> output.writeLong((Long) value - EPOCH_TIMESTAMP);
+            case DATE -> output.writeInt(Ints.saturatedCast(subtractEpoch((Long) value, EPOCH_DATE)));
+            case TIMESTAMP, TIMESTAMPTZ -> output.writeLong(subtractEpoch((Long) value, EPOCH_TIMESTAMP));
             case INTERVAL -> {
                 Interval interval = (Interval) value;
                 output.writeLong(interval.micros());
@@ -167,6 +189,10 @@ public final class BinaryCodec {
             }
             case UUID -> output.writeBytes(HexFormat.of().parseHex(((String) value).replace("-", "")));
             case BYTEA -> output.writeBytes(ByteaText.parseBytes((String) value));
+            case JSONB -> {
+                output.writeByte(JSONB_VERSION);
+                output.writeUtf8((String) value);
+            }
             case ARRAY -> encodeArray(type.requireElementType(), (List<?>) value, output);
             case TEXT, VARCHAR, CHAR, NAME, INTERNAL_CHAR, JSON, VOID, UNKNOWN ->
                 output.writeUtf8(TextCodec.forType(type, SessionValues.DEFAULT).formatValue(value));

@@ -13,6 +13,7 @@ import gangway.plan.catalog.DataLayout;
 import gangway.plan.catalog.VirtualTableDefinition;
 import gangway.plan.node.PlanNode;
 import gangway.plan.node.PlanNode.ProjectSet;
+import gangway.plan.node.PlanNode.Recursion;
 import gangway.plan.node.PlanNode.ValuesList;
 import gangway.plan.node.PlanNode.VirtualScan;
 import gangway.plan.node.PlanNodes;
@@ -54,10 +55,11 @@ public final class BoundQuery {
      */
     public @Nullable LocalPlan findLocalPlan() {
         PlanNode root = plan.stages().getLast().root();
+        // The work of a recursion cannot be estimated.
         boolean isLocal = plan.scans().isEmpty()
-                && (plan.getTotalWork() <= MAX_LOCAL_WORK
-                        || !containsNode(root, ProjectSet.class)
-                        || containsNode(root, VirtualScan.class));
+                && (containsNode(root, VirtualScan.class)
+                        || !(containsNode(root, Recursion.class)
+                                || (plan.getTotalWork() > MAX_LOCAL_WORK && containsNode(root, ProjectSet.class))));
         return isLocal ? new LocalPlan(root) : null;
     }
 

@@ -28,6 +28,18 @@ class SchemaChangeTest extends ClientTestBase {
     }
 
     @Test
+    void writesToAColumnThatAnotherCoordinatorHasJustAdded() throws SQLException {
+        otherClient.execute("CREATE TABLE extended (id int)");
+        for (int columnCount = 1; columnCount <= 5; columnCount++) {
+            client.execute("ALTER TABLE extended ADD c%s int".formatted(columnCount));
+            otherClient.execute("INSERT INTO extended VALUES (0" + ", 1".repeat(columnCount) + ")");
+            client.execute("ALTER TABLE extended ALTER id SET DEFAULT " + columnCount);
+            otherClient.execute("INSERT INTO extended DEFAULT VALUES");
+        }
+        client.assertRows("SELECT sum(id), count(c1), count(c5) FROM extended", "15|5|1");
+    }
+
+    @Test
     void doesNotRoundLaterInsertsToTheScaleOfAQueryResult() throws SQLException {
         client.execute("CREATE TABLE derived AS SELECT 1.5 * 2 AS amount", "INSERT INTO derived VALUES (0.125)");
         client.assertRows("SELECT amount FROM derived ORDER BY 1", "0.125", "3.0");

@@ -102,7 +102,8 @@ final class ManifestImporter {
                 saved.querySql(),
                 saved.searchPath(),
                 saved.dependencies(),
-                saved.originalNames());
+                saved.originalNames(),
+                saved.originalColumnNames());
         transaction.addChange(
                 new CatalogChange.CreateView(definition, view.attributes().owner()));
         importRelationAttributes(definition.id(), view.attributes());

@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.CatalogChange;
+import gangway.coordinator.pgcatalog.Identifiers;
 import gangway.coordinator.state.SessionState;
 import gangway.coordinator.state.Transaction;
 import gangway.plan.catalog.QualifiedName;
@@ -50,14 +51,14 @@ final class DependentViews {
     /** Returns the sources and types of the view's columns, or none if its query is invalid. */
     private List<OutputColumn> analyzeOutputs(ViewDefinition view) {
         try {
-            return session
-                    .getServices()
+            return session.getServices()
                     .planner()
-                    .prepareQuery(view.querySql(), List.of(), session.getCatalogView(), view.searchPath())
-                    .getColumns()
-                    .stream()
-                    .limit(view.columns().size())
-                    .toList();
+                    .prepareQuery(
+                            "TABLE " + Identifiers.quoteName(view.name()),
+                            List.of(),
+                            session.getCatalogView(),
+                            List.of())
+                    .getColumns();
         } catch (SqlException _) {
             return List.of();
         }

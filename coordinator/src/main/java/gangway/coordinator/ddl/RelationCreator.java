@@ -1,5 +1,6 @@
 package gangway.coordinator.ddl;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Streams;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
@@ -23,7 +24,9 @@ import gangway.planner.syntax.SchemaStatement;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -49,12 +52,32 @@ public final class RelationCreator {
         QualifiedName name = resolveNewName(statement.name(), statement.isTemporary());
         if (!skipIfPresent(name, statement.ifNotExists())) {
             List<ColumnDefinition> columns = new ArrayList<>();
-            statement.columns().forEach(column -> columns.add(TableDefinitions.createColumn(columns.size(), column)));
+            for (SchemaStatement.ColumnSource source : statement.columns()) {
+                switch (source) {
+                    case SchemaStatement.ColumnSpecification column ->
+                        columns.add(TableDefinitions.createColumn(columns.size(), column));
+                    case SchemaStatement.LikeClause like -> copyColumns(like, columns);
+                }
+            }
             TableDefinitions.checkColumns(columns);
             TableDefinition table = addTable(name, columns, statement.layout());
             statement.constraints().forEach(constraint -> TableDefinitions.checkConstraint(table, constraint));
         }
         return "CREATE TABLE";
+    }
+
+    private void copyColumns(SchemaStatement.LikeClause like, List<ColumnDefinition> columns) {
+        Relation relation = view.requireRelation(like.relation());
+        view.getAccess().requireReadable(relation);
+        for (ColumnDefinition column : relation.columns()) {
+            columns.add(new ColumnDefinition(
+                    columns.size(),
+                    column.name(),
+                    TableDefinitions.toStoredType(column.type()),
+                    column.isNullable(),
+                    like.includesDefaults() ? column.defaultSql() : null,
+                    null));
+        }
     }
 
     String createTableAs(
@@ -97,10 +120,9 @@ public final class RelationCreator {
         if (!query.prepared().getParameterTypes().isEmpty()) {
             throw new SqlException(SqlState.UNDEFINED_PARAMETER, "a view cannot have parameters");
         }
-        List<QualifiedName> dependencies = query.prepared().getReadRelations().stream()
-                .map(Relation::name)
-                .distinct()
-                .toList();
+        List<Relation> relations = query.prepared().getReadRelations();
+        List<QualifiedName> dependencies =
+                relations.stream().map(Relation::name).toList();
         if (Stream.concat(Stream.of(name), dependencies.stream())
                 .map(QualifiedName::schema)
                 .anyMatch(CatalogView::isTemporarySchema)) {
@@ -111,13 +133,16 @@ public final class RelationCreator {
         List<String> searchPath = query.searchPath().stream()
                 .filter(schema -> !CatalogView.isTemporarySchema(schema))
                 .toList();
+        List<Map<Integer, String>> columnNames = relations.stream()
+                .<Map<Integer, String>>map(relation -> relation.columns().stream()
+                        .collect(ImmutableMap.toImmutableMap(ColumnDefinition::id, ColumnDefinition::name)))
+                .toList();
+        LongFunction<ViewDefinition> definitions = id ->
+                new ViewDefinition(id, name, columns, query.sql(), searchPath, dependencies, dependencies, columnNames);
         if (statement.orReplace() && view.findRelation(name) instanceof ViewDefinition oldView) {
-            replaceView(
-                    oldView, new ViewDefinition(oldView.id(), name, columns, query.sql(), searchPath, dependencies));
+            replaceView(oldView, definitions.apply(oldView.id()));
         } else {
-            transaction.addChange(new CatalogChange.CreateView(
-                    new ViewDefinition(allocateRelationId(), name, columns, query.sql(), searchPath, dependencies),
-                    owner));
+            transaction.addChange(new CatalogChange.CreateView(definitions.apply(allocateRelationId()), owner));
         }
         return "CREATE VIEW";
     }

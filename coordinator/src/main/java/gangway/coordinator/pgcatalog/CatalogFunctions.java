@@ -107,6 +107,17 @@ public final class CatalogFunctions {
                 findSchema(arguments)
                         .map(schema -> parsePrivileges(arguments.getString(1))
                                 .anyMatch(privilege -> view.getAccess().hasSchemaPrivilege(schema, privilege)));
+            case "has_database_privilege" ->
+                Optional.of(!Ascii.equalsIgnoreCase(arguments.getString(1), "create")
+                        || view.getAccess().isLocalCluster()
+                        || view.getAccess().identity().isAdministrator());
+            case "pg_has_role" -> Optional.of(view.getAccess().identity().canActFor(arguments.getString(0)));
+            case "pg_tablespace_location" -> Optional.of("");
+            case "pg_database_size" ->
+                Optional.of(objects.listRelations()
+                        .filter(RelationEntry::isReadable)
+                        .mapToLong(this::countStoredBytes)
+                        .sum());
             case "pg_relation_size" ->
                 findRelation(arguments).filter(RelationEntry::isReadable).map(this::countStoredBytes);
             // No object of these kinds exists, and PostgreSQL returns NULL for an identifier that names none.

@@ -46,6 +46,10 @@ final class InsertBuffer {
         }
     }
 
+    boolean isEmpty() {
+        return rowsByTableId.isEmpty();
+    }
+
     void flushRows() {
         for (TableRows tableRows : rowsByTableId.values()) {
             tickets.insertRows(

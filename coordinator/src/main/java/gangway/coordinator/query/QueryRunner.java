@@ -2,6 +2,7 @@ package gangway.coordinator.query;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
 import gangway.columnar.Batch;
 import gangway.columnar.BatchBuilder;
@@ -33,6 +34,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class QueryRunner {
     private static final int MAX_ANALYSIS_COUNT = 3;
+
+    /** The SQLSTATE classes that an old definition can cause. Even 42601 can: an INSERT may fill a new column. */
+    private static final ImmutableSet<String> CATALOG_DEPENDENT_CLASSES = ImmutableSet.of("22", "3F", "42");
 
     private final SessionState session;
     private final SessionDirectory directory;
@@ -96,8 +100,7 @@ public final class QueryRunner {
             return action.apply(session.getCatalogView());
         } catch (SqlException exception) {
             SqlState state = exception.getState();
-            if (state == SqlState.SYNTAX_ERROR
-                    || !(state.getCode().startsWith("42") || state == SqlState.INVALID_SCHEMA_NAME)) {
+            if (!CATALOG_DEPENDENT_CLASSES.contains(state.getCode().substring(0, 2))) {
                 throw exception;
             }
             session.synchronizeCatalog();
@@ -160,6 +163,10 @@ public final class QueryRunner {
 
     /** Runs a write as part of the transaction, and returns the number of affected rows. */
     public long runWrite(AnalyzedQuery query, List<@Nullable Object> parameters) {
+        if (insertBuffer.isEmpty()) {
+            // A write is not analyzed again after its grant. The later INSERTs of a batch avoid the round trip.
+            session.synchronizeCatalog();
+        }
         QueryInvocation invocation = bindQuery(query, parameters);
         PreparedQuery.WriteTarget target =
                 requireNonNull(invocation.query().prepared().findWriteTarget());

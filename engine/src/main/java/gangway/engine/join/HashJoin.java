@@ -121,6 +121,11 @@ public final class HashJoin {
         };
     }
 
+    /** Returns whether the probe steps may run again, with other rows. Valid after {@link #finishBuild}. */
+    public boolean isReusable() {
+        return table != null && !layout.tracksBuildRows();
+    }
+
     public void releaseTable() {
         table = null;
         tableMemory.release();

@@ -31,6 +31,7 @@ import gangway.expression.kernel.CastKernels;
 import gangway.expression.kernel.ComparisonKernel;
 import gangway.expression.kernel.InSetKernel;
 import gangway.expression.kernel.Kernel;
+import gangway.expression.kernel.RoundedDivisionKernel;
 import gangway.expression.kernel.TextKernels;
 import gangway.expression.library.FunctionCatalog;
 import gangway.expression.library.FunctionDefinition;
@@ -80,6 +81,9 @@ final class NodeCompiler {
                 FunctionDefinition definition = FunctionCatalog.getDefinition(call.signature());
                 yield compileKernel(definition.createKernel(call, context), definition.isStrict(), call.arguments());
             }
+            case Cast(Call division, DataType type, boolean _)
+            when RoundedDivisionKernel.canCompute(division, type) ->
+                compileKernel(new RoundedDivisionKernel(division, type, context), true, division.arguments());
             case Cast cast ->
                 CastKernels.isIdentity(cast.operand().type(), cast.type())
                         ? compileValue(cast.operand())

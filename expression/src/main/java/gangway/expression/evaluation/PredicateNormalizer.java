@@ -112,7 +112,8 @@ final class PredicateNormalizer {
     private static @Nullable Floor findDateTimeFloor(TypeKind source, long timestamp, ZoneId zone) {
         // Near a transition of the zone's offset, the conversion from local time is not monotonic.
         int offsetSeconds = TimeZones.getOffsetSeconds(timestamp, zone);
-        if (TimeZones.getOffsetSeconds(timestamp - 2 * MICROS_PER_DAY, zone) != offsetSeconds
+        if (DateTimes.isInfinite(timestamp)
+                || TimeZones.getOffsetSeconds(timestamp - 2 * MICROS_PER_DAY, zone) != offsetSeconds
                 || TimeZones.getOffsetSeconds(timestamp + 2 * MICROS_PER_DAY, zone) != offsetSeconds) {
             return null;
         }

@@ -5,6 +5,7 @@ import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import gangway.columnar.DataType;
+import gangway.columnar.SqlException;
 import gangway.columnar.TypeKind;
 import gangway.expression.AggregateFunction;
 import gangway.expression.ComparisonOperator;
@@ -22,6 +23,7 @@ import gangway.expression.library.FunctionSignature;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** Resolves calls by name. Errors are 42883 (no such overload) and 42725 (ambiguous), without a position. */
 public final class FunctionRegistry {
@@ -68,6 +70,11 @@ public final class FunctionRegistry {
                 : resolveCall(name, false, arguments);
     }
 
+    /** Returns a set-returning call that numbers the rows of the set-returning function {@code name} from 1. */
+    public static Expression resolveOrdinality(String name, List<Expression> arguments) {
+        return resolveCall(name + FunctionDefinition.ORDINALITY_SUFFIX, false, arguments);
+    }
+
     /** Resolves a binary operator such as + or ~~. Any {@link ComparisonOperator} symbol gives a {@link Comparison}. */
     public static Expression resolveOperator(String symbol, Expression left, Expression right) {
         ComparisonOperator operator = ComparisonOperator.findBySymbol(symbol).orElse(null);
@@ -75,6 +82,9 @@ public final class FunctionRegistry {
             return resolveCall(symbol, true, List.of(left, right));
         }
         DataType type = ComparisonTypes.getComparisonType(operator.isStrict() ? symbol : "=", left, right);
+        if (type.kind() == TypeKind.JSONB && Set.of("<", "<=", ">", ">=").contains(symbol)) {
+            throw SqlException.createUnsupported("ordering jsonb values");
+        }
         return new Comparison(
                 operator, ComparisonTypes.coerceToFamily(left, type), ComparisonTypes.coerceToFamily(right, type));
     }

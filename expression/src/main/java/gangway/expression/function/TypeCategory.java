@@ -21,7 +21,7 @@ enum TypeCategory {
             case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> DATE_TIME;
             case INTERVAL -> TIMESPAN;
             case ARRAY -> ARRAY;
-            case UUID, BYTEA, JSON -> OTHER;
+            case UUID, BYTEA, JSON, JSONB -> OTHER;
             case VOID, UNKNOWN -> PSEUDO;
         };
     }

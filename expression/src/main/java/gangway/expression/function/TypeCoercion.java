@@ -56,6 +56,10 @@ public final class TypeCoercion {
         if (typed.type().equals(target)) {
             return typed;
         }
+        if (extractsJsonbScalar(source.kind(), target.kind())) {
+            String function = target.kind() == TypeKind.BOOLEAN ? "jsonb_bool" : "jsonb_numeric";
+            return coerce(FunctionRegistry.resolveFunction(function, List.of(typed)), target, context);
+        }
         boolean isExplicit = context == CoercionContext.EXPLICIT;
         if (typed instanceof Constant(Object value, DataType type)) {
             if (value == null) {
@@ -165,6 +169,10 @@ public final class TypeCoercion {
                 && constant.type().kind() == TypeKind.UNKNOWN;
     }
 
+    private static boolean extractsJsonbScalar(TypeKind from, TypeKind to) {
+        return from == TypeKind.JSONB && (to == TypeKind.BOOLEAN || NUMBER_KINDS.contains(to));
+    }
+
     private static Expression resolveUnknown(Expression expression, DataType target) {
         if (expression instanceof Parameter parameter) {
             return new Parameter(parameter.index(), target);
@@ -201,7 +209,7 @@ public final class TypeCoercion {
                     ? CoercionContext.IMPLICIT
                     : CoercionContext.ASSIGNMENT;
         }
-        if (Casts.isString(from)) {
+        if (Casts.isString(from) || extractsJsonbScalar(from, to)) {
             return CoercionContext.EXPLICIT;
         }
         for (List<TypeKind> kinds : List.of(NUMBER_KINDS, DATE_KINDS)) {
@@ -214,6 +222,7 @@ public final class TypeCoercion {
             return CoercionContext.EXPLICIT;
         }
         return switch (to) {
+            case JSON, JSONB -> from == TypeKind.JSON || from == TypeKind.JSONB ? CoercionContext.ASSIGNMENT : null;
             case OID -> Integers.isInteger(from) ? CoercionContext.IMPLICIT : null;
             case INTEGER, BIGINT -> from == TypeKind.OID ? CoercionContext.ASSIGNMENT : null;
             case INTERVAL -> from == TypeKind.TIME ? CoercionContext.IMPLICIT : null;

@@ -40,14 +40,16 @@ public final class CastKernels {
     public static Kernel createKernel(Cast cast, EvaluationContext context) {
         DataType source = cast.operand().type();
         DataType target = cast.type();
-        if (source.kind() == TypeKind.TIMESTAMP && target.kind() == TypeKind.DATE) {
-            return createTimestampToDate();
-        }
         if (isDateTime(source) && isDateTime(target)) {
             LongUnaryOperator converter = Casts.createDateTimeConverter(source.kind(), target, context.getSession());
-            return source.kind() == TypeKind.DATE
-                    ? new DateFunctionKernel(TypeKind.DATE, converter)
-                    : LongKernels.createUnary(0, converter);
+            Kernel general = LongKernels.createUnary(0, converter);
+            if (source.kind() == TypeKind.DATE) {
+                return LongKernels.guardInfinity(
+                        new int[] {0}, new DateFunctionKernel(TypeKind.DATE, converter), general);
+            }
+            return source.kind() == TypeKind.TIMESTAMP && target.kind() == TypeKind.DATE
+                    ? LongKernels.guardInfinity(new int[] {0}, createTimestampToDate(), general)
+                    : general;
         }
         UnaryOperator<Object> converter =
                 Casts.createConverter(source, target, cast.isExplicit(), context.getSession());

@@ -2,6 +2,7 @@ package gangway.expression.kernel;
 
 import gangway.columnar.DataType;
 import gangway.columnar.Interval;
+import gangway.columnar.SqlException;
 import gangway.columnar.TypeKind;
 import gangway.columnar.TypeKind.Representation;
 import gangway.expression.SessionValues;
@@ -57,7 +58,7 @@ public final class Casts {
                     : TextCodec.forType(source, session)::formatValue;
             return value -> Texts.applyModifiers(formatter.apply(value), target, isExplicit);
         }
-        if (isSourceString) {
+        if (isSourceString || from == TypeKind.JSON) {
             TextCodec codec = TextCodec.forType(target, session);
             return value -> codec.parseValue((String) value);
         }
@@ -88,6 +89,12 @@ public final class Casts {
                 ? TimeZones.parseSetting(session.timeZone())
                 : ZoneOffset.UTC;
         return value -> {
+            if (DateTimes.hasInfinity(from) && DateTimes.isInfinite(value)) {
+                if (to == TypeKind.TIME) {
+                    throw SqlException.createUnsupported("the time of an infinite timestamp");
+                }
+                return value;
+            }
             long local = switch (from) {
                 case DATE -> DateTimes.createTimestamp(value, 0);
                 case TIMESTAMPTZ -> TimeZones.convertToLocal(value, zone);

@@ -37,4 +37,22 @@ public final class LongKernels {
             return new LongVector(results, nulls);
         };
     }
+
+    /** Returns a kernel that uses {@code fallback} for a batch in which an argument at {@code dateIndexes} may be infinite. */
+    public static Kernel guardInfinity(int[] dateIndexes, Kernel finite, Kernel fallback) {
+        if (dateIndexes.length == 0) {
+            return finite;
+        }
+        return (arguments, rowCount, nulls) -> {
+            long signBits = 0;
+            for (int index : dateIndexes) {
+                long[] values = ((LongVector) arguments[index]).values();
+                for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                    // The two highest bits differ for a magnitude from 2^62. Unlike a comparison, this vectorizes.
+                    signBits |= values[rowIndex] ^ (values[rowIndex] << 1);
+                }
+            }
+            return (signBits < 0 ? fallback : finite).apply(arguments, rowCount, nulls);
+        };
+    }
 }

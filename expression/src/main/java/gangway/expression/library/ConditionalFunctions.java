@@ -3,7 +3,9 @@ package gangway.expression.library;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.columnar.Values;
+import gangway.expression.Volatility;
 import gangway.expression.kernel.Row;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,10 @@ final class ConditionalFunctions {
                 .acceptNulls();
         library.define("num_nonnulls(any...) int4", row -> row.getCount() - countNulls(row))
                 .acceptNulls();
+        library.define("assert_row_count(int8,text) int8", ConditionalFunctions::checkRowCount);
+        library.define("is_row_sampled(float4) bool", ConditionalFunctions::sampleRow)
+                .acceptNulls()
+                .setVolatility(Volatility.VOLATILE);
         // The planner applies this to the row count of a scalar subquery.
         library.define("assert_single_row(int8) bool", row -> {
                     if (!row.isNull(0) && row.getLong(0) > 1) {
@@ -35,6 +41,27 @@ final class ConditionalFunctions {
                     return true;
                 })
                 .acceptNulls();
+    }
+
+    /** Checks the argument of the LIMIT or OFFSET clause that the second argument names. */
+    private static long checkRowCount(Row row) {
+        if (row.getLong(0) < 0) {
+            throw new SqlException(
+                    row.getText(1).equals("LIMIT")
+                            ? SqlState.INVALID_ROW_COUNT_IN_LIMIT_CLAUSE
+                            : SqlState.INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE,
+                    row.getText(1) + " must not be negative");
+        }
+        return row.getLong(0);
+    }
+
+    private static boolean sampleRow(Row row) {
+        if (!(row.getValue(0) instanceof Double percentage && percentage >= 0 && percentage <= 100)) {
+            throw new SqlException(
+                    SqlState.INVALID_TABLESAMPLE_ARGUMENT,
+                    "sample percentage must be between 0 and 100, got " + row.getValue(0));
+        }
+        return ThreadLocalRandom.current().nextDouble(100) < percentage;
     }
 
     private static @Nullable Object findExtreme(Row row, int direction) {

@@ -17,6 +17,7 @@ import gangway.expression.value.DateTimeField;
 import gangway.expression.value.DateTimes;
 import gangway.expression.value.FieldExtraction;
 import gangway.expression.value.FieldTruncation;
+import gangway.expression.value.Floats;
 import gangway.expression.value.Intervals;
 import gangway.expression.value.TimeZones;
 import java.math.BigDecimal;
@@ -26,6 +27,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** {@code extract}, {@code date_part}, {@code date_trunc} and {@code date_bin}. */
 final class DateTimeFieldFunctions {
@@ -39,6 +41,10 @@ final class DateTimeFieldFunctions {
             library.define(
                             ArithmeticFunctions.declareFor(kind, "extract(text,T) numeric"),
                             row -> extractField(row, kind))
+                    .setInfinityRule(row -> {
+                        Double value = extractFromInfinity(row);
+                        return value == null ? null : Floats.convertToNumeric(value, TypeKind.DOUBLE);
+                    })
                     .setVolatility(getVolatility(kind))
                     .setRewriter(call -> findField(call)
                             .map(field -> ArithmeticFunctions.withResultScale(
@@ -53,6 +59,7 @@ final class DateTimeFieldFunctions {
                                                     getField(row), DateTimes.createTimestamp(row.getLong(1), 0), null)
                                             .doubleValue()
                                     : extractField(row, kind).doubleValue())
+                    .setInfinityRule(DateTimeFieldFunctions::extractFromInfinity)
                     .setVolatility(getVolatility(kind));
         }
         for (TypeKind kind : List.of(TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ)) {
@@ -92,6 +99,15 @@ final class DateTimeFieldFunctions {
             case TIMESTAMP -> FieldExtraction.extractFromTimestamp(field, row.getLong(1), null);
             case TIMESTAMPTZ -> FieldExtraction.extractFromTimestamp(field, row.getLong(1), row.getZone());
             default -> FieldExtraction.extractFromInterval(field, row.getInterval(1));
+        };
+    }
+
+    /** A field that grows with time is infinite, and a periodic one is NULL. */
+    private static @Nullable Double extractFromInfinity(Row row) {
+        return switch (getField(row)) {
+            case YEAR, DECADE, CENTURY, MILLENNIUM, ISOYEAR, JULIAN, EPOCH ->
+                row.getLong(1) < 0 ? Double.NEGATIVE_INFINITY : Double.POSITIVE_INFINITY;
+            default -> null;
         };
     }
 

@@ -40,7 +40,10 @@ final class DateTimeFunctions {
         library.defineOnLongs("+(date,int4) date", (date, days) -> DateTimes.checkDate(date + days));
         library.defineCommuted("+(int4,date) date", "+(date,int4)");
         library.defineOnLongs("-(date,int4) date", (date, days) -> DateTimes.checkDate(date - days));
-        library.defineOnLongs("-(date,date) int4", (left, right) -> left - right);
+        library.defineOnLongs("-(date,date) int4", (left, right) -> left - right)
+                .setInfinityRule(_ -> {
+                    throw new SqlException(SqlState.DATETIME_FIELD_OVERFLOW, "cannot subtract infinite dates");
+                });
         library.defineOnLongs("+(date,time) timestamp", DateTimes::createTimestamp);
         library.defineCommuted("+(time,date) timestamp", "+(date,time)");
         library.define(
@@ -64,7 +67,7 @@ final class DateTimeFunctions {
         library.define("overlaps(time,time,time,time) bool", DateTimeFunctions::testOverlap)
                 .acceptNulls();
         for (String type : List.of("date", "timestamp", "timestamptz", "interval")) {
-            library.define("isfinite(" + type + ") bool", _ -> true);
+            library.define("isfinite(" + type + ") bool", _ -> true).setInfinityRule(_ -> false);
         }
     }
 
@@ -98,6 +101,7 @@ final class DateTimeFunctions {
                 .setVolatility(Volatility.STABLE);
         for (String parameters : List.of("T,T,T,T", "T,interval,T,T", "T,T,T,interval", "T,interval,T,interval")) {
             library.define(declare.apply("overlaps(" + parameters + ") bool"), DateTimeFunctions::testOverlap)
+                    .setInfinityRule(DateTimeFunctions::testOverlap)
                     .acceptNulls()
                     .setVolatility(volatility);
         }

@@ -24,11 +24,13 @@ final class FormattingFunctions {
 
     static void defineFunctions(FunctionLibrary library) {
         library.define(
-                "to_char(timestamp,text) text",
-                row -> formatFields(row, CalendarFields.fromTimestamp(row.getLong(0), null)));
+                        "to_char(timestamp,text) text",
+                        row -> formatFields(row, CalendarFields.fromTimestamp(row.getLong(0), null)))
+                .setInfinityRule(_ -> null);
         library.define(
                         "to_char(timestamptz,text) text",
                         row -> formatFields(row, CalendarFields.fromTimestamp(row.getLong(0), row.getZone())))
+                .setInfinityRule(_ -> null)
                 .setVolatility(Volatility.STABLE);
         library.define(
                 "to_char(interval,text) text",

@@ -29,7 +29,8 @@ public final class FunctionCatalog {
             createLazily(RegexFunctions::defineFunctions),
             createLazily(ArrayFunctions::defineFunctions),
             createLazily(EncodingFunctions::defineFunctions),
-            createLazily(JsonFunctions::defineFunctions));
+            createLazily(JsonFunctions::defineFunctions),
+            createLazily(JsonbFunctions::defineFunctions));
 
     private FunctionCatalog() {}
 
@@ -54,6 +55,7 @@ public final class FunctionCatalog {
         return Suppliers.memoize(() -> {
             FunctionLibrary library = new FunctionLibrary();
             definer.accept(library);
+            library.defineOrdinalities();
             return library;
         });
     }

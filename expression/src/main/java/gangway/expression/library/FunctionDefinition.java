@@ -2,6 +2,7 @@ package gangway.expression.library;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterators;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
@@ -11,12 +12,16 @@ import gangway.expression.Expression.Call;
 import gangway.expression.Volatility;
 import gangway.expression.kernel.BoxedKernel;
 import gangway.expression.kernel.Kernel;
+import gangway.expression.kernel.LongKernels;
 import gangway.expression.kernel.Row;
 import gangway.expression.kernel.RowFunction;
+import gangway.expression.value.DateTimes;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One overload with its implementation. It is strict and immutable by default, and changes only while it is defined. */
@@ -28,10 +33,17 @@ public final class FunctionDefinition {
         Kernel createKernel(Call call, EvaluationContext context, Kernel boxed);
     }
 
+    public static final String ORDINALITY_SUFFIX = "_ordinality";
+
     private final FunctionSignature signature;
     private final @Nullable RowFunction function;
+
+    /** The date and timestamp parameters. {@link #function} and the kernel see only finite values of them. */
+    private final int[] dateIndexes;
+
     private @Nullable KernelFactory kernelFactory;
     private @Nullable Function<Call, Expression> rewriter;
+    private @Nullable RowFunction infinityRule;
     private Volatility volatility = Volatility.IMMUTABLE;
     private boolean isStrict = true;
     private boolean returnsSet;
@@ -40,6 +52,10 @@ public final class FunctionDefinition {
     FunctionDefinition(FunctionSignature signature, @Nullable RowFunction function) {
         this.signature = signature;
         this.function = function;
+        dateIndexes = IntStream.range(0, signature.minArgumentCount())
+                .filter(index -> signature.getParameter(index) instanceof DeclaredType.Concrete(DataType type)
+                        && DateTimes.hasInfinity(type.kind()))
+                .toArray();
     }
 
     public FunctionSignature getSignature() {
@@ -69,9 +85,47 @@ public final class FunctionDefinition {
             throw SqlException.createUnsupported(
                     "set-returning function %s in this context".formatted(signature.name()));
         }
-        Kernel boxed =
-                new BoxedKernel(requireNonNull(function, signature.id()), call.arguments(), call.type(), context);
-        return kernelFactory == null ? boxed : kernelFactory.createKernel(call, context, boxed);
+        RowFunction finite = requireNonNull(function, signature.id());
+        Kernel boxed = new BoxedKernel(
+                dateIndexes.length == 0 ? finite : row -> applyToDates(finite, row, call.type()),
+                call.arguments(),
+                call.type(),
+                context);
+        return kernelFactory == null
+                ? boxed
+                : LongKernels.guardInfinity(dateIndexes, kernelFactory.createKernel(call, context, boxed), boxed);
+    }
+
+    /** Without a rule, a date or timestamp that is computed from an infinite first one has the same value. */
+    private @Nullable Object applyToDates(RowFunction finite, Row row, DataType resultType) {
+        for (int index : dateIndexes) {
+            if (row.getValue(index) instanceof Long value && DateTimes.isInfinite(value)) {
+                if (infinityRule != null) {
+                    return infinityRule.apply(row);
+                }
+                if (index == dateIndexes[0] && DateTimes.hasInfinity(resultType.kind())) {
+                    return value;
+                }
+                throw SqlException.createUnsupported(
+                        "applying %s to an infinite date or timestamp".formatted(signature.name()));
+            }
+        }
+        return finite.apply(row);
+    }
+
+    /** Returns the function that numbers the rows of this set-returning function. */
+    FunctionDefinition createOrdinality() {
+        RowFunction generator = requireNonNull(function);
+        FunctionDefinition ordinality = new FunctionDefinition(
+                signature.deriveSignature(
+                        signature.name() + ORDINALITY_SUFFIX, new DeclaredType.Concrete(DataType.BIGINT)),
+                row -> {
+                    AtomicLong rowCount = new AtomicLong();
+                    return Iterators.transform(
+                            (Iterator<?>) requireNonNull(generator.apply(row)), _ -> rowCount.incrementAndGet());
+                });
+        ordinality.isStrict = isStrict;
+        return ordinality.setVolatility(volatility).markSetReturning();
     }
 
     @SuppressWarnings("unchecked") // RowFunction defines the result of a set-returning function.
@@ -98,6 +152,13 @@ public final class FunctionDefinition {
     @CanIgnoreReturnValue
     FunctionDefinition setRewriter(Function<Call, Expression> callRewriter) {
         rewriter = callRewriter;
+        return this;
+    }
+
+    /** Sets the function for the rows in which a date or timestamp argument is infinite. */
+    @CanIgnoreReturnValue
+    FunctionDefinition setInfinityRule(RowFunction rule) {
+        infinityRule = rule;
         return this;
     }
 

@@ -32,8 +32,9 @@ final class FunctionLibrary {
     }
 
     /** Defines a function whose two arguments and result are held in longs. */
-    void defineOnLongs(String declaration, LongBinaryOperator operator) {
-        define(declaration, row -> operator.applyAsLong(row.getLong(0), row.getLong(1)))
+    @CanIgnoreReturnValue
+    FunctionDefinition defineOnLongs(String declaration, LongBinaryOperator operator) {
+        return define(declaration, row -> operator.applyAsLong(row.getLong(0), row.getLong(1)))
                 .setKernel((_, _, _) -> LongKernels.createBinary(operator));
     }
 
@@ -55,17 +56,18 @@ final class FunctionLibrary {
         for (FunctionDefinition target : getDefinitions()) {
             FunctionSignature signature = target.getSignature();
             if (signature.name().equals(name)) {
-                FunctionSignature renamed = new FunctionSignature(
-                        alias + signature.id().substring(name.length()),
-                        alias,
-                        signature.parameters(),
-                        signature.minArgumentCount(),
-                        signature.isVariadic(),
-                        signature.result());
+                FunctionSignature renamed = signature.deriveSignature(alias, signature.result());
                 addDefinition(new FunctionDefinition(renamed, null))
                         .setRewriter(call -> target.createCall(call.arguments(), call.type()));
             }
         }
+    }
+
+    /** Defines the function that {@code WITH ORDINALITY} uses for each set-returning function. */
+    void defineOrdinalities() {
+        getDefinitions().stream()
+                .filter(FunctionDefinition::returnsSet)
+                .forEach(definition -> addDefinition(definition.createOrdinality()));
     }
 
     @Nullable

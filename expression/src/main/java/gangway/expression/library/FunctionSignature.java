@@ -36,6 +36,12 @@ public record FunctionSignature(
                 DeclaredType.parseName(declaration.substring(close + 2)));
     }
 
+    /** Returns a signature with the same parameters. */
+    FunctionSignature deriveSignature(String newName, DeclaredType newResult) {
+        return new FunctionSignature(
+                newName + id.substring(name.length()), newName, parameters, minArgumentCount, isVariadic, newResult);
+    }
+
     public boolean acceptsArgumentCount(int argumentCount) {
         return argumentCount >= minArgumentCount && (isVariadic || argumentCount <= parameters.size());
     }

@@ -1,10 +1,14 @@
 package gangway.expression.library;
 
+import static gangway.expression.text.JsonText.getTypeName;
+
 import com.google.common.primitives.Ints;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.columnar.TypeKind;
+import gangway.expression.Expression.Call;
+import gangway.expression.Expression.Cast;
 import gangway.expression.SessionValues;
 import gangway.expression.Volatility;
 import gangway.expression.kernel.Row;
@@ -14,46 +18,88 @@ import gangway.expression.text.TextCodec;
 import gangway.expression.value.ValueErrors;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.StringJoiner;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Accessors and constructors of the json type. */
+/** Accessors and constructors of the json and jsonb types. */
 final class JsonFunctions {
     private JsonFunctions() {}
 
     static void defineFunctions(FunctionLibrary library) {
-        defineAccessor(library, "->", "->>", "(json,text)", row -> findField(row.getText(0), row.getText(1)));
-        defineAccessor(library, "->", "->>", "(json,int4)", row -> findElement(row.getText(0), row.getInt(1)));
-        defineAccessor(library, "#>", "#>>", "(json,text[])", row -> followPath(row.getText(0), row.getArray(1)));
+        defineAccessors(library, TypeKind.JSON);
+        defineAccessors(library, TypeKind.JSONB);
+        defineConstructors(library);
+    }
+
+    private static void defineAccessors(FunctionLibrary library, TypeKind kind) {
+        UnaryOperator<String> declare = template -> ArithmeticFunctions.declareFor(kind, template);
+        defineAccessor(library, kind, "->", "->>", "(T,text)", row -> findField(row.getText(0), row.getText(1)));
         defineAccessor(
                 library,
-                "json_extract_path",
-                "json_extract_path_text",
-                "(json,text...)",
+                kind,
+                "->",
+                "->>",
+                "(T,int4)",
+                row -> findElement(
+                        kind == TypeKind.JSONB ? JsonbFunctions.wrapScalar(row.getText(0)) : row.getText(0),
+                        row.getInt(1)));
+        defineAccessor(library, kind, "#>", "#>>", "(T,text[])", row -> followPath(row.getText(0), row.getArray(1)));
+        defineAccessor(
+                library,
+                kind,
+                "T_extract_path",
+                "T_extract_path_text",
+                "(T,text...)",
                 row -> followPath(row.getText(0), row.getValues().subList(1, row.getCount())));
-        library.define("json_typeof(json) text", row -> getTypeName(row.getText(0)));
-        library.define("json_array_length(json) int4", row ->
+        library.define(declare.apply("T_typeof(T) text"), row -> getTypeName(row.getText(0)));
+        library.define(declare.apply("T_array_length(T) int4"), row ->
                 (long) requireMembers(row, "array").size());
         library.define(
-                        "json_array_elements(json) json",
-                        row -> requireMembers(row, "array").stream()
-                                .map(JsonText.Member::value)
-                                .iterator())
-                .markSetReturning();
-        library.define("json_array_elements_text(json) text", row -> {
-                    List<@Nullable String> elements = new ArrayList<>();
-                    requireMembers(row, "array").forEach(member -> elements.add(convertToText(member.value())));
-                    return elements.iterator();
-                })
-                .markSetReturning();
-        library.define(
-                        "json_object_keys(json) text",
+                        declare.apply("T_object_keys(T) text"),
                         row -> requireMembers(row, "object").stream()
                                 .map(JsonText.Member::key)
                                 .iterator())
                 .markSetReturning();
+        // The analyzer combines the keys and values of an object to json_each.
+        Map.of("array", "T_array_elements", "object", "T_object_values").forEach((container, name) -> {
+            library.define(
+                            declare.apply(name + "(T) T"),
+                            row -> requireMembers(row, container).stream()
+                                    .map(JsonText.Member::value)
+                                    .iterator())
+                    .markSetReturning();
+            library.define(declare.apply(name + "_text(T) text"), row -> {
+                        List<@Nullable String> values = new ArrayList<>();
+                        requireMembers(row, container).forEach(member -> values.add(convertToText(member.value())));
+                        return values.iterator();
+                    })
+                    .markSetReturning();
+        });
+    }
+
+    private static void defineConstructors(FunctionLibrary library) {
+        for (String id : List.of("to_json(any)", "json_build_array(any?...)", "json_build_object(any?...)")) {
+            library.defineRewrite(
+                    id.replace("json", "jsonb") + " jsonb",
+                    call -> new Cast(new Call(id, call.arguments(), DataType.of(TypeKind.JSON)), call.type(), true));
+        }
+        // The analyzer uses the next three for a whole row, and for the JSON aggregates, which it computes by
+        // array_agg.
+        library.define("json_build_row(any?...) json", row -> buildObject(row, ",", ":"))
+                .acceptNulls()
+                .setVolatility(Volatility.STABLE);
+        library.define("json_agg_finalfn(anyarray,bool) json", JsonFunctions::formatAggregatedArray)
+                .setVolatility(Volatility.STABLE);
+        library.define(
+                "json_object_agg_finalfn(json[]) json",
+                row -> row.getArray(0).stream()
+                        .flatMap(object -> JsonText.getMembers(String.valueOf(object)).stream())
+                        .map(member -> JsonText.quoteString(member.key()) + " : " + member.value())
+                        .collect(Collectors.joining(", ", "{ ", " }")));
         library.define("to_json(any) json", row -> convertArgument(row, 0)).setVolatility(Volatility.STABLE);
         library.define("array_to_json(anyarray) json", row -> convertArgument(row, 0))
                 .setVolatility(Volatility.STABLE);
@@ -64,27 +110,23 @@ final class JsonFunctions {
                                 .collect(Collectors.joining(", ", "[", "]")))
                 .acceptNulls()
                 .setVolatility(Volatility.STABLE);
-        library.define("json_build_object(any?...) json", JsonFunctions::buildObject)
+        library.define("json_build_object(any?...) json", row -> buildObject(row, ", ", " : "))
                 .acceptNulls()
                 .setVolatility(Volatility.STABLE);
     }
 
-    /** Defines {@code accessor} twice: returning json, and returning text. */
+    /** Defines {@code accessor} twice: returning {@code kind}, and returning text. */
     private static void defineAccessor(
-            FunctionLibrary library, String jsonName, String textName, String parameters, RowFunction accessor) {
-        library.define(jsonName + parameters + " json", accessor);
-        library.define(textName + parameters + " text", row -> convertToText((String) accessor.apply(row)));
-    }
-
-    private static String getTypeName(String json) {
-        return switch (json.stripLeading().charAt(0)) {
-            case '{' -> "object";
-            case '[' -> "array";
-            case '"' -> "string";
-            case 't', 'f' -> "boolean";
-            case 'n' -> "null";
-            default -> "number";
-        };
+            FunctionLibrary library,
+            TypeKind kind,
+            String jsonName,
+            String textName,
+            String parameters,
+            RowFunction accessor) {
+        library.define(ArithmeticFunctions.declareFor(kind, jsonName + parameters + " T"), accessor);
+        library.define(
+                ArithmeticFunctions.declareFor(kind, textName + parameters + " text"),
+                row -> convertToText((String) accessor.apply(row)));
     }
 
     private static List<JsonText.Member> requireMembers(Row row, String expectedType) {
@@ -132,11 +174,23 @@ final class JsonFunctions {
         return json.startsWith("\"") ? JsonText.unquoteString(json) : json;
     }
 
-    private static String buildObject(Row row) {
+    /** The second argument tells whether the elements are rows or arrays, each of which starts a new line. */
+    private static String formatAggregatedArray(Row row) {
+        StringBuilder json = new StringBuilder("[");
+        for (Object element : row.getArray(0)) {
+            if (json.length() > 1) {
+                json.append(row.getBoolean(1) && element != null ? ", \n " : ", ");
+            }
+            json.append(convertToJson(row.getType(0).requireElementType(), element, row.getSession()));
+        }
+        return json.append(']').toString();
+    }
+
+    private static String buildObject(Row row, String memberSeparator, String keySeparator) {
         if (row.getCount() % 2 != 0) {
             throw ValueErrors.createInvalidParameter("argument list must have even number of elements");
         }
-        StringJoiner object = new StringJoiner(", ", "{", "}");
+        StringJoiner object = new StringJoiner(memberSeparator, "{", "}");
         for (int index = 0; index < row.getCount(); index += 2) {
             if (row.isNull(index)) {
                 throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "null value not allowed for object key");
@@ -146,8 +200,9 @@ final class JsonFunctions {
                 throw ValueErrors.createInvalidParameter("key value must be scalar, not array, composite, or json");
             }
             String key = convertArgument(row, index);
-            object.add(
-                    (key.startsWith("\"") ? key : JsonText.quoteString(key)) + " : " + convertArgument(row, index + 1));
+            object.add((key.startsWith("\"") ? key : JsonText.quoteString(key))
+                    + keySeparator
+                    + convertArgument(row, index + 1));
         }
         return object.toString();
     }
@@ -167,7 +222,7 @@ final class JsonFunctions {
         }
         String text = TextCodec.forType(type, session).formatValue(value);
         return switch (type.kind()) {
-            case SMALLINT, INTEGER, BIGINT, NUMERIC, JSON -> text;
+            case SMALLINT, INTEGER, BIGINT, NUMERIC, JSON, JSONB -> text;
             case REAL, DOUBLE -> Double.isFinite((Double) value) ? text : JsonText.quoteString(text);
             case TIMESTAMP, TIMESTAMPTZ ->
                 JsonText.quoteString(text.replaceFirst(" ", "T").replaceFirst("([+-]\\d\\d)($| BC)", "$1:00$2"));

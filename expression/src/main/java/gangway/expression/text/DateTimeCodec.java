@@ -157,6 +157,10 @@ final class DateTimeCodec extends TextCodec {
             writeTime(value, output);
             return;
         }
+        if (DateTimes.isInfinite(value)) {
+            output.writeUtf8(value < 0 ? "-infinity" : "infinity");
+            return;
+        }
         int offsetSeconds = TimeZones.getOffsetSeconds(value, zone);
         long local = value + offsetSeconds * MICROS_PER_SECOND;
         long date = type.kind() == TypeKind.DATE ? value : DateTimes.getDate(local);

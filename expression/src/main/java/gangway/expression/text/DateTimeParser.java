@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class DateTimeParser {
     private static final int MAX_LENGTH = 256;
     private static final int ABSENT = -1;
+    private static final Pattern INFINITY = Pattern.compile("(?i)\\s*+(?<sign>[+-]?)infinity\\s*");
     private static final Pattern TOKEN =
             Pattern.compile("""
             (?x) [\\s,]*+ (?:
@@ -59,6 +60,10 @@ final class DateTimeParser {
     }
 
     static long parseText(String text, TypeKind kind, SessionValues session) {
+        Matcher infinity = INFINITY.matcher(text);
+        if (DateTimes.hasInfinity(kind) && infinity.matches()) {
+            return infinity.group("sign").equals("-") ? DateTimes.NEGATIVE_INFINITY : DateTimes.INFINITY;
+        }
         DateTimeParser parser = new DateTimeParser(text, kind, session);
         parser.readTokens();
         return parser.buildValue();
@@ -144,8 +149,6 @@ final class DateTimeParser {
             case "today" -> setRelativeDate(0);
             case "tomorrow" -> setRelativeDate(1);
             case "allballs" -> setTime("0", "0", "0");
-            case "infinity", "+infinity", "-infinity" ->
-                throw SqlException.createUnsupported("an infinite date or timestamp");
             default -> readName(word);
         }
     }

@@ -42,6 +42,18 @@ public final class JsonText {
         return scanner.members;
     }
 
+    /** Returns the result of {@code json_typeof}. */
+    public static String getTypeName(String json) {
+        return switch (json.stripLeading().charAt(0)) {
+            case '{' -> "object";
+            case '[' -> "array";
+            case '"' -> "string";
+            case 't', 'f' -> "boolean";
+            case 'n' -> "null";
+            default -> "number";
+        };
+    }
+
     public static String quoteString(String value) {
         StringBuilder json = new StringBuilder("\"");
         for (int index = 0; index < value.length(); index++) {

@@ -33,6 +33,7 @@ final class StringCodec extends TextCodec {
                 JsonText.validate(text);
                 yield text;
             }
+            case JSONB -> JsonbText.normalizeJson(text);
             default -> Texts.applyModifiers(text, type, false);
         };
     }

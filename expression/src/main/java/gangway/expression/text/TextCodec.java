@@ -31,7 +31,8 @@ public abstract class TextCodec {
             case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> new DateTimeCodec(type, session);
             case INTERVAL -> new IntervalCodec();
             case ARRAY -> new ArrayCodec(type, forType(type.requireElementType(), session));
-            case TEXT, VARCHAR, CHAR, NAME, INTERNAL_CHAR, VOID, UNKNOWN, UUID, BYTEA, JSON -> new StringCodec(type);
+            case TEXT, VARCHAR, CHAR, NAME, INTERNAL_CHAR, VOID, UNKNOWN, UUID, BYTEA, JSON, JSONB ->
+                new StringCodec(type);
         };
     }
 

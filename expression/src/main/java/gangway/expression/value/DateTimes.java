@@ -17,6 +17,11 @@ public final class DateTimes {
     public static final long MICROS_PER_MINUTE = 60 * MICROS_PER_SECOND;
     public static final long MICROS_PER_HOUR = 60 * MICROS_PER_MINUTE;
     public static final long MICROS_PER_DAY = Interval.MICROS_PER_DAY;
+    /** The date or timestamp {@code infinity}. */
+    public static final long INFINITY = Long.MAX_VALUE;
+
+    public static final long NEGATIVE_INFINITY = Long.MIN_VALUE;
+
     /** 4714-11-24 BC, which is Julian day 0. */
     public static final long MIN_DATE = -2_440_588;
 
@@ -48,6 +53,14 @@ public final class DateTimes {
     private static final long DAY_BIAS = 719_468 + YEAR_BIAS / 400 * DAYS_PER_400_YEARS;
 
     private DateTimes() {}
+
+    public static boolean hasInfinity(TypeKind kind) {
+        return kind == TypeKind.DATE || kind == TypeKind.TIMESTAMP || kind == TypeKind.TIMESTAMPTZ;
+    }
+
+    public static boolean isInfinite(long value) {
+        return value == INFINITY || value == NEGATIVE_INFINITY;
+    }
 
     /** Returns the astronomical year, in which 0 is 1 BC. */
     public static int getYear(long date) {
@@ -94,6 +107,9 @@ public final class DateTimes {
     }
 
     public static long createTimestamp(long date, long timeMicros) {
+        if (isInfinite(date)) {
+            return date;
+        }
         if (date < MIN_DATE || date >= TIMESTAMP_END_DATE) {
             throw ValueErrors.createDateTimeOverflow("timestamp");
         }
@@ -125,6 +141,9 @@ public final class DateTimes {
 
     /** Adds the months and then the days of {@code interval} in the local time of {@code zone}, and then its time. */
     public static long addInterval(long timestamp, Interval interval, ZoneId zone) {
+        if (isInfinite(timestamp)) {
+            return timestamp;
+        }
         long result = timestamp;
         if (interval.months() != 0) {
             long local = TimeZones.convertToLocal(result, zone);
@@ -158,7 +177,7 @@ public final class DateTimes {
 
     /** Rounds a time or timestamp to the fractional digits of {@code type}, if it has a precision. */
     public static long applyPrecision(long micros, DataType type) {
-        if (type.precision() == DataType.UNSPECIFIED || type.precision() >= 6) {
+        if (type.precision() == DataType.UNSPECIFIED || type.precision() >= 6 || isInfinite(micros)) {
             return micros;
         }
         // Ties round away from PostgreSQL's epoch, 2000-01-01.

@@ -1,6 +1,7 @@
 package gangway.plan.catalog;
 
 import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param searchPath the schemas in which the unqualified names of {@code querySql} are resolved
  * @param dependencies the current names of the relations that {@code querySql} reads
  * @param originalNames for each of {@code dependencies}, its name when the view was created
+ * @param originalColumnNames for each of {@code dependencies}, its column names by id when the view was created; empty
+ *     if the view reads the current columns
  */
 public record ViewDefinition(
         long id,
@@ -19,7 +22,8 @@ public record ViewDefinition(
         String querySql,
         List<String> searchPath,
         List<QualifiedName> dependencies,
-        List<QualifiedName> originalNames)
+        List<QualifiedName> originalNames,
+        List<Map<Integer, String>> originalColumnNames)
         implements Relation {
     public ViewDefinition(
             long id,
@@ -28,7 +32,7 @@ public record ViewDefinition(
             String querySql,
             List<String> searchPath,
             List<QualifiedName> dependencies) {
-        this(id, name, columns, querySql, searchPath, dependencies, dependencies);
+        this(id, name, columns, querySql, searchPath, dependencies, dependencies, List.of());
     }
 
     /** Returns the current name of the relation that {@code querySql} calls {@code originalName}, or null if there is none. */
@@ -41,6 +45,13 @@ public record ViewDefinition(
         return originalNames.get(dependencies.indexOf(dependency));
     }
 
+    /** Returns the name that {@code querySql} has for {@code column}, or null if the column is newer than the view. */
+    public @Nullable String findOriginalColumnName(QualifiedName dependency, ColumnDefinition column) {
+        return originalColumnNames.isEmpty()
+                ? column.name()
+                : originalColumnNames.get(dependencies.indexOf(dependency)).get(column.id());
+    }
+
     /** Returns this view after a relation, which may be the view itself, is renamed. */
     public ViewDefinition applyRename(QualifiedName oldName, QualifiedName newName) {
         UnaryOperator<QualifiedName> rename = candidate -> candidate.equals(oldName) ? newName : candidate;
@@ -51,6 +62,7 @@ public record ViewDefinition(
                 querySql,
                 searchPath,
                 dependencies.stream().map(rename).toList(),
-                originalNames);
+                originalNames,
+                originalColumnNames);
     }
 }

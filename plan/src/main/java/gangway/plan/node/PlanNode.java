@@ -162,6 +162,27 @@ public sealed interface PlanNode {
         }
     }
 
+    /**
+     * Emits the rows of {@code initial}, and then those of repeated evaluations of {@code step}, until one gives no row.
+     * Its stage has one task. Each subtree of {@code step} that reads no work table is evaluated once.
+     *
+     * @param isDistinct whether a row that equals an earlier one is discarded
+     */
+    record Recursion(int id, PlanNode initial, PlanNode step, boolean isDistinct) implements PlanNode {
+        @Override
+        public List<DataType> getOutputTypes() {
+            return initial.getOutputTypes();
+        }
+    }
+
+    /** Emits the rows of the previous iteration of the enclosing {@link Recursion} with the id {@code recursionId}. */
+    record WorkTable(int recursionId, List<DataType> types) implements PlanNode {
+        @Override
+        public List<DataType> getOutputTypes() {
+            return types;
+        }
+    }
+
     /** Sorts each partition by {@code orderBy}, and appends one column for each call. */
     record Window(PlanNode input, List<Integer> partitionColumns, List<SortKey> orderBy, List<WindowCall> calls)
             implements Unary {

@@ -13,6 +13,7 @@ import gangway.plan.node.PlanNode.Join;
 import gangway.plan.node.PlanNode.Limit;
 import gangway.plan.node.PlanNode.Project;
 import gangway.plan.node.PlanNode.ProjectSet;
+import gangway.plan.node.PlanNode.Recursion;
 import gangway.plan.node.PlanNode.Sort;
 import gangway.plan.node.PlanNode.TableScan;
 import gangway.plan.node.PlanNode.TableWrite;
@@ -22,6 +23,7 @@ import gangway.plan.node.PlanNode.UnionAll;
 import gangway.plan.node.PlanNode.ValuesList;
 import gangway.plan.node.PlanNode.VirtualScan;
 import gangway.plan.node.PlanNode.Window;
+import gangway.plan.node.PlanNode.WorkTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -33,7 +35,8 @@ public final class PlanNodes {
     /** Returns the direct inputs. Those of a join are the probe side, then the build side. */
     public static List<PlanNode> getInputs(PlanNode node) {
         return switch (node) {
-            case TableScan _, VirtualScan _, ValuesList _, ExchangeSource _, ClientInput _ -> List.of();
+            case TableScan _, VirtualScan _, ValuesList _, ExchangeSource _, ClientInput _, WorkTable _ -> List.of();
+            case Recursion recursion -> List.of(recursion.initial(), recursion.step());
             case Unary unary -> List.of(unary.input());
             case Join join -> List.of(join.probe(), join.build());
             case UnionAll union -> union.inputs();
@@ -50,7 +53,9 @@ public final class PlanNodes {
     /** Applies {@code mapper} to each direct input, in the order of {@link #getInputs}. */
     public static PlanNode mapInputs(PlanNode parent, UnaryOperator<PlanNode> mapper) {
         return switch (parent) {
-            case TableScan _, VirtualScan _, ValuesList _, ExchangeSource _, ClientInput _ -> parent;
+            case TableScan _, VirtualScan _, ValuesList _, ExchangeSource _, ClientInput _, WorkTable _ -> parent;
+            case Recursion node ->
+                new Recursion(node.id(), mapper.apply(node.initial()), mapper.apply(node.step()), node.isDistinct());
             case Unary node -> withInput(node, mapper.apply(node.input()));
             case Join node ->
                 new Join(
@@ -67,8 +72,8 @@ public final class PlanNodes {
     /** Applies {@code mapper} to each scalar expression of {@code parent} itself. It must keep their types. */
     public static PlanNode mapExpressions(PlanNode parent, UnaryOperator<Expression> mapper) {
         return switch (parent) {
-            case TableScan _, VirtualScan _, ExchangeSource _, ClientInput _, UnionAll _ -> parent;
-            case Aggregate _, Sort _, TopN _, Limit _, AssignShard _, TableWrite _ -> parent;
+            case TableScan _, VirtualScan _, ExchangeSource _, ClientInput _, UnionAll _, WorkTable _ -> parent;
+            case Aggregate _, Sort _, TopN _, Limit _, AssignShard _, TableWrite _, Recursion _ -> parent;
             case ValuesList node ->
                 new ValuesList(node.types(), mapElements(node.rows(), row -> mapElements(row, mapper)));
             case Filter node -> new Filter(node.input(), mapper.apply(node.condition()));

@@ -18,11 +18,13 @@ import gangway.planner.algebra.QueryNode.Filter;
 import gangway.planner.algebra.QueryNode.Generate;
 import gangway.planner.algebra.QueryNode.Join;
 import gangway.planner.algebra.QueryNode.Mark;
+import gangway.planner.algebra.QueryNode.Recursion;
 import gangway.planner.algebra.QueryNode.Rows;
 import gangway.planner.algebra.QueryNode.Scan;
 import gangway.planner.algebra.QueryNode.Sort;
 import gangway.planner.algebra.QueryNode.Union;
 import gangway.planner.algebra.QueryNode.Window;
+import gangway.planner.algebra.QueryNode.WorkTable;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -97,7 +99,7 @@ final class Decorrelator {
         }
         rejectVolatile(node);
         return switch (node) {
-            case Scan _ -> throw new IllegalStateException("a scan has no correlated references");
+            case Scan _, WorkTable _ -> throw new IllegalStateException("a scan has no correlated references");
             case Rows _ -> evaluateForDomain(node);
             case Aggregate aggregate -> aggregate.keys().isEmpty() ? evaluateForDomain(node) : rewriteGroups(aggregate);
             case Filter filter -> addCondition(rewriteNode(filter.input()), filter.condition());
@@ -126,6 +128,10 @@ final class Decorrelator {
                         mark.mark())));
             }
             case Union union -> rewriteUnion(union);
+            case Recursion recursion -> {
+                Result terms = rewriteUnion((Union) correlateWorkTables(recursion.terms(), recursion.id()));
+                yield terms.withNode(new Recursion(recursion.id(), (Union) terms.node(), recursion.isDistinct()));
+            }
         };
     }
 
@@ -248,6 +254,17 @@ final class Decorrelator {
         }
         Map<ColumnReference, ColumnReference> bindings = createBindings();
         return Result.ofBound(new Union(inputs, concatenate(union.columns(), bindings.values()), rows), bindings);
+    }
+
+    /** One recursion serves all outer rows, so its work table also holds the outer values to which each row belongs. */
+    private QueryNode correlateWorkTables(QueryNode node, int recursionId) {
+        if (!(node instanceof WorkTable table && table.recursionId() == recursionId)) {
+            return QueryNodes.mapNode(node, input -> correlateWorkTables(input, recursionId), UnaryOperator.identity());
+        }
+        Map<ColumnReference, ColumnReference> bindings = createBindings();
+        Result bound =
+                Result.ofBound(new WorkTable(recursionId, concatenate(table.columns(), bindings.values())), bindings);
+        return QueryNodes.addFilter(bound.node(), bound.predicates());
     }
 
     /** Returns an equivalent result that has bindings, and no predicates but theirs. */

@@ -9,11 +9,13 @@ import gangway.planner.algebra.QueryNode.Filter;
 import gangway.planner.algebra.QueryNode.Generate;
 import gangway.planner.algebra.QueryNode.Join;
 import gangway.planner.algebra.QueryNode.Mark;
+import gangway.planner.algebra.QueryNode.Recursion;
 import gangway.planner.algebra.QueryNode.Rows;
 import gangway.planner.algebra.QueryNode.Scan;
 import gangway.planner.algebra.QueryNode.Sort;
 import gangway.planner.algebra.QueryNode.Union;
 import gangway.planner.algebra.QueryNode.Window;
+import gangway.planner.algebra.QueryNode.WorkTable;
 import java.util.BitSet;
 
 /**
@@ -60,7 +62,7 @@ final class DomainSources {
                 QueryNodes.getDefinedColumns(node).stream().anyMatch(column -> ids.get(column.index()))
                         ? node
                         : reduceNode(QueryNodes.getInputs(node).getFirst(), ids);
-            case Scan _, Rows _, Aggregate _, Union _ -> node;
+            case Scan _, Rows _, Aggregate _, Union _, Recursion _, WorkTable _ -> node;
         };
     }
 

@@ -79,6 +79,16 @@ public sealed interface QueryNode {
             ColumnReference mark)
             implements QueryNode {}
 
+    /**
+     * A recursive union, as {@link gangway.plan.node.PlanNode.Recursion} defines it.
+     *
+     * @param terms its two inputs are the initial term and the recursive term
+     */
+    record Recursion(int id, Union terms, boolean isDistinct) implements QueryNode {}
+
+    /** The rows of the previous iteration of the enclosing {@link Recursion} with the id {@code recursionId}. */
+    record WorkTable(int recursionId, List<ColumnReference> columns) implements QueryNode {}
+
     /** {@code UNION ALL}. {@code rows} has, for each input, the values of {@code columns}. */
     record Union(List<QueryNode> inputs, List<ColumnReference> columns, List<List<Expression>> rows)
             implements QueryNode {}

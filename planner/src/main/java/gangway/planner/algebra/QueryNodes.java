@@ -14,11 +14,13 @@ import gangway.planner.algebra.QueryNode.Filter;
 import gangway.planner.algebra.QueryNode.Generate;
 import gangway.planner.algebra.QueryNode.Join;
 import gangway.planner.algebra.QueryNode.Mark;
+import gangway.planner.algebra.QueryNode.Recursion;
 import gangway.planner.algebra.QueryNode.Rows;
 import gangway.planner.algebra.QueryNode.Scan;
 import gangway.planner.algebra.QueryNode.Sort;
 import gangway.planner.algebra.QueryNode.Union;
 import gangway.planner.algebra.QueryNode.Window;
+import gangway.planner.algebra.QueryNode.WorkTable;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -49,11 +51,12 @@ public final class QueryNodes {
 
     public static List<QueryNode> getInputs(QueryNode node) {
         return switch (node) {
-            case Scan _, Rows _ -> List.of();
+            case Scan _, Rows _, WorkTable _ -> List.of();
             case QueryNode.Unary unary -> List.of(unary.input());
             case Join join -> List.of(join.left(), join.right());
             case Mark mark -> List.of(mark.left(), mark.right());
             case Union union -> union.inputs();
+            case Recursion recursion -> recursion.terms().inputs();
         };
     }
 
@@ -71,7 +74,7 @@ public final class QueryNodes {
 
     private static void collectOutputColumns(QueryNode node, List<ColumnReference> columns) {
         List<QueryNode> visibleInputs = switch (node) {
-            case Aggregate _, Union _ -> List.of();
+            case Aggregate _, Union _, Recursion _ -> List.of();
             case Mark mark -> List.of(mark.left());
             case Join join when join.kind() == Join.Kind.SEMI || join.kind() == Join.Kind.ANTI -> List.of(join.left());
             default -> getInputs(node);
@@ -96,13 +99,15 @@ public final class QueryNodes {
             case Window window -> Definition.getColumns(window.functions());
             case Mark mark -> List.of(mark.mark());
             case Union union -> union.columns();
+            case Recursion recursion -> recursion.terms().columns();
+            case WorkTable table -> table.columns();
         };
     }
 
     /** Returns a copy of {@code node} with {@code inputs} applied to each input and {@code mapper} to each of its own expressions. */
     public static QueryNode mapNode(QueryNode node, UnaryOperator<QueryNode> inputs, UnaryOperator<Expression> mapper) {
         return switch (node) {
-            case Scan _ -> node;
+            case Scan _, WorkTable _ -> node;
             case Rows rows -> new Rows(rows.columns(), mapRows(rows.rows(), mapper));
             case Filter filter -> new Filter(inputs.apply(filter.input()), mapper.apply(filter.condition()));
             case Extend extend ->
@@ -143,6 +148,9 @@ public final class QueryNodes {
                         mark.mark());
             case Union union ->
                 new Union(union.inputs().stream().map(inputs).toList(), union.columns(), mapRows(union.rows(), mapper));
+            case Recursion recursion ->
+                new Recursion(
+                        recursion.id(), (Union) mapNode(recursion.terms(), inputs, mapper), recursion.isDistinct());
         };
     }
 

@@ -47,7 +47,7 @@ public final class RankFilters {
     }
 
     /** Returns the rows of {@code sort} in a form that can be partitioned. */
-    static QueryNode convertLimit(ColumnAllocator allocator, Sort sort) {
+    public static QueryNode convertLimit(ColumnAllocator allocator, Sort sort) {
         ColumnReference rank = allocator.createColumn(DataType.BIGINT);
         QueryNode ranked =
                 new Window(sort.input(), List.of(), sort.keys(), defineRank(rank, WindowFunction.ROW_NUMBER));

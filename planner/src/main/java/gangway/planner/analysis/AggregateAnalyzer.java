@@ -53,6 +53,10 @@ final class AggregateAnalyzer {
             throw new SqlException(
                     SqlState.WRONG_OBJECT_TYPE, "count(*) must be used to call a parameterless aggregate function");
         }
+        Namespace.Table table = scope.findWholeRow(call.arguments().getFirst());
+        if (table != null && !call.isDistinct()) {
+            return List.of(table.rowMarker());
+        }
         return switch (call.arguments().getFirst()) {
             case Star star
             when star.qualifier().isEmpty() -> {
@@ -61,9 +65,6 @@ final class AggregateAnalyzer {
                 }
                 yield List.of();
             }
-            case Star star
-            when !call.isDistinct() ->
-                List.of(scope.resolveTable(star.qualifier()).rowMarker());
             case RowValue row ->
                 List.of(SpecialForms.createArray(expressions.analyzeRow(row).stream()
                         .map(AggregateAnalyzer::formatCanonically)
@@ -85,8 +86,7 @@ final class AggregateAnalyzer {
         return TypeCoercion.coerce(canonical, DataType.TEXT, CoercionContext.EXPLICIT);
     }
 
-    Expression analyzeAggregate(String name, FunctionCall call) {
-        List<Expression> arguments = analyzeArguments(call);
+    Expression analyzeAggregate(String name, FunctionCall call, List<Expression> arguments) {
         List<OrderKey> orderBy = expressions.analyzeSortItems(call.orderBy());
         List<Expression> sortValues = orderBy.stream().map(OrderKey::expression).toList();
         ResolvedCall<AggregateFunction> resolved = FunctionRegistry.resolveAggregate(

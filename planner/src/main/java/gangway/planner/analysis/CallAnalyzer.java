@@ -42,12 +42,18 @@ final class CallAnalyzer {
     Expression analyzeCall(FunctionCall call) {
         String name = getFunctionName(call);
         FunctionKind kind = FunctionRegistry.findKind(name).orElse(FunctionKind.SCALAR);
-        if (call.window() != null) {
-            scope.clause().checkAllowed(FunctionKind.WINDOW);
-            return new WindowAnalyzer(context, scope.withClause(Clause.WINDOW)).analyzeCall(call, kind, call.window());
+        if (JsonAnalyzer.buildsJson(name)) {
+            return new JsonAnalyzer(context, scope).analyzeCall(name, call);
         }
-        if (kind == FunctionKind.AGGREGATE) {
-            return new AggregateAnalyzer(context, scope).analyzeAggregate(name, call);
+        if (name.startsWith("percentile_")
+                && call.isWithinGroup()
+                && call.arguments().size() == 1
+                && call.arguments().getFirst() instanceof SqlExpression.ArrayValue fractions) {
+            return analyzePercentiles(call, fractions.elements());
+        }
+        if (call.window() != null || kind == FunctionKind.AGGREGATE) {
+            Scope argumentScope = call.window() == null ? scope : scope.withClause(Clause.WINDOW);
+            return deferCall(name, kind, call, new AggregateAnalyzer(context, argumentScope).analyzeArguments(call));
         }
         if (kind == FunctionKind.WINDOW) {
             throw call.isWithinGroup()
@@ -56,12 +62,43 @@ final class CallAnalyzer {
                             SqlState.WRONG_OBJECT_TYPE, "window function " + name + " requires an OVER clause");
         }
         Expression result = analyzeFunction(name, call);
-        if (call.isDistinct() || call.filter() != null || !call.orderBy().isEmpty()) {
+        rejectAggregateClauses(name, call);
+        return kind == FunctionKind.SET_RETURNING ? deferSetReturningCall(result) : result;
+    }
+
+    /** Registers a call of the aggregate or window function {@code name}, with the clauses of {@code call}. */
+    Expression deferCall(String name, FunctionKind kind, FunctionCall call, List<Expression> arguments) {
+        if (call.window() == null) {
+            return new AggregateAnalyzer(context, scope).analyzeAggregate(name, call, arguments);
+        }
+        scope.clause().checkAllowed(FunctionKind.WINDOW);
+        return new WindowAnalyzer(context, scope.withClause(Clause.WINDOW)).analyzeCall(name, kind, call, arguments);
+    }
+
+    static void rejectAggregateClauses(String name, FunctionCall call) {
+        if (call.isDistinct() || call.filter() != null || !call.orderBy().isEmpty() || call.window() != null) {
             throw new SqlException(
                     SqlState.WRONG_OBJECT_TYPE,
-                    "DISTINCT, ORDER BY or FILTER specified, but " + name + " is not an aggregate function");
+                    "DISTINCT, ORDER BY, FILTER or OVER specified, but " + name + " is not an aggregate function");
         }
-        return kind == FunctionKind.SET_RETURNING ? deferSetReturningCall(result) : result;
+    }
+
+    /** Returns the array of one percentile for each of {@code fractions}, which is NULL if there is no value. */
+    private Expression analyzePercentiles(FunctionCall call, List<SqlExpression> fractions) {
+        List<Expression> percentiles = fractions.stream()
+                .map(fraction -> analyzeCall(new FunctionCall(
+                        call.name(),
+                        List.of(fraction),
+                        call.isDistinct(),
+                        call.orderBy(),
+                        true,
+                        call.filter(),
+                        call.window())))
+                .toList();
+        checkArgumentCount(call.name().getName(), !percentiles.isEmpty());
+        Expression hasValues = new Expression.Not(new Expression.IsNull(SpecialForms.createCoalesce(percentiles)));
+        return SpecialForms.createCase(
+                List.of(new Expression.Case.Branch(hasValues, SpecialForms.createArray(percentiles))), null);
     }
 
     private Expression analyzeFunction(String name, FunctionCall call) {

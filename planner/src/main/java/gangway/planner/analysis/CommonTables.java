@@ -8,6 +8,7 @@ import gangway.planner.algebra.QueryNode;
 import gangway.planner.algebra.QueryNodes;
 import gangway.planner.algebra.RepeatableQueries;
 import gangway.planner.syntax.Query.CommonTable;
+import gangway.planner.syntax.QueryBody;
 import gangway.planner.syntax.SqlText;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -24,14 +25,17 @@ final class CommonTables {
         Scope clauseScope;
 
         int referenceCount;
-        boolean isBeingExpanded;
         boolean dependsOnTies;
         boolean mustBreakTies;
     }
 
     private final IdentityHashMap<CommonTable, Usage> usages = new IdentityHashMap<>();
 
+    /** The items that are being expanded, by their bodies. */
+    private final IdentityHashMap<QueryBody, RecursionAnalyzer> recursions = new IdentityHashMap<>();
+
     private final AnalysisContext context;
+    private int nextRecursionId;
 
     CommonTables(AnalysisContext context) {
         this.context = context;
@@ -69,7 +73,7 @@ final class CommonTables {
         }
         for (CommonTable table : tables.reversed()) {
             if (getUsage(table).referenceCount == 0) {
-                expandReference(table.name(), scope); // Reports the errors of an unused item.
+                expandReference(table.name(), table.position(), scope); // Reports the errors of an unused item.
             }
         }
         return result;
@@ -77,7 +81,7 @@ final class CommonTables {
 
     /** Returns the query of the visible item called {@code name}, or null if there is none. */
     @Nullable
-    QueryResult expandReference(String name, Scope scope) {
+    QueryResult expandReference(String name, int position, Scope scope) {
         Scope owner = scope.findScope(candidate -> candidate.commonTable() != null
                 && candidate.commonTable().name().equals(name));
         if (owner == null) {
@@ -85,14 +89,18 @@ final class CommonTables {
         }
         CommonTable table = requireNonNull(owner.commonTable());
         Usage usage = getUsage(table);
-        if (usage.isBeingExpanded) {
-            throw SqlException.createUnsupported("the recursive WITH query \"" + name + "\"");
+        QueryBody body = table.query().body();
+        RecursionAnalyzer recursion = recursions.get(body);
+        if (recursion != null) {
+            QueryResult workTable = recursion.readWorkTable(position);
+            return new QueryResult(
+                    workTable.node(), Field.renameFields(workTable.fields(), table.columnNames(), name), List.of());
         }
-        usage.isBeingExpanded = true;
+        recursions.put(body, new RecursionAnalyzer(context, table, nextRecursionId++));
         QueryResult result = new QueryAnalyzer(context)
                 .analyzeTypedQuery(
                         table.query(), requireNonNull(table.isRecursive() ? usage.clauseScope : owner.parent()));
-        usage.isBeingExpanded = false;
+        recursions.remove(body);
         if (++usage.referenceCount > 1 && QueryNodes.isVolatile(result.node())) {
             throw SqlException.createUnsupported(
                     "a second reference to WITH query \"" + name + "\", which calls a volatile function,");
@@ -103,6 +111,12 @@ final class CommonTables {
                 usage.mustBreakTies ? repeatable : result.node(),
                 Field.renameFields(result.fields(), table.columnNames(), name),
                 result.ordering());
+    }
+
+    /** Returns the analyzer of {@code body} if it is the body of an item, and otherwise null. */
+    @Nullable
+    RecursionAnalyzer findRecursion(QueryBody body) {
+        return recursions.get(body);
     }
 
     private Usage getUsage(CommonTable table) {

@@ -101,13 +101,20 @@ final class ExpressionAnalyzer {
         return analyzeExpressions(expression instanceof RowValue row ? row.fields() : List.of(expression));
     }
 
+    /** A row sorts by its fields, in each of which NULL is the greatest value. */
     List<OrderKey> analyzeSortItems(List<SortItem> items) {
         return items.stream()
-                .map(item -> new OrderKey(
-                        Literals.resolveUnknown(analyzeExpression(item.expression())),
-                        item.isDescending(),
-                        item.isNullsFirst()))
+                .flatMap(item -> analyzeRow(item.expression()).stream().map(value -> createOrderKey(value, item)))
                 .toList();
+    }
+
+    static OrderKey createOrderKey(Expression value, SortItem item) {
+        Expression key = Literals.resolveUnknown(value);
+        Expression _ = FunctionRegistry.resolveOperator("<", key, key); // Throws unless the type has an order.
+        return new OrderKey(
+                key,
+                item.isDescending(),
+                item.expression() instanceof RowValue ? item.isDescending() : item.isNullsFirst());
     }
 
     private Expression resolveExpression(SqlExpression expression) {

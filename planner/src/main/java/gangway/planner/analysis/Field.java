@@ -19,6 +19,12 @@ record Field(String name, Expression value) {
                 .toList();
     }
 
+    static List<Field> replaceValues(List<Field> fields, List<? extends Expression> values) {
+        return IntStream.range(0, fields.size())
+                .mapToObj(index -> new Field(fields.get(index).name, values.get(index)))
+                .toList();
+    }
+
     static List<Field> selectByName(List<Field> fields, String name) {
         return fields.stream().filter(field -> field.name.equals(name)).toList();
     }

@@ -14,6 +14,7 @@ import gangway.planner.syntax.FromItem.DerivedTable;
 import gangway.planner.syntax.FromItem.JoinedTable;
 import gangway.planner.syntax.FromItem.TableFunction;
 import gangway.planner.syntax.FromItem.TableReference;
+import gangway.planner.syntax.SqlExpression;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +74,14 @@ final class FromAnalyzer {
             case TableReference table ->
                 AnalysisContext.locateErrors(
                         table.name().position(), () -> new TableAnalyzer(context, outerScope).analyzeReference(table));
+            case FromItem.SampledTable(TableReference table, SqlExpression percentage) -> {
+                Source source = analyzeItem(table, lateralNames);
+                NodeBuilder builder = new NodeBuilder(context, source.node());
+                builder.addFilter(new ExpressionAnalyzer(context, outerScope.createChild(Namespace.EMPTY, Clause.WHERE))
+                        .analyzeExpression(SqlExpression.FunctionCall.of(
+                                "is_row_sampled", List.of(percentage), percentage.position())));
+                yield new Source(builder.getNode(), source.namespace(), List.of());
+            }
             case DerivedTable table ->
                 Source.ofQuery(
                         context.allocator,

@@ -7,6 +7,9 @@ import gangway.expression.Expression;
 import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expression.Constant;
 import gangway.expression.Expressions;
+import gangway.expression.function.CoercionContext;
+import gangway.expression.function.FunctionRegistry;
+import gangway.expression.function.TypeCoercion;
 import gangway.planner.algebra.Definition;
 import gangway.planner.algebra.OrderKey;
 import gangway.planner.algebra.QueryNode;
@@ -26,6 +29,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Analyzes a query: its {@code WITH} items, its body, its order and its row limits. */
@@ -57,6 +61,14 @@ final class QueryAnalyzer {
                     body.node(), body.ordering(), coerceRowCount("OFFSET", offset), coerceRowCount("LIMIT", limit));
             if (sort.keys().isEmpty() && !sort.isLimited()) {
                 return body;
+            }
+            if (Stream.of(offset, limit)
+                    .anyMatch(count -> count != null
+                            && !Expressions.getColumnIndexes(count).isEmpty())) {
+                if (query.hasTies()) {
+                    throw SqlException.createUnsupported("a column or subquery in the row counts of WITH TIES");
+                }
+                return new QueryResult(applyVariableLimit(sort), body.fields(), body.ordering());
             }
             return new QueryResult(
                     query.hasTies() ? RankFilters.applyLimitWithTies(context.allocator, sort) : sort,
@@ -109,12 +121,27 @@ final class QueryAnalyzer {
         return new QueryResult(builder.getNode(), result.fields(), OrderKey.mapExpressions(keys, columns));
     }
 
+    /** Applies a limit whose row counts come from subqueries or outer columns, as a filter on the row number. */
+    private QueryNode applyVariableLimit(Sort sort) {
+        NodeBuilder builder = new NodeBuilder(context, sort.input());
+        builder.attachSubqueries(QueryNodes.getUsedIds(sort));
+        return new Sort(
+                RankFilters.convertLimit(context.allocator, (Sort) QueryNodes.replaceInput(sort, builder.getNode())),
+                sort.keys(),
+                null,
+                null);
+    }
+
     private static @Nullable Expression coerceRowCount(String clause, @Nullable Expression rowCount) {
         if (rowCount == null) {
             return null;
         }
         if (!Expressions.getColumnIndexes(rowCount).isEmpty()) {
-            throw SqlException.createUnsupported("a column or subquery in " + clause);
+            return FunctionRegistry.resolveFunction(
+                    "assert_row_count",
+                    List.of(
+                            TypeCoercion.coerce(rowCount, DataType.BIGINT, CoercionContext.ASSIGNMENT),
+                            new Constant(clause, DataType.TEXT)));
         }
         if (rowCount instanceof Constant(Long value, DataType type) && type.equals(DataType.INTEGER)) {
             return new Constant(value, DataType.BIGINT);

@@ -5,6 +5,7 @@ import gangway.columnar.SqlState;
 import gangway.expression.Expression;
 import gangway.plan.catalog.ViewDefinition;
 import gangway.planner.syntax.Query;
+import gangway.planner.syntax.SqlExpression;
 import gangway.planner.syntax.WindowSpecification;
 import java.util.List;
 import java.util.Map;
@@ -80,8 +81,7 @@ record Scope(
         if (parts.size() > 1) {
             fields = resolveTable(parts.subList(0, parts.size() - 1)).fields();
         } else {
-            Scope owner = findScope(
-                    scope -> !Field.selectByName(scope.namespace.fields(), name).isEmpty());
+            Scope owner = findColumnScope(name);
             if (owner == null && !findTables(parts).isEmpty()) {
                 throw SqlException.createUnsupported("the whole-row reference \"" + name + "\"");
             }
@@ -98,6 +98,23 @@ record Scope(
             throw new SqlException(SqlState.AMBIGUOUS_COLUMN, "column reference \"" + name + "\" is ambiguous");
         }
         return matches.getFirst().value();
+    }
+
+    /** Returns the table if {@code expression} is {@code table.*}, or a table name that no column hides. */
+    Namespace.@Nullable Table findWholeRow(SqlExpression expression) {
+        return switch (expression) {
+            case SqlExpression.Star star when !star.qualifier().isEmpty() -> resolveTable(star.qualifier());
+            case SqlExpression.ColumnName(List<String> parts, int _)
+            when parts.size() == 1
+                    && findColumnScope(parts.getFirst()) == null
+                    && !findTables(parts).isEmpty() -> resolveTable(parts);
+            default -> null;
+        };
+    }
+
+    private @Nullable Scope findColumnScope(String name) {
+        return findScope(
+                scope -> !Field.selectByName(scope.namespace.fields(), name).isEmpty());
     }
 
     Namespace.Table resolveTable(List<String> qualifier) {

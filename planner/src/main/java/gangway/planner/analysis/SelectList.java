@@ -12,6 +12,7 @@ import gangway.planner.syntax.SqlExpression.OperatorCall;
 import gangway.planner.syntax.SqlText;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** The result columns of a query, to which {@code ORDER BY}, {@code GROUP BY} and {@code DISTINCT ON} may refer. */
 record SelectList(List<Field> fields) {
@@ -51,10 +52,10 @@ record SelectList(List<Field> fields) {
 
     List<OrderKey> resolveOrderBy(List<SortItem> items, ExpressionAnalyzer expressions) {
         return items.stream()
-                .map(item -> new OrderKey(
-                        Literals.resolveUnknown(resolveItem("ORDER BY", item.expression(), expressions)),
-                        item.isDescending(),
-                        item.isNullsFirst()))
+                .flatMap(item -> item.expression() instanceof SqlExpression.RowValue
+                        ? expressions.analyzeSortItems(List.of(item)).stream()
+                        : Stream.of(ExpressionAnalyzer.createOrderKey(
+                                resolveItem("ORDER BY", item.expression(), expressions), item)))
                 .toList();
     }
 

@@ -34,25 +34,35 @@ final class SetOperationAnalyzer {
     }
 
     QueryResult analyzeOperation(SetOperation operation, Scope scope) {
+        RecursionAnalyzer recursion = context.commonTables.findRecursion(operation);
+        if (recursion != null) {
+            return recursion.analyzeOperation(operation, scope);
+        }
         List<QueryResult> inputs = new ArrayList<>();
         for (QueryBody input : operation.inputs()) {
-            inputs.add(new QueryAnalyzer(context).analyzeBody(input, List.of(), scope));
-            if (inputs.getLast().fields().size() != inputs.getFirst().fields().size()) {
-                throw new SqlException(
-                        SqlState.SYNTAX_ERROR,
-                        "each " + operation.operator() + " query must have the same number of columns");
-            }
+            appendInput(operation, input, scope, inputs);
         }
+        return combineInputs(operation, inputs);
+    }
+
+    /** Analyzes the next input of {@code operation}, and appends it to {@code inputs}. */
+    void appendInput(SetOperation operation, QueryBody input, Scope scope, List<QueryResult> inputs) {
+        inputs.add(new QueryAnalyzer(context).analyzeBody(input, List.of(), scope));
+        if (inputs.getLast().fields().size() != inputs.getFirst().fields().size()) {
+            throw new SqlException(
+                    SqlState.SYNTAX_ERROR,
+                    "each " + operation.operator() + " query must have the same number of columns");
+        }
+    }
+
+    QueryResult combineInputs(SetOperation operation, List<QueryResult> inputs) {
         List<List<Expression>> rows = coerceToCommonTypes(
                 operation.operator().name(),
                 inputs.stream().map(input -> Field.getValues(input.fields())).toList());
         List<ColumnReference> columns = rows.getFirst().stream()
                 .map(value -> context.allocator.createColumn(value.type()))
                 .toList();
-        List<Field> fields = IntStream.range(0, columns.size())
-                .mapToObj(
-                        index -> new Field(inputs.getFirst().fields().get(index).name(), columns.get(index)))
-                .toList();
+        List<Field> fields = Field.replaceValues(inputs.getFirst().fields(), columns);
         Union union =
                 new Union(inputs.stream().map(QueryResult::getUnsortedNode).toList(), columns, rows);
         if (operation.operator() != SetOperator.UNION) {

@@ -8,6 +8,7 @@ import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.TableDefinition;
 import gangway.plan.catalog.ViewDefinition;
+import gangway.plan.catalog.VirtualTableDefinition;
 import gangway.planner.OutputColumn;
 import gangway.planner.algebra.QueryNode;
 import gangway.planner.algebra.QueryNodes;
@@ -34,8 +35,9 @@ final class TableAnalyzer {
 
     Source analyzeReference(FromItem.TableReference reference) {
         String name = reference.name().getName();
-        QueryResult commonTable =
-                reference.name().getQualifier() == null ? context.commonTables.expandReference(name, scope) : null;
+        QueryResult commonTable = reference.name().getQualifier() == null
+                ? context.commonTables.expandReference(name, reference.name().position(), scope)
+                : null;
         if (commonTable != null) {
             return Source.ofQuery(context.allocator, commonTable, null, name, reference.alias());
         }
@@ -49,9 +51,26 @@ final class TableAnalyzer {
         }
         QueryResult result =
                 relation instanceof ViewDefinition view ? expandView(view) : createScan(relation, relation.columns());
+        // The column ids of a system table are not stable between releases.
+        if (scope.view() != null && !(relation instanceof VirtualTableDefinition)) {
+            result = restoreOriginalColumns(scope.view(), relation, result);
+        }
         QualifiedName writtenName =
                 scope.view() == null ? relation.name() : scope.view().getOriginalName(relation.name());
         return Source.ofQuery(context.allocator, result, writtenName.schema(), writtenName.name(), alias);
+    }
+
+    /** Gives {@code result} the fields that {@code relation} had when {@code view} was created. */
+    private static QueryResult restoreOriginalColumns(ViewDefinition view, Relation relation, QueryResult result) {
+        List<Field> fields = new ArrayList<>();
+        for (int index = 0; index < result.fields().size(); index++) {
+            String name = view.findOriginalColumnName(
+                    relation.name(), relation.columns().get(index));
+            if (name != null) {
+                fields.add(new Field(name, result.fields().get(index).value()));
+            }
+        }
+        return new QueryResult(result.node(), fields, result.ordering());
     }
 
     Relation resolveRelation(gangway.planner.syntax.QualifiedName name) {

@@ -2,15 +2,12 @@ package gangway.planner.analysis;
 
 import com.google.common.collect.Lists;
 import gangway.columnar.DataType;
-import gangway.columnar.SqlException;
 import gangway.expression.Expression;
 import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expression.Constant;
-import gangway.expression.function.CoercionContext;
 import gangway.expression.function.FunctionKind;
 import gangway.expression.function.FunctionRegistry;
 import gangway.expression.function.SpecialForms;
-import gangway.expression.function.TypeCoercion;
 import gangway.plan.catalog.Relation;
 import gangway.planner.algebra.Definition;
 import gangway.planner.algebra.OrderKey;
@@ -19,15 +16,23 @@ import gangway.planner.algebra.QueryNodes;
 import gangway.planner.analysis.FromAnalyzer.Source;
 import gangway.planner.syntax.FromItem;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** Analyzes a function call in {@code FROM}. */
 final class TableFunctionAnalyzer {
+    private static final Pattern JSON_ELEMENTS = Pattern.compile("jsonb?_array_elements(_text)?");
+
+    /** These have two result columns, each of which is a function of its own. */
+    private static final Pattern JSON_MEMBERS = Pattern.compile("(?<type>jsonb?)_each(?<suffix>_text|)");
+
     private final AnalysisContext context;
     private final Scope scope;
 
@@ -51,9 +56,12 @@ final class TableFunctionAnalyzer {
         int resultCount = values.size() - (function.hasOrdinality() ? 1 : 0);
         String columnName =
                 function.alias() != null && resultCount == 1 ? function.alias().name() : name;
+        List<String> columnNames = JSON_MEMBERS.matcher(name).matches()
+                ? List.of("key", "value")
+                : Collections.nCopies(resultCount, JSON_ELEMENTS.matcher(name).matches() ? "value" : columnName);
         List<Field> fields = IntStream.range(0, values.size())
-                .mapToObj(index ->
-                        new Field(index < resultCount ? columnName : "ordinality", columns.apply(values.get(index))))
+                .mapToObj(index -> new Field(
+                        index < resultCount ? columnNames.get(index) : "ordinality", columns.apply(values.get(index))))
                 .toList();
         List<OrderKey> ordering =
                 function.hasOrdinality() ? List.of(new OrderKey(fields.getLast().value(), false, false)) : List.of();
@@ -64,7 +72,13 @@ final class TableFunctionAnalyzer {
     /** Returns the results of the function, followed by the ordinality if it is requested. */
     private List<Expression> analyzeValues(String name, FromItem.TableFunction function, NodeBuilder builder) {
         ExpressionAnalyzer expressions = new ExpressionAnalyzer(context, scope);
-        if (!FunctionRegistry.findKind(name).equals(Optional.of(FunctionKind.SET_RETURNING))) {
+        Matcher members = JSON_MEMBERS.matcher(name);
+        List<String> names = members.matches()
+                ? List.of(
+                        members.replaceFirst("${type}_object_keys"),
+                        members.replaceFirst("${type}_object_values${suffix}"))
+                : List.of(name);
+        if (!FunctionRegistry.findKind(names.getFirst()).equals(Optional.of(FunctionKind.SET_RETURNING))) {
             Expression value = Literals.resolveUnknown(expressions.analyzeExpression(function.call()));
             return function.hasOrdinality() ? List.of(value, new Constant(1L, DataType.BIGINT)) : List.of(value);
         }
@@ -78,34 +92,16 @@ final class TableFunctionAnalyzer {
         UnaryOperator<Expression> addCall =
                 call -> calls.computeIfAbsent(call, _ -> context.allocator.createColumn(call.type()));
         List<Expression> values = new ArrayList<>();
-        argumentLists.forEach(list -> values.add(addCall.apply(FunctionRegistry.resolveFunction(name, list))));
+        for (String columnFunction : names) {
+            argumentLists.forEach(
+                    list -> values.add(addCall.apply(FunctionRegistry.resolveFunction(columnFunction, list))));
+        }
         if (function.hasOrdinality()) {
-            Expression ordinality = switch (name) {
-                case "unnest" ->
-                    SpecialForms.createCoalesce(arguments.stream()
-                            .map(CallAnalyzer::createSubscripts)
-                            .map(addCall)
-                            .toList());
-                case "string_to_table", "regexp_split_to_table" ->
-                    addCall.apply(CallAnalyzer.createSubscripts(
-                            FunctionRegistry.resolveFunction(name.replace("table", "array"), arguments)));
-                case "generate_series" -> computeSeriesOrdinality(values.getFirst(), arguments);
-                default -> throw SqlException.createUnsupported("WITH ORDINALITY for " + name);
-            };
-            values.add(TypeCoercion.coerce(ordinality, DataType.BIGINT, CoercionContext.EXPLICIT));
+            values.add(SpecialForms.createCoalesce(argumentLists.stream()
+                    .map(list -> addCall.apply(FunctionRegistry.resolveOrdinality(names.getFirst(), list)))
+                    .toList()));
         }
         builder.addOperator(input -> new QueryNode.Generate(input, Definition.fromMap(calls)));
         return values;
-    }
-
-    private static Expression computeSeriesOrdinality(Expression value, List<Expression> arguments) {
-        if (!TypeCoercion.canCoerce(value.type(), DataType.NUMERIC, CoercionContext.IMPLICIT)) {
-            throw SqlException.createUnsupported("WITH ORDINALITY for a series of " + value.type());
-        }
-        Expression distance = FunctionRegistry.resolveOperator(
-                "-", TypeCoercion.coerce(value, DataType.NUMERIC, CoercionContext.IMPLICIT), arguments.getFirst());
-        Expression stepCount =
-                arguments.size() == 3 ? FunctionRegistry.resolveOperator("/", distance, arguments.getLast()) : distance;
-        return FunctionRegistry.resolveOperator("+", stepCount, Literals.createInteger(1));
     }
 }

@@ -28,7 +28,6 @@ public final class TypeNames {
             "inet",
             "int4range",
             "int8range",
-            "jsonb",
             "line",
             "macaddr",
             "money",

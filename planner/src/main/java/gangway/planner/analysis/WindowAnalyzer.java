@@ -33,15 +33,13 @@ final class WindowAnalyzer {
         this.expressions = new ExpressionAnalyzer(context, scope);
     }
 
-    Expression analyzeCall(FunctionCall call, FunctionKind kind, WindowSpecification specification) {
-        String name = CallAnalyzer.getFunctionName(call);
+    Expression analyzeCall(String name, FunctionKind kind, FunctionCall call, List<Expression> arguments) {
         if (call.isDistinct() || !call.orderBy().isEmpty()) {
             throw SqlException.createUnsupported("DISTINCT, ORDER BY or WITHIN GROUP in a window function call");
         }
         if (kind == FunctionKind.WINDOW && call.filter() != null) {
             throw SqlException.createUnsupported("FILTER for a non-aggregate window function");
         }
-        List<Expression> arguments = new AggregateAnalyzer(context, scope).analyzeArguments(call);
         ResolvedCall<? extends Enum<?>> resolved = switch (kind) {
             case AGGREGATE -> FunctionRegistry.resolveAggregate(name, arguments);
             case WINDOW -> FunctionRegistry.resolveWindowFunction(name, arguments);
@@ -54,7 +52,8 @@ final class WindowAnalyzer {
             throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "WITHIN GROUP is required for aggregate " + name);
         }
         WindowSpecification window = inheritClauses(
-                specification, List.copyOf(scope.calls().namedWindows.keySet()));
+                requireNonNull(call.window()),
+                List.copyOf(scope.calls().namedWindows.keySet()));
         List<Expression> partitionBy = window.partitionBy().stream()
                 .flatMap(key -> expressions.analyzeRow(key).stream())
                 .map(Literals::resolveUnknown)

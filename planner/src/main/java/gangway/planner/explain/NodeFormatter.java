@@ -21,6 +21,7 @@ import gangway.plan.node.PlanNode.Join;
 import gangway.plan.node.PlanNode.Limit;
 import gangway.plan.node.PlanNode.Project;
 import gangway.plan.node.PlanNode.ProjectSet;
+import gangway.plan.node.PlanNode.Recursion;
 import gangway.plan.node.PlanNode.Sort;
 import gangway.plan.node.PlanNode.TableScan;
 import gangway.plan.node.PlanNode.TableWrite;
@@ -29,6 +30,7 @@ import gangway.plan.node.PlanNode.UnionAll;
 import gangway.plan.node.PlanNode.ValuesList;
 import gangway.plan.node.PlanNode.VirtualScan;
 import gangway.plan.node.PlanNode.Window;
+import gangway.plan.node.PlanNode.WorkTable;
 import gangway.plan.node.PlanNodes;
 import gangway.plan.node.ScanColumn;
 import gangway.plan.node.ShardRule;
@@ -119,6 +121,11 @@ final class NodeFormatter {
                         names);
             case Join join -> describeJoin(join, names);
             case Aggregate aggregate -> describeAggregate(aggregate, names);
+            case Recursion recursion ->
+                new Description(
+                        recursion.isDistinct() ? "Recursive union" : "Recursive union all",
+                        names.subList(0, names.size() / 2));
+            case WorkTable table -> describeSource("Work table", table.types().size());
             case UnionAll union ->
                 new Description(
                         "Union all",

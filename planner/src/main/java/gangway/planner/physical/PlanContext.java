@@ -6,6 +6,7 @@ import gangway.expression.Expression;
 import gangway.expression.Expression.ColumnReference;
 import gangway.plan.catalog.DataLayout;
 import gangway.plan.catalog.TableDefinition;
+import gangway.plan.node.PlanNode;
 import gangway.plan.node.ScanColumn;
 import gangway.planner.cost.Cardinality;
 import gangway.planner.cost.ColumnEstimate;
@@ -65,6 +66,12 @@ final class PlanContext {
 
     ColumnReference createColumn(DataType type, double distinctCount) {
         return createColumn(type, ColumnEstimate.fromDistinctCount(distinctCount, type));
+    }
+
+    List<ColumnReference> createColumns(PlanNode node, double distinctCount) {
+        return node.getOutputTypes().stream()
+                .map(type -> createColumn(type, distinctCount))
+                .toList();
     }
 
     /** Replaces an estimate. That is safe because each column has one consumer, and operators are planned bottom-up. */

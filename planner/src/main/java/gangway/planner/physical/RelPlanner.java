@@ -15,9 +15,11 @@ import gangway.planner.relational.ExpressionValues;
 import gangway.planner.relational.GangwayTableScan;
 import gangway.planner.relational.MarkJoin;
 import gangway.planner.relational.ProjectSetRel;
+import gangway.planner.relational.RecursionRel;
 import gangway.planner.relational.RexBridge;
 import gangway.planner.relational.TypeBridge;
 import gangway.planner.relational.WindowRel;
+import gangway.planner.relational.WorkTableRel;
 import gangway.planner.rewrite.Predicates;
 import gangway.planner.rewrite.Rels;
 import java.util.ArrayList;
@@ -44,9 +46,17 @@ final class RelPlanner {
     private final PlanContext context;
     private final SourcePlanner sources;
 
+    /** Whether this plans a recursive term, all of whose operators must run in one task. */
+    private final boolean isRecursiveTerm;
+
     RelPlanner(PlanContext context, SourcePlanner sources) {
+        this(context, sources, /* isRecursiveTerm= */ false);
+    }
+
+    private RelPlanner(PlanContext context, SourcePlanner sources, boolean isRecursiveTerm) {
         this.context = context;
         this.sources = sources;
+        this.isRecursiveTerm = isRecursiveTerm;
     }
 
     static BitSet findFields(Iterable<? extends Expression> expressions) {
@@ -62,6 +72,10 @@ final class RelPlanner {
 
     /** Returns a plan whose columns are exactly the requested fields of {@code rel}, in ascending order. */
     PlannedRel planFields(RelNode rel, BitSet requestedFields) {
+        if (isRecursiveTerm && RecursionPlanner.findEnclosingRecursions(rel).isEmpty()) {
+            PlannedRel invariant = new RelPlanner(context, sources).planFields(rel, requestedFields);
+            return invariant.withPlan(invariant.plan().gatherRows());
+        }
         List<Integer> fields = requestedFields.stream().boxed().toList();
         PlannedRel planned = switch (rel) {
             case GangwayTableScan scan -> sources.planScan(scan, fields, List.of());
@@ -79,6 +93,13 @@ final class RelPlanner {
             case WindowRel window ->
                 PlannedRel.ofAllFields(planAllFields(window.getInput())
                         .addWindow(window.getPartitionColumns(), window.getOrderBy(), window.getCalls()));
+            case RecursionRel recursion ->
+                PlannedRel.ofAllFields(RecursionPlanner.planRecursion(
+                        recursion,
+                        planAllFields(recursion.getLeft()),
+                        new RelPlanner(context, sources, /* isRecursiveTerm= */ true)
+                                .planAllFields(recursion.getRight())));
+            case WorkTableRel table -> PlannedRel.ofAllFields(RecursionPlanner.planWorkTable(context, table));
             case ExpandRel expand -> planExpand(expand);
             case ProjectSetRel projectSet ->
                 PlannedRel.ofAllFields(

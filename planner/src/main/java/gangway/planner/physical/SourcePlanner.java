@@ -113,10 +113,7 @@ final class SourcePlanner {
     }
 
     private Subplan createLeaf(PlanNode node, double rowCount) {
-        List<ColumnReference> columns = node.getOutputTypes().stream()
-                .map(type -> context.createColumn(type, rowCount))
-                .toList();
-        return new Subplan(context, node, columns, Locality.REPLICATED, rowCount, 0);
+        return new Subplan(context, node, context.createColumns(node, rowCount), Locality.REPLICATED, rowCount, 0);
     }
 
     /** Tables with the same shard count share a scheme, unless co-location is not assumed: then each scan has its own. */

@@ -20,11 +20,13 @@ import gangway.planner.algebra.QueryNode.Filter;
 import gangway.planner.algebra.QueryNode.Generate;
 import gangway.planner.algebra.QueryNode.Join;
 import gangway.planner.algebra.QueryNode.Mark;
+import gangway.planner.algebra.QueryNode.Recursion;
 import gangway.planner.algebra.QueryNode.Rows;
 import gangway.planner.algebra.QueryNode.Scan;
 import gangway.planner.algebra.QueryNode.Sort;
 import gangway.planner.algebra.QueryNode.Union;
 import gangway.planner.algebra.QueryNode.Window;
+import gangway.planner.algebra.QueryNode.WorkTable;
 import gangway.planner.algebra.QueryNodes;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -87,15 +89,28 @@ public final class RelConverter {
                 convertJoin(join, convertNode(join.left(), inputIds), convertNode(join.right(), inputIds));
             case Mark mark ->
                 convertMark(mark, convertNode(mark.left(), inputIds), convertNode(mark.right(), inputIds));
-            case Union union -> {
-                List<RelNode> inputs = new ArrayList<>();
-                for (int index = 0; index < union.inputs().size(); index++) {
-                    inputs.add(convertProjection(
-                            union.inputs().get(index), union.rows().get(index)));
-                }
-                yield new ConvertedRel(LogicalUnion.create(inputs, true), union.columns());
+            case Union union -> new ConvertedRel(LogicalUnion.create(convertBranches(union), true), union.columns());
+            case Recursion(int id, Union terms, boolean isDistinct) -> {
+                List<RelNode> inputs = convertBranches(terms);
+                yield new ConvertedRel(
+                        new RecursionRel(id, inputs.getFirst(), inputs.getLast(), isDistinct), terms.columns());
             }
+            case WorkTable(int id, List<ColumnReference> columns) ->
+                new ConvertedRel(
+                        new WorkTableRel(
+                                cluster,
+                                id,
+                                columns.stream().map(Expression::type).toList()),
+                        columns);
         };
+    }
+
+    private List<RelNode> convertBranches(Union union) {
+        List<RelNode> inputs = new ArrayList<>();
+        for (int index = 0; index < union.inputs().size(); index++) {
+            inputs.add(convertProjection(union.inputs().get(index), union.rows().get(index)));
+        }
+        return inputs;
     }
 
     private static QueryNode pruneColumns(QueryNode node, BitSet requiredIds) {
@@ -131,7 +146,7 @@ public final class RelConverter {
                         aggregate.aggregates().stream()
                                 .filter(call -> requiredIds.get(call.column().index()))
                                 .toList());
-            case Filter _, Generate _, Expand _, Sort _, Join _, Mark _ -> node;
+            case Filter _, Generate _, Expand _, Sort _, Join _, Mark _, Recursion _, WorkTable _ -> node;
         };
     }
 

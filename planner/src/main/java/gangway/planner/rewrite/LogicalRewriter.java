@@ -1,10 +1,8 @@
 package gangway.planner.rewrite;
 
 import gangway.expression.Expression;
-import gangway.expression.Expression.Or;
 import gangway.expression.Expressions;
 import gangway.planner.relational.RexBridge;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.apache.calcite.plan.Contexts;
@@ -24,7 +22,6 @@ import org.apache.calcite.rel.rules.FilterMergeRule;
 import org.apache.calcite.rel.rules.FilterProjectTransposeRule;
 import org.apache.calcite.rel.rules.FilterSetOpTransposeRule;
 import org.apache.calcite.rex.RexNode;
-import org.apache.calcite.rex.RexUtil;
 import org.apache.calcite.tools.RelBuilder;
 import org.apache.calcite.tools.RelBuilderFactory;
 
@@ -105,15 +102,7 @@ public final class LogicalRewriter {
     }
 
     private static List<Expression> factorConjuncts(RexNode condition) {
-        List<Expression> conjuncts = new ArrayList<>();
-        for (Expression conjunct : Rels.getConjuncts(condition)) {
-            boolean isFactorable = conjunct instanceof Or && !Predicates.isVolatile(conjunct);
-            conjuncts.addAll(
-                    isFactorable
-                            ? Rels.getConjuncts(RexUtil.pullFactors(RexBridge.REX_BUILDER, RexBridge.toRex(conjunct)))
-                            : List.of(conjunct));
-        }
-        return conjuncts;
+        return gangway.planner.algebra.Predicates.factorConjuncts(RexBridge.toExpression(condition));
     }
 
     /** Restricts a rule for a filter over {@code inputClass} to nodes without volatile expressions. */

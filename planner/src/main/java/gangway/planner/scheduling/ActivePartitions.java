@@ -5,11 +5,13 @@ import gangway.plan.node.PlanNode;
 import gangway.plan.node.PlanNode.ClientInput;
 import gangway.plan.node.PlanNode.ExchangeSource;
 import gangway.plan.node.PlanNode.Join;
+import gangway.plan.node.PlanNode.Recursion;
 import gangway.plan.node.PlanNode.TableScan;
 import gangway.plan.node.PlanNode.TableWrite;
 import gangway.plan.node.PlanNode.UnionAll;
 import gangway.plan.node.PlanNode.ValuesList;
 import gangway.plan.node.PlanNode.VirtualScan;
+import gangway.plan.node.PlanNode.WorkTable;
 import gangway.planner.scan.ShardPruner;
 import java.util.BitSet;
 
@@ -34,7 +36,8 @@ final class ActivePartitions {
         return switch (node) {
             case TableScan scan -> getAccessedPartitions(scan.scanId());
             case TableWrite _ -> getAccessedPartitions(ShardAccess.WRITE);
-            case VirtualScan _, ValuesList _, ExchangeSource _, ClientInput _ -> ShardPruner.getAllShards(shardCount);
+            case VirtualScan _, ValuesList _, ExchangeSource _, ClientInput _, Recursion _, WorkTable _ ->
+                ShardPruner.getAllShards(shardCount);
             case PlanNode.Unary unary -> visitNode(unary.input());
             case Join join -> visitJoin(join);
             case UnionAll union -> {

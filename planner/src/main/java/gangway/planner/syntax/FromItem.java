@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 public sealed interface FromItem {
     record TableReference(QualifiedName name, @Nullable Alias alias) implements FromItem {}
 
+    /** {@code table TABLESAMPLE method (percentage)}. Both methods select each row independently. */
+    record SampledTable(TableReference table, SqlExpression percentage) implements FromItem {}
+
     record DerivedTable(
             Query query, boolean isLateral, @Nullable Alias alias) implements FromItem {}
 

@@ -89,8 +89,13 @@ final class FromParser {
         }
         tokens.accept("only");
         TableReference table = new TableReference(tokens.parseQualifiedName(), parseOptionalAlias());
-        tokens.rejectFeature("tablesample");
-        return table;
+        if (!tokens.accept("tablesample")) {
+            return table;
+        }
+        tokens.expectAny("bernoulli", "system");
+        SqlExpression percentage = tokens.parseParenthesized(expressions::parseExpression);
+        tokens.rejectFeature("repeatable");
+        return new FromItem.SampledTable(table, percentage);
     }
 
     private @Nullable Alias parseOptionalAlias() {

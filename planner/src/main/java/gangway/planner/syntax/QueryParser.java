@@ -78,7 +78,10 @@ final class QueryParser {
             if (Set.of("insert", "update", "delete").contains(tokens.peek(1).getSyntax())) {
                 throw tokens.createUnsupported("a data-modifying statement in WITH");
             }
-            return new CommonTable(name, columnNames, parseSubquery(), isRecursive, position);
+            Query query = parseSubquery();
+            tokens.rejectFeature("search");
+            tokens.rejectFeature("cycle");
+            return new CommonTable(name, columnNames, query, isRecursive, position);
         });
     }
 

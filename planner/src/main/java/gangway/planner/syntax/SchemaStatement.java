@@ -10,7 +10,7 @@ public sealed interface SchemaStatement extends Statement {
             QualifiedName name,
             boolean isTemporary,
             boolean ifNotExists,
-            List<ColumnSpecification> columns,
+            List<ColumnSource> columns,
             List<Constraint> constraints,
             TableLayout layout)
             implements SchemaStatement {}
@@ -60,12 +60,18 @@ public sealed interface SchemaStatement extends Statement {
         INDEX
     }
 
+    /** An element of {@code CREATE TABLE} that adds columns. */
+    sealed interface ColumnSource {}
+
+    /** {@code LIKE relation}. */
+    record LikeClause(QualifiedName relation, boolean includesDefaults) implements ColumnSource {}
+
     /** A column definition. {@code defaultText} is the source text of its default expression. */
     record ColumnSpecification(
             String name,
             TypeName type,
             boolean isNotNull,
-            @Nullable String defaultText) {}
+            @Nullable String defaultText) implements ColumnSource {}
 
     record Constraint(
             ConstraintKind kind, @Nullable String name, List<String> columnNames, boolean isEnforced, int position) {}

@@ -4,7 +4,6 @@ import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import gangway.planner.syntax.SchemaStatement.Alter;
-import gangway.planner.syntax.SchemaStatement.ColumnSpecification;
 import gangway.planner.syntax.SchemaStatement.Comment;
 import gangway.planner.syntax.SchemaStatement.Constraint;
 import gangway.planner.syntax.SchemaStatement.CreateIndex;
@@ -135,14 +134,13 @@ final class SchemaStatementParser {
                     query,
                     withData);
         }
-        List<ColumnSpecification> columns = new ArrayList<>();
+        List<SchemaStatement.ColumnSource> columns = new ArrayList<>();
         List<Constraint> constraints = new ArrayList<>();
         tokens.expect("(");
         do {
-            if (tokens.isAt("like")) {
-                throw tokens.createUnsupported("CREATE TABLE with LIKE");
-            }
-            if (elements.isAtConstraint()) {
+            if (tokens.accept("like")) {
+                columns.add(elements.parseLikeClause());
+            } else if (elements.isAtConstraint()) {
                 constraints.add(elements.parseTableConstraint());
             } else {
                 columns.add(elements.parseColumn(constraints));

@@ -56,6 +56,29 @@ final class TableElementParser {
         }
     }
 
+    /** Parses what follows {@code LIKE}. Of the properties that it can include, only defaults are copied. */
+    SchemaStatement.LikeClause parseLikeClause() {
+        QualifiedName relation = tokens.parseQualifiedName();
+        boolean includesDefaults = false;
+        while (tokens.isAtAny("including", "excluding")) {
+            boolean isIncluded = tokens.next().matches("including");
+            if (tokens.acceptAny("all", "defaults")) {
+                includesDefaults = isIncluded;
+            } else {
+                tokens.expectAny(
+                        "comments",
+                        "compression",
+                        "constraints",
+                        "generated",
+                        "identity",
+                        "indexes",
+                        "statistics",
+                        "storage");
+            }
+        }
+        return new SchemaStatement.LikeClause(relation, includesDefaults);
+    }
+
     Constraint parseTableConstraint() {
         return parseConstraint(parseOptionalConstraintName(), tokens::parseColumnNames);
     }
