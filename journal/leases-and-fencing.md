@@ -45,6 +45,13 @@ while events flow, and head-of-line blocking of up to a second after a lost mess
   ones, so it hardly differs from the real rule. Using the team's current limit fails at seed 72.
 - **A release should commit at once.** A lone client's next submission then waited behind that commit, so each query
   paid for two. A release for which nothing waits now joins the next entry: 10 sequential queries take 10 entries.
+- **An adopter can run any queued read from its ticket.** The ticket of a connection had no settings or parameters, and
+  the adopter kept no result. A client whose coordinator was paused for 12 s got 55000, and with a request id would have
+  got an answer in the wrong time zone. The simulator models no SQL, so only the fault harness found it. A ticket now
+  stores both, or says that it needs its session.
+- **A canceled query exits within milliseconds, so a fence is short.** One batch of `strpos` on 20 kB strings ran for
+  over 15 s, and its fences stopped every query in the cluster. Row-wise functions now check every 16 rows. Starting
+  other teams beside the released grant would remove the rest, but gives up the invariant behind P4.
 - **A barrier's reply always follows the catalog changes before it.** A coordinator without a lease gets no changes, so
   a barrier applied during an expiry completed on a stale replica. A million seeds passed, because no checker looked.
   It was found by reading. Replies now wait for the next lease, and the simulator checks the version.

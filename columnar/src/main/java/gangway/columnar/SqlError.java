@@ -22,9 +22,12 @@ public record SqlError(
 
     /** Returns the error of a {@link SqlException}. Any other throwable is a defect, reported as XX000. */
     public static SqlError fromThrowable(Throwable throwable) {
-        return throwable instanceof SqlException exception
-                ? exception.getError()
-                : new SqlError(SqlState.INTERNAL_ERROR, "internal error: " + throwable);
+        return switch (throwable) {
+            case SqlException exception -> exception.getError();
+            case OutOfMemoryError _ -> new SqlError(SqlState.OUT_OF_MEMORY, "out of memory: " + throwable.getMessage());
+            case StackOverflowError _ -> new SqlError(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded");
+            default -> new SqlError(SqlState.INTERNAL_ERROR, "internal error: " + throwable);
+        };
     }
 
     public SqlError withDetail(String detail) {

@@ -1,7 +1,7 @@
 package gangway.engine;
 
+import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
-import gangway.columnar.SqlState;
 import gangway.engine.context.BatchSink;
 import gangway.engine.context.DriverContext;
 import gangway.engine.context.TaskContext;
@@ -40,14 +40,9 @@ public final class TaskExecution implements AutoCloseable {
         try {
             steps.runSteps(new Driver(context, sink, resources, steps));
         } catch (RuntimeException | Error cause) {
-            RuntimeException failure = switch (cause) {
-                case RuntimeException exception -> exception;
-                case OutOfMemoryError _ ->
-                    new SqlException(SqlState.OUT_OF_MEMORY, "out of memory: " + cause.getMessage(), cause);
-                case StackOverflowError _ ->
-                    new SqlException(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded", cause);
-                default -> new SqlException(SqlState.INTERNAL_ERROR, "driver failed: " + cause, cause);
-            };
+            RuntimeException failure = cause instanceof RuntimeException exception
+                    ? exception
+                    : new SqlException(SqlError.fromThrowable(cause), cause);
             steps.recordFailure(failure);
             throw failure;
         }

@@ -70,6 +70,9 @@ public final class SegmentEncoder {
 
     /** Returns the size of the buffered rows, which {@link #flushRowGroup} frees. */
     public long getRetainedBytes() {
+        if (bufferedRowCount == 0) {
+            return 0;
+        }
         long retainedBytes = 0;
         for (VectorBuilder builder : builders) {
             retainedBytes += builder.getRetainedBytes();

@@ -2,8 +2,8 @@ package gangway.worker;
 
 import com.google.common.primitives.Longs;
 import gangway.rpc.node.StartupException;
+import gangway.storage.SegmentStore;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -58,9 +58,7 @@ final class MembershipFile {
                     StandardOpenOption.TRUNCATE_EXISTING,
                     StandardOpenOption.SYNC);
             Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
-            try (FileChannel directory = FileChannel.open(path.resolveSibling("."))) {
-                directory.force(true);
-            }
+            SegmentStore.syncDirectory(path.resolveSibling("."));
             clusterId = newClusterId;
         }
     }

@@ -44,9 +44,7 @@ final class NodeCommandLine {
         addWords(Path.of(System.getProperty("java.home"), "bin", "java"), "@" + configDirectory.resolve("jvm.options"));
         if (node.role() != NodeRole.MANAGER) {
             addWords("@" + configDirectory.resolve("engine-jvm.options"));
-        }
-        if (node.role() == NodeRole.WORKER) {
-            addWords("@" + configDirectory.resolve("worker-jvm.options"));
+            addWords("@" + configDirectory.resolve(node.role() + "-jvm.options"));
         }
         addWords(
                 "-XX:ActiveProcessorCount=" + Math.max(2, resources.coreCount()),

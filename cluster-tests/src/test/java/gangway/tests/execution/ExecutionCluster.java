@@ -13,7 +13,6 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Future;
-import java.util.concurrent.FutureTask;
 
 /** A cluster with a table {@code shipments} of known contents, and assertions on what queries leave behind. */
 record ExecutionCluster(TestCluster nodes) implements AutoCloseable {
@@ -37,13 +36,11 @@ record ExecutionCluster(TestCluster nodes) implements AutoCloseable {
 
     /** Runs {@code sql} on a new connection in the background. */
     Future<List<String>> startQuery(int coordinatorIndex, String team, String sql) {
-        FutureTask<List<String>> query = new FutureTask<>(() -> {
+        return BackgroundClients.startTask(() -> {
             try (Connection connection = nodes.openConnection(coordinatorIndex, team)) {
                 return queryRows(connection, sql);
             }
         });
-        Thread.startVirtualThread(query);
-        return query;
     }
 
     void waitForRows(String sql, String... expectedRows) {

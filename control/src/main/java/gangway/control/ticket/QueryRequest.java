@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param isWrite whether each grant opens a write intent, so that the ticket succeeds only by a commit
  * @param isDetached whether the statement needs no client connection, as with HTTP
  * @param deletedTableId the table from which the statement deletes or updates rows, or 0
+ * @param needsSession whether only the client's coordinator can run the statement, because it may see uncommitted changes
+ *     or temporary tables, or because its text or parameters are too large to be stored
  */
 public record QueryRequest(
         String team,
@@ -28,8 +30,10 @@ public record QueryRequest(
         Map<String, String> settings,
         boolean isWrite,
         boolean isDetached,
-        long deletedTableId) {
+        long deletedTableId,
+        boolean needsSession) {
 
+    /** Creates the request of a statement that any coordinator can run, before it is planned. */
     public QueryRequest(
             String team,
             String userName,
@@ -54,7 +58,8 @@ public record QueryRequest(
                 settings,
                 isWrite,
                 isDetached,
-                0);
+                0,
+                false);
     }
 
     public QueryRequest withDeletedTableId(long tableId) {
@@ -70,6 +75,7 @@ public record QueryRequest(
                 settings,
                 isWrite,
                 isDetached,
-                tableId);
+                tableId,
+                needsSession);
     }
 }

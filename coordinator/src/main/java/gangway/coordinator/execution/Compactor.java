@@ -4,21 +4,27 @@ import com.google.common.collect.Iterables;
 import gangway.columnar.SqlException;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.Table;
 import gangway.control.catalog.TeamOptions;
+import gangway.control.protocol.ReadRequest;
+import gangway.control.protocol.ReadResult;
 import gangway.control.ticket.QueryRequest;
 import gangway.expression.SessionValues;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Merges the small segments of the tables to which this coordinator has committed writes. Thread-safe.
+ * Merges the small segments of the tables to which this coordinator has committed writes, and of those that
+ * their writer has left unmerged, as after a restart. Thread-safe.
  *
  * <p>A compaction is an ordinary write under a ticket of its own team, so operators can limit, weight or pause it.
  */
@@ -26,13 +32,21 @@ final class Compactor implements AutoCloseable {
     static final Duration CHECK_INTERVAL = Duration.ofSeconds(2);
 
     private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
+    private static final int MIN_PASSES_PER_SWEEP = 3;
     private static final String TEAM = "gangway_compaction";
     private static final TeamOptions TEAM_OPTIONS = new TeamOptions(1, null, null, null, null);
 
     private final ControlPlane controlPlane;
     private final Function<QuerySpecification, QueryHandle> submitQuery;
     private final Set<Long> writtenTableIds = ConcurrentHashMap.newKeySet();
+    private final int passesPerSweep =
+            ThreadLocalRandom.current().nextInt(MIN_PASSES_PER_SWEEP, 2 * MIN_PASSES_PER_SWEEP);
     private @Nullable Thread thread;
+
+    // Confined to the running pass.
+    private long passCount;
+    private Map<Long, Table> tablesAtLastSweep = Map.of();
+    private Map<Long, Table> tablesAtEarlierSweep = Map.of();
 
     Compactor(ControlPlane controlPlane, Function<QuerySpecification, QueryHandle> submitQuery) {
         this.controlPlane = controlPlane;
@@ -46,9 +60,8 @@ final class Compactor implements AutoCloseable {
 
     /** Starts a pass over the written tables, unless one is running. */
     synchronized void startPass() {
-        if (!writtenTableIds.isEmpty() && (thread == null || !thread.isAlive())) {
-            thread =
-                    Thread.startVirtualThread(() -> List.copyOf(writtenTableIds).forEach(this::compactTable));
+        if (thread == null || !thread.isAlive()) {
+            thread = Thread.startVirtualThread(this::runPass);
         }
     }
 
@@ -57,6 +70,37 @@ final class Compactor implements AutoCloseable {
         if (thread != null) {
             thread.interrupt();
         }
+    }
+
+    private void runPass() {
+        if (++passCount % passesPerSweep == 0) {
+            sweepTables();
+        }
+        List.copyOf(writtenTableIds).forEach(this::compactTable);
+    }
+
+    /** Examines each version of a table once, after it has lasted a sweep interval and while no compaction is pending. */
+    private void sweepTables() {
+        Catalog catalog = controlPlane.getCatalog();
+        List<Long> unmergedTableIds = catalog.tables().entrySet().stream()
+                .filter(entry -> Objects.equals(entry.getValue(), tablesAtLastSweep.get(entry.getKey()))
+                        && !Objects.equals(entry.getValue(), tablesAtEarlierSweep.get(entry.getKey())))
+                .map(Map.Entry::getKey)
+                .filter(tableId -> new CompactionPlanner(tableId).findShards(catalog).length > 0)
+                .toList();
+        if (unmergedTableIds.isEmpty() || !hasPendingCompaction()) {
+            writtenTableIds.addAll(unmergedTableIds);
+            tablesAtEarlierSweep = tablesAtLastSweep;
+            tablesAtLastSweep = catalog.tables();
+        }
+    }
+
+    private boolean hasPendingCompaction() {
+        return Blocking.awaitFuture(controlPlane.readState(new ReadRequest.ListTeams(), ReadResult.Teams.class))
+                .teams()
+                .stream()
+                .anyMatch(status ->
+                        status.team().name().equals(TEAM) && status.queuedCount() + status.runningCount() > 0);
     }
 
     private void compactTable(long tableId) {

@@ -26,7 +26,7 @@ final class InputSender implements Waiter {
                     stream.addPage(page.bytes(), page.rowCount(), sender);
                 }
                 stream.finish();
-            } catch (RuntimeException exception) {
+            } catch (RuntimeException | Error exception) {
                 onFailure.accept(QueryFailure.fromThrowable(exception));
             }
         });

@@ -217,10 +217,17 @@ final class QueryExecution implements Attempt.Listener {
                         endQuery(null);
                     }
                 });
-            } catch (RuntimeException exception) {
-                handle.cancel(SqlError.fromThrowable(exception));
+            } catch (RuntimeException | Error exception) {
+                enqueueEvent(() -> onJoinFailed(SqlError.fromThrowable(exception)));
             }
         });
+    }
+
+    /** Without a request id, the joined ticket is the statement's own, and a lost result is like a lost ticket. */
+    private void onJoinFailed(SqlError error) {
+        boolean isOwnResultLost =
+                error.state() == SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE && !specification.retainsResult();
+        onTicketEnded(isOwnResultLost ? new SqlError(SqlState.SERIALIZATION_FAILURE, error.message()) : error);
     }
 
     /** A statement that lost its ticket to a lease expiry gets one new ticket, if its client can't tell. */

@@ -190,11 +190,13 @@ public final class QueryService implements AutoCloseable {
         mailboxesByQueryId.put(queryId, mailbox);
         mailbox.events.execute(() -> {
             try {
-                QueryExecution execution = createExecution(
-                        queryId, requireNonNull(detachedAnalyzer).apply(request), mailbox);
+                QuerySpecification specification = request.needsSession()
+                        ? QuerySpecification.createPlaceholder(request)
+                        : requireNonNull(detachedAnalyzer).apply(request);
+                QueryExecution execution = createExecution(queryId, specification, mailbox);
                 execution.onAccepted(ticketId);
                 execution.startTimeout();
-            } catch (RuntimeException exception) {
+            } catch (RuntimeException | Error exception) {
                 mailboxesByQueryId.remove(queryId);
                 services.controlPlane()
                         .enqueueStep(controller -> controller.cancelQuery(queryId, SqlError.fromThrowable(exception)));

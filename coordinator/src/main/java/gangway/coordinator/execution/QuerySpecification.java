@@ -2,6 +2,8 @@ package gangway.coordinator.execution;
 
 import com.google.common.primitives.Longs;
 import gangway.columnar.Batch;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.CompactionPolicy;
@@ -12,6 +14,7 @@ import gangway.plan.DistributedPlan;
 import gangway.planner.ExecutionTarget;
 import gangway.planner.OutputColumn;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +56,31 @@ public record QuerySpecification(
 
     /** Work on the coordinator, which has a ticket with an empty vector only because it is detached. It may block. */
     public record LocalWork(Supplier<List<Batch>> body) implements Work {}
+
+    /**
+     * Stands in for an adopted statement that needs its session. The ticket keeps its position for the return of its
+     * coordinator, and fails if it is admitted before then.
+     */
+    static QuerySpecification createPlaceholder(QueryRequest request) {
+        Work work = new LocalWork(() -> {
+            throw new SqlException(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "the statement was admitted while the coordinator of its session had no lease");
+        });
+        QueryRequest detachedRequest = new QueryRequest(
+                request.team(),
+                request.userName(),
+                "",
+                0,
+                null,
+                request.sql(),
+                List.of(),
+                List.of(),
+                Map.of(),
+                false,
+                true);
+        return new QuerySpecification(detachedRequest, SessionValues.DEFAULT, List.of(), List.of(), 0, work);
+    }
 
     Catalog applyTransaction(Catalog catalog) {
         return transactionChanges.isEmpty() ? catalog : catalog.applyChanges(transactionChanges);

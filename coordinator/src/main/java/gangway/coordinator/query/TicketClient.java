@@ -1,6 +1,7 @@
 package gangway.coordinator.query;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Iterables;
 import gangway.columnar.Batch;
 import gangway.columnar.DataType;
 import gangway.control.ticket.QueryRequest;
@@ -22,13 +23,14 @@ import gangway.planner.OutputColumn;
 import gangway.planner.Planner;
 import gangway.planner.PreparedQuery;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Submits a session's work under tickets, and waits for it in a way that the client can observe and cancel. */
 final class TicketClient {
-    /** A connection's ticket is never planned by another coordinator, so its text is only for display. */
+    /** Without a request id, a ticket stores a statement only within these limits, because it is a log entry. */
     private static final int MAX_SQL_LENGTH = 8192;
+
+    private static final int MAX_PARAMETER_LENGTH = 256;
 
     private final SessionState session;
 
@@ -106,7 +108,11 @@ final class TicketClient {
         Identity identity = view.getAccess().identity();
         String requestId = session.consumeRequestId();
         // The whole statement tells a retry from another statement that reuses the request id.
-        boolean isComplete = requestId != null;
+        boolean isComplete = requestId != null
+                || (!isWrite && sql.length() <= MAX_SQL_LENGTH && Iterables.all(values, TicketClient::isSmallValue));
+        boolean needsSession = !isComplete
+                || !session.getTransaction().getChanges().isEmpty()
+                || view.getSearchPath().contains(view.getTemporarySchema());
         return new QueryRequest(
                 identity.team(),
                 identity.userName(),
@@ -116,9 +122,15 @@ final class TicketClient {
                 isComplete ? sql : Ascii.truncate(sql, MAX_SQL_LENGTH, "..."),
                 isComplete ? types : List.of(),
                 isComplete ? values : List.of(),
-                Map.of(),
+                session.getSettings().getExecutionValues(),
                 isWrite,
-                false);
+                /* isDetached= */ false,
+                /* deletedTableId= */ 0,
+                needsSession);
+    }
+
+    private static boolean isSmallValue(@Nullable Object value) {
+        return value instanceof String text ? text.length() <= MAX_PARAMETER_LENGTH : !(value instanceof List);
     }
 
     private QueryHandle submitWork(

@@ -140,9 +140,7 @@ public final class Session implements AutoCloseable {
 
     /** Rolls back the request's work or fails the transaction block, and returns the error for the client. */
     public SqlError failRequest(Throwable failure) {
-        SqlError error = failure instanceof StackOverflowError
-                ? new SqlError(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded")
-                : SqlError.fromThrowable(failure);
+        SqlError error = SqlError.fromThrowable(failure);
         if (error.state() == SqlState.INTERNAL_ERROR) {
             LOG.error("Statement failed: backend_pid={}", getProcessId(), failure);
         }

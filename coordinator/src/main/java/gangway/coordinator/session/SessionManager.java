@@ -120,7 +120,7 @@ public final class SessionManager {
                 request.parameterValues(),
                 request.settings(),
                 prepared.findWriteTarget() != null,
-                request.isDetached());
+                /* isDetached= */ true);
         Settings settings = session.getSettings();
         return new QuerySpecification(
                 analyzedRequest,

@@ -26,6 +26,7 @@ public final class Settings {
     private final Map<String, String> startupValues;
     private final Map<String, String> sessionValues;
     private final Map<String, String> currentValues;
+    private final Map<String, String> executionValues;
     private final List<String> searchPath;
     private final long statementTimeoutMillis;
 
@@ -34,6 +35,7 @@ public final class Settings {
         this.startupValues = startupValues;
         this.sessionValues = sessionValues;
         this.currentValues = currentValues;
+        executionValues = Map.copyOf(Maps.filterKeys(currentValues, Settings::affectsExecution));
         searchPath = getParser(Setting.SEARCH_PATH).parseIdentifiers();
         statementTimeoutMillis = getParser(Setting.STATEMENT_TIMEOUT).parseMillis();
     }
@@ -126,6 +128,19 @@ public final class Settings {
     String findValue(String name) {
         Setting setting = Setting.findSetting(name);
         return setting != null ? getValue(setting) : currentValues.get(Ascii.toLowerCase(name));
+    }
+
+    /** Returns the values that another coordinator needs to compute the same answer. */
+    public Map<String, String> getExecutionValues() {
+        return executionValues;
+    }
+
+    private static boolean affectsExecution(String name) {
+        return switch (Setting.findSetting(name)) {
+            case null -> true;
+            case MAX_THREADS_PER_WORKER, SEARCH_PATH, STATEMENT_TIMEOUT, TIME_ZONE -> true;
+            default -> false;
+        };
     }
 
     List<String> getSearchPath() {

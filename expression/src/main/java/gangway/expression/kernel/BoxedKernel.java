@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 /** Applies a {@link RowFunction} row by row. Constant arguments are boxed once. */
 public final class BoxedKernel implements Kernel {
     private static final long MAX_BATCH_TEXT_LENGTH = 256 << 20;
+    /** One call can take milliseconds, and later grants on the worker may be waiting for a canceled query to exit. */
+    private static final int CHECKPOINT_ROW_COUNT = 16;
 
     private final RowFunction function;
     private final Row row;
@@ -39,6 +41,9 @@ public final class BoxedKernel implements Kernel {
         boolean hasConstants = false;
         long textLength = 0;
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            if ((rowIndex + 1) % CHECKPOINT_ROW_COUNT == 0) {
+                row.getContext().checkpoint();
+            }
             if (nulls != null && nulls[rowIndex]) {
                 results.appendNull();
                 continue;

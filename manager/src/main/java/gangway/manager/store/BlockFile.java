@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A file of checksummed blocks, followed by preallocated zeros. A block is synchronized before the next is written, so
- * a crash can tear only the last one.
+ * a crash can tear only the last one. An empty <em>end marker</em> block is then written after it, and is overwritten
+ * by the next. An invalid block before a marker was therefore complete once, and is damaged instead of torn.
  *
  * <pre>
  * int32 "GWMB" | int32 CRC-32C of the rest | int32 format version | int32 payload length | payload
@@ -33,6 +34,7 @@ final class BlockFile implements Closeable {
     private static final int VERSION_OFFSET = 8;
     private static final int LENGTH_OFFSET = 12;
     private static final int HEADER_BYTES = 16;
+    private static final byte[] END_MARKER = {};
 
     /** Also the largest single write, which bounds the direct buffer that the JDK caches for the thread. */
     private static final int PREALLOCATION_BYTES = 1 << 20;
@@ -70,6 +72,18 @@ final class BlockFile implements Closeable {
 
     /** Appends a block durably. */
     void appendBlock(byte[] payload) throws IOException {
+        writeBlock(payload);
+        endOffset += HEADER_BYTES + payload.length;
+        if (endOffset + HEADER_BYTES > allocatedBytes) {
+            // Overwriting allocated zeros needs no file system journal commit when it is synchronized.
+            writeBytes(new byte[PREALLOCATION_BYTES], endOffset);
+            allocatedBytes = endOffset + PREALLOCATION_BYTES;
+        }
+        channel.force(false);
+        writeBlock(END_MARKER);
+    }
+
+    private void writeBlock(byte[] payload) throws IOException {
         byte[] header = new byte[HEADER_BYTES];
         ByteBuffer fields = ByteBuffer.wrap(header)
                 .putInt(MAGIC)
@@ -79,13 +93,6 @@ final class BlockFile implements Closeable {
         fields.putInt(CHECKSUM_OFFSET, computeChecksum(header, 0, payload));
         writeBytes(header, endOffset);
         writeBytes(payload, endOffset + HEADER_BYTES);
-        endOffset += HEADER_BYTES + payload.length;
-        if (endOffset > allocatedBytes) {
-            // Overwriting allocated zeros needs no file system journal commit when it is synchronized.
-            writeBytes(new byte[PREALLOCATION_BYTES], endOffset);
-            allocatedBytes = endOffset + PREALLOCATION_BYTES;
-        }
-        channel.force(false);
     }
 
     private void writeBytes(byte[] bytes, long fileOffset) throws IOException {
@@ -101,7 +108,9 @@ final class BlockFile implements Closeable {
         List<byte[]> payloads = new ArrayList<>();
         int offset = 0;
         for (byte[] payload = parseBlock(file, bytes, 0); payload != null; payload = parseBlock(file, bytes, offset)) {
-            payloads.add(payload);
+            if (payload.length > 0) {
+                payloads.add(payload);
+            }
             offset += HEADER_BYTES + payload.length;
         }
         boolean isDamaged = payloads.isEmpty();

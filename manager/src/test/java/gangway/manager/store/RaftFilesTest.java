@@ -12,6 +12,7 @@ import gangway.manager.raft.Snapshot;
 import gangway.manager.raft.StoredState;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -59,9 +60,18 @@ final class RaftFilesTest {
     }
 
     @Test
-    void treatsInvalidLastBlockAsTornWrite() throws IOException {
+    void treatsInvalidLastBlockWithoutEndMarkerAsTornWrite() throws IOException {
         corruptPayload("log", 3);
+        byte[] bytes = Files.readAllBytes(directory.resolve("log"));
+        Arrays.fill(bytes, new String(bytes, StandardCharsets.ISO_8859_1).lastIndexOf("GWMB"), bytes.length, (byte) 0);
+        Files.write(directory.resolve("log"), bytes);
         assertState(DiskStatus.INTACT, 1, 2);
+    }
+
+    @Test
+    void reportsCorruptionOfSynchronizedLastBlockAsDamage() throws IOException {
+        corruptPayload("log", 3);
+        assertState(DiskStatus.DAMAGED, 1, 2);
     }
 
     @Test

@@ -36,10 +36,6 @@ public final class PageStore implements AutoCloseable {
             this.bytes = bytes;
             length = bytes.length;
         }
-
-        public int getLength() {
-            return length;
-        }
     }
 
     private final SpoolSpace space;

@@ -2,7 +2,6 @@ package gangway.worker.exchange;
 
 import com.google.common.collect.Iterables;
 import gangway.columnar.Batch;
-import gangway.columnar.BatchEncoder;
 import gangway.engine.context.BatchSink;
 import gangway.plan.Partitioning;
 import gangway.rpc.query.OutboundStream;
@@ -26,19 +25,17 @@ public final class ExchangeOutput {
 
     /** Returns the sink of one driver. */
     public BatchSink openSink(Waiter driver) {
-        BatchEncoder encoder = new BatchEncoder();
+        PageEncoder encoder = new PageEncoder();
         return new BatchSink() {
             @Override
             public void writeBatch(int worker, Batch batch) {
-                byte[] page = encoder.encodeBatch(batch);
                 rowCount.addAndGet(batch.rowCount());
-                if (worker == Partitioning.NO_WORKER) {
-                    for (OutboundStream stream : streams) {
-                        stream.addPage(page, batch.rowCount(), driver);
+                List<OutboundStream> targets = worker == Partitioning.NO_WORKER ? streams : List.of(getStream(worker));
+                encoder.encodePages(batch, (page, pageRowCount) -> {
+                    for (OutboundStream stream : targets) {
+                        stream.addPage(page, pageRowCount, driver);
                     }
-                } else {
-                    getStream(worker).addPage(page, batch.rowCount(), driver);
-                }
+                });
             }
 
             @Override

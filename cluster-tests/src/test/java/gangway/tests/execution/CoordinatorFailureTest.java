@@ -1,0 +1,162 @@
+package gangway.tests.execution;
+
+import static gangway.tests.fixture.TestCluster.queryRows;
+import static gangway.tests.fixture.TestCluster.waitUntilAsserted;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import gangway.tests.fixture.GangwayCommand;
+import gangway.tests.fixture.TestCluster;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class CoordinatorFailureTest {
+    private static ExecutionCluster cluster;
+    private static TestCluster nodes;
+
+    @BeforeAll
+    static void startCluster() throws Exception {
+        cluster = ExecutionCluster.start();
+        nodes = cluster.nodes();
+    }
+
+    @AfterAll
+    static void stopCluster() throws IOException {
+        cluster.close();
+    }
+
+    @Test
+    void queuedReadsGetTheAnswerOfTheirSessionAfterAdoption() throws Exception {
+        nodes.executeSql("CREATE TEAM adopted");
+        try (Connection zoned = openSession("adopted", "SET TIME ZONE 'Asia/Tokyo'");
+                Connection identified =
+                        openSession("adopted", "SET TIME ZONE 'Asia/Tokyo'; SET gangway.request_id = 'adopted'");
+                Connection temporary = openSession("adopted", "CREATE TEMPORARY TABLE shipments AS SELECT 1 AS id");
+                Connection uncommitted = openSession(
+                        "adopted",
+                        "CREATE TABLE drafts (id int); COMMIT; BEGIN; INSERT INTO drafts SELECT id FROM shipments WHERE id <= 2")) {
+            nodes.executeSql("ALTER TEAM adopted PAUSE");
+            List<Future<String>> answers = List.of(
+                    startCount(zoned, "shipments"),
+                    startCount(identified, "shipments"),
+                    startCount(temporary, "shipments"),
+                    startCount(uncommitted, "drafts"));
+            String pendingSql =
+                    "SELECT coordinator, count(*) FROM gangway.tickets WHERE team = 'adopted' AND state IN ('queued', 'running') AND sql LIKE 'SELECT count%' GROUP BY 1";
+            cluster.waitForRows(pendingSql, "coordinator-1|4");
+
+            nodes.pauseNode("coordinator-1");
+            try {
+                cluster.waitForRows(pendingSql, "coordinator-0|4");
+                nodes.executeSql("ALTER TEAM adopted RESUME");
+                cluster.waitForRows(pendingSql);
+            } finally {
+                nodes.resumeNode("coordinator-1");
+            }
+
+            assertThat(answers)
+                    .extracting(answer -> answer.get())
+                    .containsExactly("10 at 9", "10 at 9", "1 at 0", "2 at 0");
+            assertThat(
+                            nodes.queryRows(
+                                    "SELECT state, count(*) FROM gangway.tickets WHERE team = 'adopted' AND coordinator = 'coordinator-0' GROUP BY 1"))
+                    .containsExactlyInAnyOrder("succeeded|2", "failed|2");
+        }
+        cluster.waitUntilIdle();
+    }
+
+    @Test
+    void commitWithoutManagersReportsUnknownOutcomeAndNamesItsTicket() throws Exception {
+        try (Connection connection = openSession("unresolved", "BEGIN; CREATE TABLE postings AS SELECT 7 AS id");
+                Statement statement = connection.createStatement()) {
+            statement.setQueryTimeout(1);
+            nodes.killNode("manager-0");
+            SQLException failure;
+            try {
+                failure = catchThrowableOfType(SQLException.class, () -> statement.execute("COMMIT"));
+            } finally {
+                nodes.startNode("manager-0");
+            }
+
+            assertThat(failure.getSQLState()).isEqualTo("08007");
+            cluster.waitForRows("SELECT state FROM gangway.tickets WHERE team = 'unresolved'", "succeeded");
+            String ticketId = nodes.queryRows("SELECT ticket_id FROM gangway.tickets WHERE team = 'unresolved'")
+                    .getFirst();
+            assertThat(failure.getMessage()).contains("if ticket " + ticketId + " succeeds");
+            assertThat(queryRows(connection, "SELECT id FROM postings")).containsExactly("7");
+        }
+    }
+
+    @Test
+    void tableIsCompactedAfterTheCoordinatorOfItsWritesRestarts() throws Exception {
+        String compactionSql =
+                "SELECT DISTINCT state FROM gangway.tickets WHERE team = 'gangway_compaction' ORDER BY 1";
+        nodes.executeSql(
+                "CREATE TEAM gangway_compaction",
+                "ALTER TEAM gangway_compaction PAUSE",
+                "CREATE TABLE scans (id int) WITH (shards = 1) DISTRIBUTED BY (id)");
+        openSession("admin", "BEGIN; INSERT INTO scans VALUES (1); COMMIT;".repeat(10))
+                .close();
+        cluster.waitForRows(compactionSql, "queued");
+
+        nodes.killNode("coordinator-1");
+        nodes.startNode("coordinator-1");
+        cluster.waitForRows(
+                "SELECT count(*) FROM gangway.tickets WHERE team = 'gangway_compaction' AND state = 'cancelled'", "1");
+        nodes.executeSql("ALTER TEAM gangway_compaction RESUME");
+
+        waitUntilAsserted(() -> assertThat(nodes.queryRows(compactionSql)).contains("succeeded"));
+        assertThat(nodes.queryRows("SELECT count(*) FROM scans")).containsExactly("10");
+    }
+
+    @Test
+    void statementThatExhaustsTheHeapFailsAlone() throws Exception {
+        nodes.killNode("coordinator-1");
+        ProcessBuilder command = GangwayCommand.prepareGangway("cluster", "start", "--directory", nodes.getDirectory());
+        command.environment().put("GANGWAY_COORDINATOR_JAVA_OPTIONS", "-Xms64m -Xmx512m");
+        GangwayCommand.runProcess(command).requireSuccess();
+
+        try (Connection connection = nodes.openConnection(1, "admin")) {
+            assertThatThrownBy(() -> queryRows(connection, "SELECT repeat('x', 1000000) FROM generate_series(1, 1000)"))
+                    .isInstanceOfSatisfying(
+                            SQLException.class,
+                            exception -> assertThat(exception.getSQLState()).isEqualTo("53200"));
+            assertThat(queryRows(connection, ExecutionCluster.CHECKSUM_SQL))
+                    .containsExactly(ExecutionCluster.EXPECTED_CHECKSUM);
+        }
+    }
+
+    private static Connection openSession(String team, String setupSql) throws SQLException {
+        Connection connection = nodes.openConnection(1, team);
+        try (Statement statement = connection.createStatement()) {
+            statement.execute("SET TIME ZONE 'UTC'; " + setupSql);
+        }
+        return connection;
+    }
+
+    /** Starts a query whose answer depends on a parameter, the time zone and the table that the session sees. */
+    private static Future<String> startCount(Connection connection, String table) {
+        return BackgroundClients.startTask(() -> {
+            try (PreparedStatement statement = connection.prepareStatement(
+                    "SELECT count(*) || ' at ' || extract(hour FROM timestamptz '2027-01-01 00:00+00') FROM " + table
+                            + " WHERE id <= ?")) {
+                statement.setInt(1, 10);
+                ResultSet rows = statement.executeQuery();
+                assertThat(rows.next()).isTrue();
+                return rows.getString(1);
+            }
+        });
+    }
+}
