@@ -1,0 +1,39 @@
+package gangway.tests.faults;
+
+import gangway.tests.faults.checker.CheckReport;
+import gangway.tests.faults.history.HistoryFile;
+import gangway.tests.faults.injector.FaultSchedule;
+import gangway.tests.faults.injector.ProcessCluster;
+import gangway.tests.faults.workload.Workload;
+import java.util.List;
+
+/** Runs a scenario under the workload on a new cluster on this machine, and checks the history. */
+final class LocalRun {
+    private static final int WORKER_COUNT = 4;
+    /** Less than the sum of the teams' limits, so that queries also wait for capacity. */
+    private static final int WORKER_THREADS = 12;
+    /** Nodes that restart every minute would spend most of their CPU time in the optimizing compiler. */
+    private static final List<String> JVM_OPTIONS = List.of("-XX:TieredStopAtLevel=1");
+
+    interface Scenario {
+        void runScenario(ProcessCluster cluster, FaultSchedule schedule) throws Exception;
+    }
+
+    private LocalRun() {}
+
+    static CheckReport runAndCheck(RunOptions options, int managerCount, Scenario scenario) throws Exception {
+        ProcessCluster.Shape shape = new ProcessCluster.Shape(managerCount, WORKER_COUNT, WORKER_THREADS, JVM_OPTIONS);
+        try (HistoryFile history = new HistoryFile(options.directory);
+                ProcessCluster cluster = new ProcessCluster(options.directory, shape)) {
+            cluster.startNodes();
+            try (Workload workload =
+                    new Workload(cluster.getEndpoints(), history, options.seed, options.analystCount)) {
+                workload.startClients(options.analystDelayMillis);
+                System.out.printf("Recording in %s with seed %s.%n", options.directory, options.seed);
+                scenario.runScenario(cluster, new FaultSchedule(cluster, history, options.seed));
+                workload.finishRun();
+            }
+        }
+        return CheckReport.checkDirectory(options.directory);
+    }
+}

@@ -1,0 +1,19 @@
+package gangway.tests.faults;
+
+import java.nio.file.Path;
+import picocli.CommandLine.Option;
+
+/** The options of every command that runs the workload. */
+final class RunOptions {
+    @Option(names = "--directory", required = true, description = "A new directory for the history, logs and data.")
+    Path directory;
+
+    @Option(names = "--seed", description = "Determines the data, the queries and the faults, but not their timing.")
+    long seed = System.currentTimeMillis();
+
+    @Option(names = "--analysts", description = "The number of clients that send month-end queries.")
+    int analystCount = 24;
+
+    @Option(names = "--analyst-delay-ms", description = "The time between an analyst's queries.")
+    int analystDelayMillis = 400;
+}

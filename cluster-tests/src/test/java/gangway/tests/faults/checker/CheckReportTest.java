@@ -1,0 +1,177 @@
+package gangway.tests.faults.checker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.Arguments.argumentSet;
+
+import gangway.tests.faults.checker.Violation.Promise;
+import gangway.tests.faults.history.Call;
+import gangway.tests.faults.history.Event;
+import gangway.tests.faults.history.Event.BatchRead;
+import gangway.tests.faults.history.Event.BatchRows;
+import gangway.tests.faults.history.Event.BatchState;
+import gangway.tests.faults.history.Event.BatchWrite;
+import gangway.tests.faults.history.Event.CounterRead;
+import gangway.tests.faults.history.Event.Fault;
+import gangway.tests.faults.history.Event.Increment;
+import gangway.tests.faults.history.Event.LedgerRead;
+import gangway.tests.faults.history.Event.Query;
+import gangway.tests.faults.history.Event.Recovery;
+import gangway.tests.faults.history.Event.Reservation;
+import gangway.tests.faults.history.Event.Submission;
+import gangway.tests.faults.history.Event.TicketOutcome;
+import gangway.tests.faults.history.Event.WorkerRead;
+import gangway.tests.faults.history.FaultKind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Plants one violation at a time in a valid history, and expects a report of exactly that promise. */
+class CheckReportTest {
+    private static final String TEAM = "finance";
+    private static final String HOLDER = Event.getHolderTeam("coordinator-0");
+    private static final String WORKER = "worker-0";
+    private static final BatchRows CONFIRMED_BATCH = new BatchRows(1, 12, 12, 1, 1);
+    private static final BatchRows UNCONFIRMED_BATCH = new BatchRows(2, 12, 12, 1, 1);
+
+    private final List<Event> events = new ArrayList<>(List.of(
+            new Event.Limits(List.of(TEAM, HOLDER), 2, 4),
+            new Fault(FaultKind.KILL, List.of("coordinator-0"), 1000, 13_000, ""),
+            new Query(createSuccess(0), "REVENUE", ""),
+            new Query(createCall(1000, "40001"), "REVENUE", ""),
+            new Submission(createSuccess(100), "a", 10, 5),
+            new TicketOutcome(createSuccess(200), 10, 5, "succeeded", 50),
+            createLedgerRead(500, 1, HOLDER, 2),
+            new WorkerRead(createSuccess(500), 2, 0),
+            createWrite(createSuccess(100), 1, BatchState.INSERTED),
+            createWrite(createCall(1000, "08006"), 2, BatchState.INSERTED),
+            createWrite(createCall(1000, "40001"), 3, BatchState.INSERTED),
+            createRead(2000, CONFIRMED_BATCH),
+            createRead(3000, CONFIRMED_BATCH, UNCONFIRMED_BATCH),
+            new Increment(createSuccess(100)),
+            new Increment(createCall(1000, "08007")),
+            new CounterRead(createSuccess(3000), 12, 2, 2),
+            new Recovery(200_000, List.of())));
+    private final List<AuditEntry> auditLog = new ArrayList<>(List.of(
+            new AuditEntry("reserve", 9, HOLDER, 2, 0),
+            new AuditEntry("start", 0, "", 0, 100),
+            new AuditEntry("reserve", 1, HOLDER, 2, 400),
+            new AuditEntry("reserve", 2, TEAM, 2, 400),
+            new AuditEntry("release", 1, HOLDER, 2, 11_000)));
+
+    static Stream<Arguments> listPlantedEvents() {
+        Call call = createSuccess(5000);
+        return Stream.of(
+                plantEvents("ledger over the limit", Promise.P1, createLedgerRead(5000, 2, TEAM, 3)),
+                plantEvents("threads over the limit", Promise.P1, new WorkerRead(call, 3, 0)),
+                plantEvents("wrong answer", Promise.P2, new Query(call, "REVENUE", "expected 2 rows, got 1")),
+                plantEvents("no threads for a grant", Promise.P2, new WorkerRead(call, 2, 1)),
+                plantEvents("internal error", Promise.P2, new Query(createCall(5000, "XX000"), "REVENUE", "")),
+                plantEvents("error without a fault", Promise.P2, new Query(createCall(50_000, "40001"), "HOLD", "")),
+                plantEvents("lost ticket", Promise.P3, new TicketOutcome(call, 10, 5, "missing", -1)),
+                plantEvents("changed sequence", Promise.P3, new TicketOutcome(call, 10, 6, "failed", -1)),
+                plantEvents("second ticket of a request", Promise.P3, new Submission(call, "a", 11, 6)),
+                plantEvents("reused ticket id", Promise.P3, new Submission(call, "b", 10, 5)),
+                plantEvents("later request with a lower sequence", Promise.P3, new Submission(call, "b", 11, 4)),
+                plantEvents(
+                        "admission out of sequence",
+                        Promise.P3,
+                        new Submission(call, "b", 11, 6),
+                        new TicketOutcome(call, 11, 6, "succeeded", 49)),
+                plantEvents("late reclaim in the ledger", Promise.P4, createLedgerRead(11_001, 1, HOLDER, 2)),
+                plantEvents("ledger over capacity", Promise.P4, createLedgerRead(5000, 3, "admin", 5)),
+                plantEvents(
+                        "starved query",
+                        Promise.P5,
+                        new Query(new Call(TEAM, 0, 72_001, Call.SUCCESS, ""), "REVENUE", "")),
+                plantEvents("lost write", Promise.P6, createRead(5000, UNCONFIRMED_BATCH)),
+                plantEvents("write that was read and then lost", Promise.P6, createRead(5000, CONFIRMED_BATCH)),
+                plantEvents("partial insert", Promise.P6, createRead(2000, new BatchRows(1, 6, 6, 1, 1))),
+                plantEvents("partial update", Promise.P6, createRead(2000, new BatchRows(1, 12, 12, 1, 2))),
+                plantEvents("repeated insert", Promise.P6, createRead(2000, new BatchRows(1, 24, 12, 1, 1))),
+                plantEvents(
+                        "visible failed write",
+                        Promise.P6,
+                        createRead(2000, CONFIRMED_BATCH, new BatchRows(3, 12, 12, 1, 1))),
+                plantEvents("lost delete", Promise.P6, createWrite(createSuccess(2500), 1, BatchState.DELETED)),
+                plantEvents(
+                        "lost increment",
+                        Promise.P6,
+                        new Increment(createSuccess(4000)),
+                        new CounterRead(call, 12, 2, 2)),
+                plantEvents("repeated increment", Promise.P6, new CounterRead(call, 12, 3, 3)),
+                plantEvents("leftover ticket", Promise.RECOVERY, new Recovery(200_000, List.of("ticket 7 is queued"))),
+                plantEvents(
+                        "node exit",
+                        Promise.RECOVERY,
+                        new Fault(FaultKind.UNEXPECTED_EXIT, List.of(WORKER), 0, 1, "")));
+    }
+
+    @Test
+    void acceptsAValidHistory() {
+        assertThat(listViolatedPromises()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @MethodSource("listPlantedEvents")
+    void reportsAPlantedEvent(Promise promise, List<Event> plantedEvents) {
+        events.addAll(0, plantedEvents);
+
+        assertThat(listViolatedPromises()).containsOnly(promise);
+    }
+
+    @Test
+    void reportsAnAuditLogOverTheLimit() {
+        auditLog.add(new AuditEntry("reserve", 3, TEAM, 1, 12_000));
+
+        assertThat(listViolatedPromises()).containsOnly(Promise.P1);
+    }
+
+    @Test
+    void reportsTwoGrantsOfOneTicketOnAWorker() {
+        auditLog.add(new AuditEntry("reserve", 2, TEAM, 2, 12_000));
+
+        assertThat(listViolatedPromises()).containsOnly(Promise.P4);
+    }
+
+    @Test
+    void reportsALateReclaimOnAWorker() {
+        auditLog.set(auditLog.size() - 1, new AuditEntry("release", 1, HOLDER, 2, 11_001));
+
+        assertThat(listViolatedPromises()).containsOnly(Promise.P4);
+    }
+
+    private List<Promise> listViolatedPromises() {
+        return CheckReport.checkHistory(new History(events, Map.of(WORKER, auditLog))).listViolations().stream()
+                .map(Violation::promise)
+                .toList();
+    }
+
+    private static Arguments plantEvents(String name, Promise promise, Event... plantedEvents) {
+        return argumentSet(name, promise, List.of(plantedEvents));
+    }
+
+    private static Call createSuccess(long startMillis) {
+        return createCall(startMillis, Call.SUCCESS);
+    }
+
+    private static Call createCall(long startMillis, String sqlState) {
+        return new Call(TEAM, startMillis, startMillis + 10, sqlState, "");
+    }
+
+    private static BatchWrite createWrite(Call call, long batchId, BatchState state) {
+        return new BatchWrite(call, batchId, state, "statement", true, 12);
+    }
+
+    private static BatchRead createRead(long startMillis, BatchRows... batches) {
+        return new BatchRead(createSuccess(startMillis), 0, List.of(batches));
+    }
+
+    private static LedgerRead createLedgerRead(long startMillis, long ticketId, String team, int threads) {
+        return new LedgerRead(createSuccess(startMillis), List.of(new Reservation(ticketId, team, WORKER, threads)));
+    }
+}

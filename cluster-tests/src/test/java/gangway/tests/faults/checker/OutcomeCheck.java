@@ -1,0 +1,72 @@
+package gangway.tests.faults.checker;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import gangway.tests.faults.checker.Violation.Promise;
+import gangway.tests.faults.history.Call;
+import gangway.tests.faults.history.Event.BatchState;
+import gangway.tests.faults.history.Event.BatchWrite;
+import gangway.tests.faults.history.Event.Fault;
+import gangway.tests.faults.history.Event.Increment;
+import gangway.tests.faults.history.Event.Query;
+import gangway.tests.faults.history.Event.Request;
+import java.util.List;
+import java.util.Set;
+
+/** P2 and P5: every request ends in time, with the right rows or with a documented error that has a cause. */
+record OutcomeCheck(History history, CheckReport report) {
+    private static final Set<String> FAULT_SQL_STATES = Set.of("40001", "53100", "57014", "57P01", "57P03", "58030");
+    /** For how long after its end a fault explains errors. A silent connection is closed after 10 s. */
+    private static final long FAULT_EFFECT_MILLIS = 15_000;
+    /** The workload's {@code max_run_time} twice: once to wait and once to run. The proven bound is far longer. */
+    private static final long MAX_FAULT_FREE_MILLIS = 60_000;
+
+    void checkHistory() {
+        for (Request request : history.listEvents(Request.class)) {
+            Call call = request.call();
+            report.incrementCount(request.getClass().getSimpleName(), call.sqlState());
+            if (request instanceof Query query && !query.difference().isEmpty()) {
+                report.addViolation(Promise.P2, "wrong answer: " + query);
+            }
+            if (!call.hasSucceeded() && !isExpectedError(request)) {
+                if (!call.sqlState().startsWith("08") && !FAULT_SQL_STATES.contains(call.sqlState())) {
+                    report.addViolation(Promise.P2, "no fault may cause this SQLSTATE: " + request);
+                } else if (history.listFaults(call.startMillis() - FAULT_EFFECT_MILLIS, call.endMillis())
+                        .isEmpty()) {
+                    report.addViolation(Promise.P2, "error without a fault: " + request);
+                }
+            }
+            long faultFreeMillis = computeFaultFreeMillis(call);
+            if (!isHolder(request)) {
+                report.addSample("request time outside faults, ms", faultFreeMillis);
+            }
+            if (faultFreeMillis > MAX_FAULT_FREE_MILLIS || call.sqlState().equals(Call.CLIENT_TIMEOUT)) {
+                report.addViolation(
+                        Promise.P5, "unanswered for %s ms outside faults: %s".formatted(faultFreeMillis, request));
+            }
+        }
+    }
+
+    /** Returns whether the workload itself causes the error, by a write conflict or by exceeding the run time. */
+    private static boolean isExpectedError(Request request) {
+        boolean canConflict = request instanceof Increment
+                || (request instanceof BatchWrite write && write.state() != BatchState.INSERTED);
+        String sqlState = request.call().sqlState();
+        return (canConflict && sqlState.equals("40001")) || (isHolder(request) && sqlState.equals("57014"));
+    }
+
+    private static boolean isHolder(Request request) {
+        return request instanceof Query query && query.name().equals("HOLD");
+    }
+
+    private long computeFaultFreeMillis(Call call) {
+        RangeSet<Long> intervals = TreeRangeSet.create(List.of(Range.closed(call.startMillis(), call.endMillis())));
+        for (Fault fault : history.listFaults(call.startMillis(), call.endMillis())) {
+            intervals.remove(Range.closed(fault.startMillis(), fault.endMillis()));
+        }
+        return intervals.asRanges().stream()
+                .mapToLong(range -> range.upperEndpoint() - range.lowerEndpoint())
+                .sum();
+    }
+}

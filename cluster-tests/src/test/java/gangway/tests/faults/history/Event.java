@@ -1,0 +1,79 @@
+package gangway.tests.faults.history;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+
+/** One line of a history. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "event")
+public sealed interface Event {
+    /** The number of rows in each batch, and in the table {@code counters}. */
+    int ROWS_PER_WRITE = 12;
+
+    /** An event that records a client's request. The other components are empty or zero if it failed. */
+    sealed interface Request extends Event {
+        Call call();
+    }
+
+    /** The {@code thread_limit} of every team that the workload creates, and the capacity of every worker. */
+    record Limits(List<String> teams, int threadLimit, int workerCapacity) implements Event {}
+
+    /** A query of constant tables. {@code difference} is empty if the rows were the expected ones. */
+    record Query(Call call, String name, String difference) implements Request {}
+
+    /** The states of a batch of rows, in the only order in which writes produce them. */
+    enum BatchState {
+        ABSENT,
+        INSERTED,
+        UPDATED,
+        DELETED
+    }
+
+    /** A write that moves a batch to {@code state}. {@code commitRequested} is false if it ended before its commit. */
+    record BatchWrite(Call call, long batchId, BatchState state, String method, boolean commitRequested, long rowCount)
+            implements Request {}
+
+    /** A read of all batches from {@code firstBatchId} on. */
+    record BatchRead(Call call, long firstBatchId, List<BatchRows> batches) implements Request {}
+
+    /** The visible rows of a batch. A row's version is 1 when inserted, and 2 when updated. */
+    record BatchRows(long batchId, int rowCount, int distinctRowCount, int minVersion, int maxVersion) {}
+
+    /** An update that adds 1 to every counter. Several clients send these at once. */
+    record Increment(Call call) implements Request {}
+
+    record CounterRead(Call call, int rowCount, long minValue, long maxValue) implements Request {}
+
+    /** A {@code POST} of an HTTP query. */
+    record Submission(Call call, String requestId, long ticketId, long sequence) implements Request {}
+
+    /**
+     * The last state that a client saw of an acknowledged ticket, which is {@code missing} after a 404. The call lasts
+     * from the acknowledgment until then. {@code admissionIndex} is -1 if the ticket was never admitted.
+     */
+    record TicketOutcome(Call call, long ticketId, long sequence, String state, long admissionIndex)
+            implements Request {}
+
+    /** A read of the managers' ledger. */
+    record LedgerRead(Call call, List<Reservation> reservations) implements Request {}
+
+    record Reservation(long ticketId, String team, String worker, int threads) {}
+
+    /** A read of the maximum of the workers' own counters, over the workload's teams. */
+    record WorkerRead(Call call, int peakRunningThreads, long violationCount) implements Request {}
+
+    /**
+     * The end of the run, after the faults and the clients have stopped. The final reads follow it.
+     *
+     * @param leftovers the tickets, reservations, dead nodes and unrepaired replicas that outlasted the timeout
+     */
+    record Recovery(long endMillis, List<String> leftovers) implements Event {}
+
+    /** A fault, from just before its injection until the nodes were resumed, reconnected or listening again. */
+    record Fault(FaultKind kind, List<String> nodes, long startMillis, long endMillis, String detail)
+            implements Event {}
+
+    /** Returns the team whose only client keeps a long query running through {@code coordinator}. */
+    static String getHolderTeam(String coordinator) {
+        return "holder_" + coordinator.replace('-', '_');
+    }
+}

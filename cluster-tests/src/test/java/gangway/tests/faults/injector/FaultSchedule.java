@@ -1,0 +1,165 @@
+package gangway.tests.faults.injector;
+
+import gangway.cli.cluster.NodeRole;
+import gangway.tests.faults.history.Event;
+import gangway.tests.faults.history.FaultKind;
+import gangway.tests.faults.history.HistoryFile;
+import gangway.tests.faults.injector.FaultInjector.PlannedFault;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
+
+/** Draws rounds of overlapping faults. After each round, all nodes must become live again without help. */
+public final class FaultSchedule {
+    private static final List<NodeRole> ROLES = List.of(NodeRole.values());
+    private static final Duration BEYOND_LEASE = Duration.ofSeconds(12);
+
+    private final ProcessCluster cluster;
+    private final DiskFaults disks;
+    private final FaultInjector injector;
+    private final Random random;
+    private final List<FaultKind> kinds =
+            new ArrayList<>(List.of(FaultKind.KILL, FaultKind.KILL, FaultKind.PAUSE, FaultKind.PAUSE));
+
+    public FaultSchedule(ProcessCluster cluster, HistoryFile history, long seed) {
+        this.cluster = cluster;
+        disks = new DiskFaults(cluster);
+        injector = new FaultInjector(cluster, history, disks);
+        random = new Random(seed);
+        Stream.of(FaultKind.values())
+                .filter(kind -> kind.losesData()
+                        || (IsolatedHosts.IS_ENABLED && (kind.isPartition() || kind == FaultKind.FULL_DISK)))
+                .forEach(kinds::add);
+    }
+
+    /** Injects at least {@code faultCount} faults: on one node, on up to four at once, on a role or on the cluster. */
+    public void runRandomFaults(int faultCount) throws Exception {
+        for (int injectedCount = 0; injectedCount < faultCount; ) {
+            List<PlannedFault> round = random.nextInt(6) == 0 ? List.of(drawGroupFault()) : drawNodeFaults();
+            runRound(round);
+            injectedCount += round.size();
+        }
+    }
+
+    /** Injects a fixed sequence that covers each role in about a minute, and needs no isolated hosts. */
+    public void runShortSequence() throws Exception {
+        List<NodeProcess> workers = cluster.listNodes(NodeRole.WORKER);
+        List<NodeProcess> coordinators = cluster.listNodes(NodeRole.COORDINATOR);
+        Duration duration = Duration.ofSeconds(1);
+        awaitHeldThreads(coordinators.getFirst());
+        runRound(List.of(
+                planFault(FaultKind.PAUSE, List.of(coordinators.getFirst()), 0, BEYOND_LEASE),
+                planFault(FaultKind.PAUSE, List.of(workers.getLast()), 0, Duration.ofSeconds(3)),
+                planFault(FaultKind.KILL, List.of(cluster.findLeader()), 4000, Duration.ofSeconds(7))));
+        runRound(List.of(
+                planFault(FaultKind.WIPED_DISK, List.of(workers.getFirst()), 0, duration),
+                planFault(FaultKind.STALE_DISK, List.of(cluster.findLeader()), 0, duration)));
+        runRound(List.of(
+                planFault(FaultKind.CORRUPT_DISK, List.of(workers.getFirst()), 0, duration),
+                planFault(FaultKind.KILL, List.of(coordinators.getLast()), 0, duration)));
+        runRound(List.of(planFault(FaultKind.KILL, cluster.listNodes(), 0, duration)));
+    }
+
+    /** Kills or pauses a coordinator that holds threads. In every second trial the leader dies 0 to 8 s later. */
+    public void runCoordinatorLosses(FaultKind kind, int trialCount) throws Exception {
+        for (int trial = 0; trial < trialCount; trial++) {
+            NodeProcess coordinator = drawElement(cluster.listNodes(NodeRole.COORDINATOR));
+            List<PlannedFault> round = new ArrayList<>(List.of(planFault(kind, List.of(coordinator), 0, BEYOND_LEASE)));
+            if (trial % 2 == 1) {
+                int delayMillis = trial / 2 % 5 * 2000;
+                round.add(planFault(
+                        FaultKind.KILL,
+                        List.of(cluster.findLeader()),
+                        delayMillis,
+                        BEYOND_LEASE.minusMillis(delayMillis)));
+            }
+            awaitHeldThreads(coordinator);
+            runRound(round);
+        }
+    }
+
+    /** Waits for a running grant that its team's {@code max_run_time} will not end within the lease. */
+    private void awaitHeldThreads(NodeProcess coordinator) throws Exception {
+        cluster.awaitValue("""
+                SELECT 1 FROM gangway.worker_threads w JOIN gangway.tickets t USING (team)
+                WHERE team = '%s' AND running_threads > 0
+                  AND t.state = 'running' AND admitted_at > now() - INTERVAL '15 seconds'""".formatted(Event.getHolderTeam(coordinator.name)));
+    }
+
+    private void runRound(List<PlannedFault> faults) throws Exception {
+        long startMillis = System.currentTimeMillis();
+        List<Callable<Void>> tasks = new ArrayList<>();
+        faults.forEach(fault -> tasks.add(() -> {
+            injector.runFault(fault);
+            return null;
+        }));
+        try (ExecutorService executor = Executors.newCachedThreadPool()) {
+            for (Future<Void> task : executor.invokeAll(tasks)) {
+                task.get();
+            }
+        }
+        injector.restartExitedNodes(startMillis);
+        cluster.awaitLiveNodes();
+        Thread.sleep(random.nextInt(500, 2500));
+    }
+
+    private PlannedFault drawGroupFault() {
+        FaultKind kind = drawElement(
+                kinds.stream().filter(candidate -> !candidate.losesData()).toList());
+        return planFault(
+                kind,
+                random.nextBoolean() ? cluster.listNodes() : cluster.listNodes(drawElement(ROLES)),
+                0,
+                drawDuration(kind));
+    }
+
+    private List<PlannedFault> drawNodeFaults() throws Exception {
+        List<PlannedFault> faults = new ArrayList<>();
+        for (int remainingCount = random.nextInt(1, 5); remainingCount > 0; remainingCount--) {
+            FaultKind kind = drawElement(kinds);
+            NodeRole role = drawElement(ROLES);
+            NodeProcess node = role == NodeRole.MANAGER && random.nextBoolean()
+                    ? cluster.findLeader()
+                    : drawElement(cluster.listNodes(role));
+            PlannedFault fault = planFault(
+                    kind,
+                    List.of(kind.losesData() ? disks.chooseLossTarget(node) : node),
+                    random.nextInt(2000),
+                    drawDuration(kind));
+            if (faults.stream().allMatch(other -> canOverlap(fault, other))) {
+                faults.add(fault);
+            }
+        }
+        return faults;
+    }
+
+    private static boolean canOverlap(PlannedFault first, PlannedFault second) {
+        boolean losesTwoDisksOfRole = first.kind().losesData()
+                && second.kind().losesData()
+                && first.nodes().getFirst().role == second.nodes().getFirst().role;
+        return !losesTwoDisksOfRole && Collections.disjoint(first.nodes(), second.nodes());
+    }
+
+    private Duration drawDuration(FaultKind kind) {
+        boolean restartsNode = kind == FaultKind.KILL || kind.losesData();
+        List<Integer> seconds = kind == FaultKind.PAUSE
+                ? List.of(3, 3, 3, 3, 3, 3, 12, 12, 12, 12, 12, 70)
+                : restartsNode ? List.of(0, 0, 1, 3, 12) : List.of(3, 7, 12);
+        return Duration.ofSeconds(drawElement(seconds));
+    }
+
+    private PlannedFault planFault(FaultKind kind, List<NodeProcess> nodes, int delayMillis, Duration duration) {
+        return new PlannedFault(kind, nodes, Duration.ofMillis(delayMillis), duration, random.nextLong());
+    }
+
+    private <T> T drawElement(List<T> elements) {
+        return elements.get(random.nextInt(elements.size()));
+    }
+}

@@ -1,0 +1,112 @@
+package gangway.tests.faults.injector;
+
+import static gangway.tests.faults.injector.Commands.runCommand;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import gangway.cli.cluster.NodeRole;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** One node's process. Its log and its audit log are outside its data directory, so disk faults spare them. */
+public final class NodeProcess {
+    private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
+
+    final String name;
+    final NodeRole role;
+    final String host;
+    final Path dataDirectory;
+
+    private final Path runDirectory;
+    private final Path logFile;
+    private final List<String> command;
+    private volatile Process process;
+    private volatile long bootLogOffset;
+
+    NodeProcess(String name, NodeRole role, String host, Path runDirectory, List<String> command) {
+        this.name = name;
+        this.role = role;
+        this.host = host;
+        this.runDirectory = runDirectory;
+        dataDirectory = runDirectory.resolve(name);
+        logFile = runDirectory.resolve(name + ".log");
+        this.command = Stream.concat(
+                        command.stream(), Stream.of("--name", name, "--data-directory", dataDirectory.toString()))
+                .toList();
+    }
+
+    public String getName() {
+        return name;
+    }
+
+    public void startProcess() throws IOException {
+        Path auditLink = Files.createDirectories(dataDirectory).resolve("reservations.jsonl");
+        if (role == NodeRole.WORKER && !Files.isSymbolicLink(auditLink)) {
+            Files.createSymbolicLink(auditLink, runDirectory.resolve(name + ".audit.jsonl"));
+        }
+        bootLogOffset = logFile.toFile().length();
+        process = new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()))
+                .start();
+    }
+
+    /** Waits until the node listens or has exited. */
+    public void awaitStart() throws IOException, InterruptedException {
+        long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
+        while (isAlive() && !readBootLog().contains("Started " + name)) {
+            if (System.nanoTime() > deadlineNanos) {
+                throw new IOException("%s did not start within %s; see %s".formatted(name, START_TIMEOUT, logFile));
+            }
+            Thread.sleep(50);
+        }
+    }
+
+    public void killProcess() {
+        if (process != null) {
+            process.destroyForcibly().onExit().join();
+        }
+    }
+
+    /** Returns the node's use of each resource. Measuring the heap runs a full collection. */
+    public Map<String, Long> measureResources() throws IOException {
+        String histogram = runCommand(Commands.getJdkTool("jcmd"), process.pid(), "GC.class_histogram")
+                .strip();
+        Files.writeString(runDirectory.resolve(name + ".histogram"), histogram);
+        return Map.of(
+                "heap KiB", Long.parseLong(histogram.substring(histogram.lastIndexOf(' ') + 1)) >> 10,
+                "threads", countProcessEntries("task"),
+                "file handles", countProcessEntries("fd"),
+                "Raft log KiB", dataDirectory.resolve("log").toFile().length() >> 10,
+                "text log KiB", Files.size(logFile) >> 10);
+    }
+
+    boolean isAlive() {
+        return process.isAlive();
+    }
+
+    void sendSignal(String signal) throws IOException {
+        if (isAlive()) {
+            runCommand("sh", "-c", "kill -" + signal + " " + process.pid());
+        }
+    }
+
+    /** Returns what the node has logged since its latest start. */
+    String readBootLog() throws IOException {
+        try (InputStream input = Files.newInputStream(logFile)) {
+            input.skipNBytes(bootLogOffset);
+            return new String(input.readAllBytes(), UTF_8);
+        }
+    }
+
+    private long countProcessEntries(String directory) throws IOException {
+        try (Stream<Path> entries = Files.list(Path.of("/proc", Long.toString(process.pid()), directory))) {
+            return entries.count();
+        }
+    }
+}

@@ -1,0 +1,169 @@
+package gangway.tests.faults.injector;
+
+import gangway.cli.cluster.NodeRole;
+import gangway.coordinator.CoordinatorMain;
+import gangway.manager.ManagerMain;
+import gangway.rpc.node.CredentialsGenerator;
+import gangway.tests.faults.workload.ClusterEndpoints;
+import gangway.tests.fixture.PortRange;
+import gangway.worker.WorkerMain;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * A cluster whose nodes are children of this process. Unlike {@code gangway cluster}, it can put each node on its own
+ * {@linkplain IsolatedHosts host}, and it restarts a node without waiting for the rest of the cluster.
+ */
+public final class ProcessCluster implements AutoCloseable {
+    private static final Path HOME = Path.of(System.getProperty("gangway.home"));
+    private static final int COORDINATOR_COUNT = 2;
+    private static final int PORTS_PER_NODE = 3;
+    private static final Duration QUERY_TIMEOUT = Duration.ofMinutes(2);
+
+    public record Shape(int managerCount, int workerCount, int workerThreads, List<String> jvmOptions) {}
+
+    private final PortRange ports = PortRange.reserve();
+    private final List<NodeProcess> nodes = new ArrayList<>();
+    private final Thread shutdownHook = new Thread(() -> nodes.forEach(NodeProcess::killProcess));
+    private final Path directory;
+    private final Shape shape;
+    private final ClusterEndpoints endpoints;
+
+    public ProcessCluster(Path directory, Shape shape) throws IOException {
+        this.directory = directory.toAbsolutePath();
+        this.shape = shape;
+        endpoints = new ClusterEndpoints(
+                IntStream.range(shape.managerCount(), shape.managerCount() + COORDINATOR_COUNT)
+                        .mapToObj(index -> new ClusterEndpoints.Coordinator(
+                                getHost(index), getPort(index) + 1, getPort(index) + 2))
+                        .toList(),
+                IsolatedHosts.IS_ENABLED ? this.directory.resolve("credentials") : null);
+        defineNodes(NodeRole.MANAGER, ManagerMain.class, shape.managerCount());
+        defineNodes(NodeRole.COORDINATOR, CoordinatorMain.class, COORDINATOR_COUNT);
+        defineNodes(NodeRole.WORKER, WorkerMain.class, shape.workerCount());
+        Runtime.getRuntime().addShutdownHook(shutdownHook);
+    }
+
+    public void startNodes() throws Exception {
+        if (IsolatedHosts.IS_ENABLED) {
+            IsolatedHosts.createHosts(nodes);
+            CredentialsGenerator.generateCredentials(
+                    endpoints.credentialsDirectory(),
+                    endpoints.coordinators().stream()
+                            .map(ClusterEndpoints.Coordinator::host)
+                            .toList());
+        }
+        for (NodeProcess node : nodes) {
+            node.startProcess();
+        }
+        for (NodeProcess node : nodes) {
+            node.awaitStart();
+        }
+        awaitLiveNodes();
+    }
+
+    public ClusterEndpoints getEndpoints() {
+        return endpoints;
+    }
+
+    public List<NodeProcess> listNodes() {
+        return List.copyOf(nodes);
+    }
+
+    public List<NodeProcess> listNodes(NodeRole role) {
+        return nodes.stream().filter(node -> node.role == role).toList();
+    }
+
+    public void awaitLiveNodes() throws SQLException, InterruptedException {
+        awaitValue("SELECT count(*) FROM gangway.nodes WHERE state = 'live' HAVING count(DISTINCT name) = "
+                + nodes.size());
+    }
+
+    /** Repeats {@code sql} until it returns a row, and returns that row's first value. */
+    public String awaitValue(String sql) throws SQLException, InterruptedException {
+        long deadlineNanos = System.nanoTime() + QUERY_TIMEOUT.toNanos();
+        SQLException lastError = null;
+        for (int attempt = 0; System.nanoTime() < deadlineNanos; attempt++) {
+            try (Connection connection = endpoints.openConnection(attempt % COORDINATOR_COUNT, "admin");
+                    Statement statement = connection.createStatement();
+                    ResultSet rows = statement.executeQuery(sql)) {
+                if (rows.next()) {
+                    return rows.getString(1);
+                }
+            } catch (SQLException exception) {
+                lastError = exception;
+            }
+            Thread.sleep(200);
+        }
+        throw new SQLException("no row within %s from: %s".formatted(QUERY_TIMEOUT, sql), lastError);
+    }
+
+    NodeProcess findLeader() throws SQLException, InterruptedException {
+        String name = awaitValue("SELECT name FROM gangway.nodes WHERE is_leader");
+        return nodes.stream().filter(node -> node.name.equals(name)).findFirst().orElseThrow();
+    }
+
+    private void defineNodes(NodeRole role, Class<?> mainClass, int nodeCount) throws IOException {
+        String managers = IntStream.range(0, shape.managerCount())
+                .mapToObj(index -> getHost(index) + ":" + getPort(index))
+                .collect(Collectors.joining(","));
+        for (int roleIndex = 0; roleIndex < nodeCount; roleIndex++) {
+            String name = role + "-" + roleIndex;
+            String host = getHost(nodes.size());
+            int port = getPort(nodes.size());
+            List<String> command =
+                    new ArrayList<>(List.of(Commands.getJdkTool("java"), "@" + HOME.resolve("conf/jvm.options")));
+            command.addAll(List.of("-XX:ActiveProcessorCount=2", "-XX:+UseSerialGC", "-Xms64m", "-Xmx1g"));
+            command.addAll(shape.jvmOptions());
+            command.addAll(
+                    List.of("-cp", findJar(role), mainClass.getName(), "--managers=" + managers, "--port=" + port));
+            command.addAll(
+                    switch (role) {
+                        case MANAGER -> List.of();
+                        case COORDINATOR -> List.of("--sql-port=" + (port + 1), "--http-port=" + (port + 2));
+                        case WORKER -> List.of("--audit", "--threads=" + shape.workerThreads());
+                    });
+            if (IsolatedHosts.IS_ENABLED) {
+                command.addAll(0, List.of("ip", "netns", "exec", name));
+                command.addAll(List.of(
+                        "--listen=" + host,
+                        "--advertise=" + host,
+                        "--credentials=" + endpoints.credentialsDirectory()));
+            }
+            nodes.add(new NodeProcess(name, role, host, directory, command));
+        }
+    }
+
+    private static String findJar(NodeRole role) throws IOException {
+        try (DirectoryStream<Path> jars =
+                Files.newDirectoryStream(HOME.resolve("cli/target/lib"), "gangway-" + role + "-*.jar")) {
+            return jars.iterator().next().toString();
+        }
+    }
+
+    private static String getHost(int nodeIndex) {
+        return IsolatedHosts.IS_ENABLED ? IsolatedHosts.getHostAddress(nodeIndex) : "127.0.0.1";
+    }
+
+    private int getPort(int nodeIndex) {
+        return ports.getBasePort() + PORTS_PER_NODE * nodeIndex;
+    }
+
+    @Override
+    public void close() throws IOException {
+        nodes.forEach(NodeProcess::killProcess);
+        Runtime.getRuntime().removeShutdownHook(shutdownHook);
+        ports.close();
+    }
+}

@@ -1,0 +1,192 @@
+package gangway.tests.faults.workload;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Iterators;
+import gangway.benchmark.GeneratedTable;
+import gangway.benchmark.ProgressListener;
+import gangway.benchmark.TableLoader;
+import gangway.benchmark.monthend.AnswerChecker;
+import gangway.benchmark.monthend.FreightTables;
+import gangway.benchmark.monthend.TraceGenerator;
+import gangway.benchmark.monthend.TraceQuery;
+import gangway.benchmark.monthend.WorkloadSize;
+import gangway.tests.faults.history.Event;
+import gangway.tests.faults.history.HistoryFile;
+import gangway.tests.faults.workload.SqlSession.Reply;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.IntSupplier;
+
+/**
+ * Runs month-end queries, writes and HTTP tickets against an empty cluster, and records every request. It uses only the
+ * coordinators' public ports, and knows nothing about faults.
+ */
+public final class Workload implements AutoCloseable {
+    private static final int THREAD_LIMIT = 2;
+    private static final double SCALE = 0.005;
+    private static final int QUERIES_PER_CLIENT = 20;
+    private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(90);
+    private static final String LEFTOVERS_SQL = """
+            SELECT 'ticket ' || ticket_id || ' is ' || state FROM gangway.tickets WHERE state IN ('queued', 'running')
+            UNION ALL SELECT 'ticket ' || ticket_id || ' reserves threads on ' || worker FROM gangway.reservations
+            UNION ALL SELECT team || ' has threads on ' || worker FROM gangway.worker_threads
+                WHERE reserved_threads + running_threads > 0
+            UNION ALL SELECT name || ' is ' || state FROM gangway.nodes WHERE state <> 'live'
+            UNION ALL SELECT table_name || ' shard ' || shard || ' is ' || state || ' on ' || worker FROM gangway.shards
+                WHERE state <> 'in_sync'""";
+
+    private interface Step {
+        void runStep(SqlSession session) throws InterruptedException;
+    }
+
+    private record Client(String team, IntSupplier coordinatorIndexes, int delayMillis, Step step) {}
+
+    private final ClusterEndpoints endpoints;
+    private final HistoryFile history;
+    private final TicketClient tickets;
+    private final WriteClients writes;
+    private final ReadClients reads;
+    private final List<TraceQuery> trace;
+    private final SqlSession adminSession;
+    private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+    private final List<Future<?>> runningClients = new ArrayList<>();
+    private volatile boolean isStopping;
+
+    /** Loads the month-end tables, and computes the expected answers for {@code analystCount} clients. */
+    public Workload(ClusterEndpoints endpoints, HistoryFile history, long seed, int analystCount)
+            throws SQLException, ExecutionException, InterruptedException {
+        this.endpoints = endpoints;
+        this.history = history;
+        adminSession = new SqlSession(endpoints, "admin", endpoints::drawCoordinatorIndex);
+        WorkloadSize size =
+                new WorkloadSize(SCALE, queryInteger("SELECT count(*) FROM gangway.nodes WHERE role = 'worker'"));
+        List<GeneratedTable> tables = FreightTables.defineTables(size, seed);
+        trace = TraceGenerator.generateTrace(size, seed, analystCount, QUERIES_PER_CLIENT);
+        TableLoader.GANGWAY.loadTables(() -> endpoints.openConnection(0, "admin"), tables, ProgressListener.SILENT);
+        tickets = new TicketClient(endpoints, history);
+        writes = new WriteClients(history, tickets);
+        reads = new ReadClients(history, tickets, AnswerChecker.computeAnswers(tables, trace, ProgressListener.SILENT));
+    }
+
+    /** Creates the teams and starts the clients. An analyst waits {@code analystDelayMillis} between queries. */
+    public void startClients(int analystDelayMillis) throws SQLException {
+        List<Client> clients = defineClients(analystDelayMillis);
+        List<String> teams = clients.stream()
+                .map(Client::team)
+                .filter(team -> !team.equals("admin"))
+                .distinct()
+                .toList();
+        createSchema(teams);
+        history.appendEvent(new Event.Limits(
+                teams, THREAD_LIMIT, queryInteger("SELECT max(thread_capacity) FROM gangway.workers")));
+        for (Client client : clients) {
+            runningClients.add(executor.submit(() -> {
+                try (SqlSession session = new SqlSession(endpoints, client.team(), client.coordinatorIndexes())) {
+                    while (!isStopping) {
+                        client.step().runStep(session);
+                        Thread.sleep(client.delayMillis());
+                    }
+                }
+                return null;
+            }));
+        }
+    }
+
+    /** Stops the clients, waits until the cluster is idle and repaired, and reads all written data once more. */
+    public void finishRun() throws ExecutionException, InterruptedException {
+        isStopping = true;
+        for (Future<?> client : runningClients) {
+            client.get();
+        }
+        long deadlineMillis = System.currentTimeMillis() + RECOVERY_TIMEOUT.toMillis();
+        List<String> leftovers;
+        do {
+            Thread.sleep(200);
+            Reply<List<String>> reply = adminSession.queryRows(LEFTOVERS_SQL, row -> row.getString(1));
+            leftovers = reply.call().hasSucceeded()
+                    ? reply.value()
+                    : List.of(reply.call().toString());
+        } while (!leftovers.isEmpty() && System.currentTimeMillis() < deadlineMillis);
+        history.appendEvent(new Event.Recovery(System.currentTimeMillis(), leftovers));
+        writes.readBatches(adminSession, 0);
+        writes.readCounters(adminSession);
+        reads.readWorkerCounters(adminSession);
+        trace.stream()
+                .collect(groupingBy(TraceQuery::template))
+                .values()
+                .forEach(queries -> reads.runTraceQuery(adminSession, queries.getFirst()));
+    }
+
+    private List<Client> defineClients(int analystDelayMillis) {
+        IntSupplier anyCoordinator = endpoints::drawCoordinatorIndex;
+        List<Client> clients = new ArrayList<>(List.of(
+                new Client("streaming", anyCoordinator, 500, reads::streamLargeResult),
+                new Client("http_reader", anyCoordinator, 100, _ -> reads.runTicketBurst("http_reader")),
+                new Client("http_reader", anyCoordinator, 100, _ -> reads.runTicketBurst("http_reader")),
+                new Client("http_writer", anyCoordinator, 500, _ -> writes.writeBatchOverHttp("http_writer")),
+                new Client("reader", anyCoordinator, 5000, session -> writes.readBatches(session, 0)),
+                new Client("admin", anyCoordinator, 1000, reads::readWorkerCounters)));
+        for (int index = 0; index < endpoints.coordinators().size(); index++) {
+            int coordinatorIndex = index;
+            IntSupplier coordinator = () -> coordinatorIndex;
+            clients.add(new Client(Event.getHolderTeam("coordinator-" + index), coordinator, 200, reads::holdThreads));
+            clients.add(new Client("writer_" + index, coordinator, 300, writes::writeBatch));
+            clients.add(new Client("incrementer_" + index, coordinator, 500, writes::incrementCounters));
+            clients.add(new Client("reader", coordinator, 300, writes::readRecentBatches));
+            clients.add(new Client("reader", coordinator, 300, writes::readCounters));
+            clients.add(new Client("admin", coordinator, 250, reads::readLedger));
+        }
+        for (List<TraceQuery> queries :
+                trace.stream().collect(groupingBy(TraceQuery::client)).values()) {
+            Iterator<TraceQuery> cycle = Iterators.cycle(queries);
+            clients.add(new Client(
+                    queries.getFirst().team(),
+                    anyCoordinator,
+                    analystDelayMillis,
+                    session -> reads.runTraceQuery(session, cycle.next())));
+        }
+        return clients;
+    }
+
+    private void createSchema(List<String> teams) throws SQLException {
+        try (Connection connection = endpoints.openConnection(0, "admin")) {
+            for (String sql : Iterables.concat(ReadClients.SCHEMA, WriteClients.SCHEMA)) {
+                SqlSession.executeUpdate(connection, sql);
+            }
+            for (String team : teams) {
+                for (String sql : List.of(
+                        "CREATE TEAM %s WITH (thread_limit = %s, max_run_time = '30 seconds')"
+                                .formatted(team, THREAD_LIMIT),
+                        "CREATE USER %s PASSWORD '%s' TEAM %s".formatted(team, endpoints.readPassword(), team),
+                        "GRANT ALL ON ALL TABLES IN SCHEMA public TO " + team)) {
+                    SqlSession.executeUpdate(connection, sql);
+                }
+            }
+        }
+    }
+
+    private int queryInteger(String sql) throws SQLException {
+        Reply<List<Integer>> reply = adminSession.queryRows(sql, row -> row.getInt(1));
+        if (!reply.call().hasSucceeded()) {
+            throw new SQLException(reply.call().message(), reply.call().sqlState());
+        }
+        return reply.value().getFirst();
+    }
+
+    @Override
+    public void close() {
+        executor.shutdownNow();
+        tickets.close();
+        adminSession.close();
+    }
+}
