@@ -23,6 +23,17 @@
       <groupId>org.duckdb</groupId>
       <artifactId>duckdb_jdbc</artifactId>
     </dependency>
+    <dependency>
+      <groupId>tools.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
+    <!-- bin/benchmark downloads the same version with the server, so that releases contain neither. -->
+    <dependency>
+      <groupId>io.trino</groupId>
+      <artifactId>trino-jdbc</artifactId>
+      <version>476</version>
+      <scope>provided</scope>
+    </dependency>
     <!-- The compiler reads these annotations on the JDBC driver's COPY classes. -->
     <dependency>
       <groupId>org.checkerframework</groupId>

@@ -1,0 +1,80 @@
+package gangway.benchmark.comparison;
+
+import gangway.benchmark.monthend.MonthEndClose;
+import gangway.benchmark.monthend.WorkloadSize;
+import java.nio.file.Path;
+import java.util.EnumSet;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that all measurements share. */
+final class BenchmarkOptions {
+    @Option(
+            names = "--systems",
+            split = ",",
+            description = "Each measurement uses those that apply to it, of: ${COMPLETION-CANDIDATES}.")
+    Set<SystemName> systems = EnumSet.complementOf(EnumSet.of(SystemName.BASELINE));
+
+    @Option(
+            names = "--output-directory",
+            description = "Receives results.tsv and chart.svg. Other measurements' results are kept.")
+    Path outputDirectory = Path.of("target/benchmark");
+
+    @Option(names = "--scale", description = "The size of the month-end data; 1 is 21 million rows.")
+    double scale = 1;
+
+    @Option(names = "--clients", description = "The number of month-end clients, each of which runs two queries.")
+    int clientCount = 3000;
+
+    @Option(names = "--tpch-scale", description = "The TPC-H scale factor.")
+    double tpchScaleFactor = 10;
+
+    @Option(names = "--result-rows", description = "The row count of the large result.")
+    long resultRowCount = 10_000_000;
+
+    @Option(names = "--seed", description = "The seed of the data and the trace. The warm-up trace uses the next one.")
+    long seed = 1;
+
+    @Option(names = "--runs", description = "The number of timed runs of each system.")
+    int runCount = 3;
+
+    @Option(names = "--workers", description = "The worker count of Gangway and of Trino.")
+    int workerCount = 4;
+
+    @Option(names = "--base-port", description = "The lowest port of any system.")
+    int basePort = 15_430;
+
+    @Option(
+            names = "--trino-preparation-cpus",
+            description = "A wider CPU list, such as 0-31, that shortens Trino's load and warm-up.")
+    @Nullable
+    String trinoPreparationCpuList;
+
+    @Option(names = "--baseline-checkout", description = "The checkout that the system BASELINE runs.")
+    Path baselineCheckout = Path.of("../baseline");
+
+    @Option(names = "--checkout", hidden = true, required = true)
+    Path checkout = Path.of("");
+
+    @Option(names = "--cache-directory", hidden = true, required = true)
+    Path cacheDirectory = Path.of("");
+
+    @Option(names = "--trino-installation", hidden = true, required = true)
+    Path trinoInstallation = Path.of("");
+
+    MonthEndClose generateMonthEnd(long workloadSeed) {
+        return MonthEndClose.generate(new WorkloadSize(scale, workerCount), workloadSeed, clientCount);
+    }
+
+    Dataset createMonthEndDataset() throws ExecutionException, InterruptedException {
+        return new Dataset(
+                cacheDirectory.resolve("month-end-%s-%s".formatted(scale, seed)),
+                generateMonthEnd(seed).tables());
+    }
+
+    String formatMonthEndTitle(String subject) {
+        return "%s, scale %s, %s clients".formatted(subject, Results.formatNumber(scale), clientCount);
+    }
+}

@@ -1,0 +1,111 @@
+package gangway.benchmark.comparison;
+
+import com.google.common.io.MoreFiles;
+import gangway.benchmark.GeneratedTable;
+import gangway.benchmark.ParallelTasks;
+import gangway.benchmark.ProgressListener;
+import gangway.benchmark.TableLoader;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** A local cluster with default settings, started by the launcher of any checkout. Closing it deletes its data. */
+final class GangwayCluster implements Database {
+    private final Path launcher;
+    private final Path directory;
+    private final JsonNode nodes;
+    private final List<Integer> sqlPorts;
+
+    GangwayCluster(Path checkout, Path directory, int workerCount, int basePort) throws IOException {
+        this.launcher = checkout.resolve("bin/gangway");
+        this.directory = directory;
+        Commands.runCommand(List.of(
+                launcher,
+                "cluster",
+                "start",
+                "--directory",
+                directory,
+                "--workers",
+                workerCount,
+                "--base-port",
+                basePort));
+        nodes = JsonMapper.shared().readTree(directory.resolve("cluster.json")).path("nodes");
+        sqlPorts = nodes.valueStream()
+                .filter(node -> node.hasNonNull("sql_port"))
+                .map(node -> node.path("sql_port").asInt())
+                .toList();
+    }
+
+    @Override
+    public Connection openConnection(int client, String user) throws SQLException {
+        return DriverManager.getConnection("jdbc:postgresql://" + formatAddress(client), user, "");
+    }
+
+    @Override
+    public void loadDataset(Dataset dataset) throws SQLException, ExecutionException, InterruptedException {
+        AtomicInteger connectionCount = new AtomicInteger();
+        TableLoader.GANGWAY.loadTables(
+                () -> openConnection(connectionCount.getAndIncrement(), "admin"),
+                dataset.getTables(),
+                ProgressListener.SILENT);
+    }
+
+    /** Creates the tables and fills them with one concurrent {@code gangway load} process each. */
+    void loadParquetFiles(Dataset dataset) throws SQLException, ExecutionException, InterruptedException {
+        List<GeneratedTable> emptyTables = new ArrayList<>();
+        List<Callable<String>> tasks = new ArrayList<>();
+        for (GeneratedTable table : dataset.getTables()) {
+            emptyTables.add(new GeneratedTable(
+                    table.name(), table.columnDefinitions(), table.distributionClause(), 0, table.generator()));
+            List<Object> command = new ArrayList<>(List.of(
+                    launcher,
+                    "load",
+                    "--url",
+                    "postgresql://admin@" + formatAddress(tasks.size()),
+                    "--table",
+                    table.name()));
+            IntStream.range(0, table.partCount())
+                    .forEach(partIndex -> command.add(dataset.getPartFile("parquet", table, partIndex)));
+            tasks.add(() -> {
+                Commands.runCommand(command);
+                return table.name();
+            });
+        }
+        TableLoader.GANGWAY.loadTables(this::openAdminConnection, emptyTables, ProgressListener.SILENT);
+        ParallelTasks.runTasks("Loading Parquet", tasks, ProgressListener.SILENT);
+    }
+
+    /** Returns the largest peak resident set size among the nodes of each role. */
+    Map<String, Double> readPeakMebibytesByRole() throws IOException {
+        Map<String, Double> mebibytesByRole = new TreeMap<>();
+        for (JsonNode node : nodes) {
+            String size = LinuxProcesses.readStatusField(
+                    Path.of("/proc/" + node.path("pid").asLong()), "VmHWM");
+            mebibytesByRole.merge(
+                    node.path("role").asString(), Double.parseDouble(size.replace(" kB", "")) / 1024, Math::max);
+        }
+        return mebibytesByRole;
+    }
+
+    private String formatAddress(int client) {
+        return "127.0.0.1:%s/gangway".formatted(sqlPorts.get(client % sqlPorts.size()));
+    }
+
+    @Override
+    public void close() throws IOException {
+        Commands.runCommand(List.of(launcher, "cluster", "stop", "--directory", directory));
+        MoreFiles.deleteRecursively(directory);
+    }
+}

@@ -1,0 +1,205 @@
+package gangway.benchmark.comparison;
+
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
+import gangway.benchmark.GeneratedTable;
+import gangway.benchmark.ProgressListener;
+import gangway.benchmark.QueryResult;
+import gangway.benchmark.monthend.AnswerChecker;
+import gangway.benchmark.monthend.QueryOutcome;
+import gangway.benchmark.monthend.QueryTemplate;
+import gangway.benchmark.monthend.ReplayReport;
+import gangway.benchmark.monthend.TraceQuery;
+import gangway.benchmark.monthend.WidthClass;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** The measurements on the month-end data. Each draws its queries from one trace, whose answers DuckDB computes once. */
+final class MonthEndMeasurements {
+    private static final ImmutableSet<SystemName> GANGWAY_VERSIONS =
+            ImmutableSet.of(SystemName.GANGWAY, SystemName.BASELINE);
+    private static final int LOOKUP_COUNT = 300;
+    private static final int LOOKUP_INTERVAL_MILLIS = 10;
+    private static final int BACKGROUND_QUERY_COUNT = 1000;
+    private static final int BACKGROUND_INTERVAL_MILLIS = 5;
+    private static final String FLOOD_TEAM = "flood";
+    private static final int FLOOD_QUERY_COUNT = 500;
+
+    private final BenchmarkOptions options;
+    private final Results results;
+    private final Dataset dataset;
+    private final List<TraceQuery> trace;
+    private final FutureTask<AnswerChecker> answers;
+
+    MonthEndMeasurements(BenchmarkOptions options, Results results) throws ExecutionException, InterruptedException {
+        this.options = options;
+        this.results = results;
+        dataset = options.createMonthEndDataset();
+        trace = options.generateMonthEnd(options.seed).trace();
+        // This overlaps the preparation of the systems. Every timed run starts after it.
+        answers = new FutureTask<>(
+                () -> AnswerChecker.computeAnswers(dataset.getTables(), trace, ProgressListener.SILENT));
+        Thread.ofPlatform().daemon().start(answers);
+    }
+
+    void measureClose() throws Exception {
+        runWarmRounds(EnumSet.complementOf(EnumSet.of(SystemName.POSTGRESQL)), (system, database) -> {
+            Results.Recorder recorder = results.createRecorder(options.formatMonthEndTitle("Month-end"), system);
+            try (UtilizationMonitor monitor = new UtilizationMonitor()) {
+                ReplayReport report = checkOutcomes(database.replayTrace(trace), recorder);
+                recorder.recordValue("time to finish (s)", report.getElapsedSeconds());
+                recorder.recordValue("p50 (ms)", report.getLatencyMillis(50, _ -> true));
+                recorder.recordValue("p99 (ms)", report.getLatencyMillis(99, _ -> true));
+                for (WidthClass widthClass : WidthClass.values()) {
+                    recorder.recordValue(
+                            widthClass.name().toLowerCase(Locale.ROOT) + " p99 (ms)",
+                            report.getLatencyMillis(
+                                    99, query -> query.template().getWidthClass() == widthClass));
+                }
+                if (database instanceof GangwayCluster cluster) {
+                    monitor.recordUtilization(cluster, recorder);
+                }
+            }
+        });
+    }
+
+    /** One client sends four-key lookups, paced so that the cluster is idle between them. */
+    void measureLookup() throws Exception {
+        List<TraceQuery> lookups = new ArrayList<>();
+        for (TraceQuery query : selectQueries(template -> template == QueryTemplate.SHIPMENT_LOOKUP, LOOKUP_COUNT)) {
+            lookups.add(new TraceQuery(
+                    0, "team_00", lookups.size() * LOOKUP_INTERVAL_MILLIS, query.template(), query.sql()));
+        }
+        runWarmRounds(GANGWAY_VERSIONS, (system, database) -> {
+            Results.Recorder recorder = results.createRecorder("Idle cluster", system);
+            ReplayReport report = checkOutcomes(database.replayTrace(lookups), recorder);
+            recorder.recordValue("median lookup (ms)", report.getLatencyMillis(50, _ -> true));
+            recorder.recordValue("p99 lookup (ms)", report.getLatencyMillis(99, _ -> true));
+        });
+    }
+
+    /** The teams send all but giant queries at a fixed rate, first alone and then while one more team floods the cluster. */
+    void measureFlood() throws Exception {
+        List<TraceQuery> background = new ArrayList<>();
+        for (TraceQuery query :
+                selectQueries(template -> template.getWidthClass() != WidthClass.GIANT, BACKGROUND_QUERY_COUNT)) {
+            background.add(new TraceQuery(
+                    background.size(),
+                    query.team(),
+                    background.size() * BACKGROUND_INTERVAL_MILLIS,
+                    query.template(),
+                    query.sql()));
+        }
+        List<TraceQuery> combined = new ArrayList<>(background);
+        for (TraceQuery query :
+                selectQueries(template -> template.getWidthClass() == WidthClass.GIANT, FLOOD_QUERY_COUNT)) {
+            combined.add(new TraceQuery(combined.size(), FLOOD_TEAM, 0, query.template(), query.sql()));
+        }
+        runWarmRounds(GANGWAY_VERSIONS, (system, database) -> {
+            replayBackground(database, background, results.createRecorder("Without flood", system));
+            replayBackground(database, combined, results.createRecorder("With flood", system));
+        });
+    }
+
+    private void replayBackground(Database database, List<TraceQuery> queries, Results.Recorder recorder)
+            throws Exception {
+        ReplayReport report = checkOutcomes(database.replayTrace(queries), recorder);
+        Predicate<TraceQuery> isBackground = query -> !query.team().equals(FLOOD_TEAM);
+        recorder.recordValue("other teams' p50 (ms)", report.getLatencyMillis(50, isBackground));
+        recorder.recordValue("other teams' p99 (ms)", report.getLatencyMillis(99, isBackground));
+        recorder.recordValue("duration (s)", report.getElapsedSeconds());
+    }
+
+    /** Each run starts a new cluster, loads CSV, replays the trace without a warm-up, and loads Parquet. */
+    void measureColdStart() throws Exception {
+        dataset.writeParquetFiles();
+        answers.get();
+        for (int round = 0; round < options.runCount; round++) {
+            for (SystemName system : Sets.intersection(GANGWAY_VERSIONS, options.systems)) {
+                Results.Recorder recorder = results.createRecorder(options.formatMonthEndTitle("Cold start"), system);
+                try (Testbed testbed = new Testbed(options, dataset, TrinoTuning.CONCURRENT)) {
+                    long startNanos = System.nanoTime();
+                    GangwayCluster cluster = (GangwayCluster) testbed.startSystem(system);
+                    recorder.recordValue("cluster start (s)", (System.nanoTime() - startNanos) / 1e9);
+
+                    LinuxProcesses.CpuTimes csvStart = LinuxProcesses.readCpuTimes();
+                    cluster.loadDataset(dataset);
+                    recordLoadRate("CSV", csvStart, cluster, recorder);
+
+                    ReplayReport report = checkOutcomes(cluster.replayTrace(trace), recorder);
+                    recorder.recordValue("first month-end (s)", report.getElapsedSeconds());
+
+                    dropTables(cluster);
+                    LinuxProcesses.CpuTimes parquetStart = LinuxProcesses.readCpuTimes();
+                    cluster.loadParquetFiles(dataset);
+                    recordLoadRate("Parquet", parquetStart, cluster, recorder);
+                }
+            }
+        }
+    }
+
+    private void recordLoadRate(
+            String format, LinuxProcesses.CpuTimes start, Database database, Results.Recorder recorder)
+            throws IOException, SQLException {
+        LinuxProcesses.CpuTimes end = LinuxProcesses.readCpuTimes();
+        double rowCount = 0;
+        try (Connection connection = database.openAdminConnection()) {
+            for (GeneratedTable table : dataset.getTables()) {
+                QueryResult result = QueryResult.executeQuery(connection, "SELECT count(*) FROM " + table.name());
+                rowCount += ((Number)
+                                Objects.requireNonNull(result.rows().getFirst().getFirst()))
+                        .doubleValue();
+            }
+        }
+        recorder.recordValue(format + " rows/s", 1000 * rowCount / (double) (end.epochMillis() - start.epochMillis()));
+        recorder.recordValue(format + " rows per CPU second", rowCount / (end.busySeconds() - start.busySeconds()));
+    }
+
+    private void dropTables(Database database) throws SQLException {
+        try (Connection connection = database.openAdminConnection();
+                Statement statement = connection.createStatement()) {
+            for (GeneratedTable table : dataset.getTables()) {
+                statement.execute("DROP TABLE " + table.name());
+            }
+        }
+    }
+
+    private void runWarmRounds(Set<SystemName> systems, Testbed.SystemTask task) throws Exception {
+        List<TraceQuery> warmUpTrace =
+                options.generateMonthEnd(options.seed + 1).trace();
+        try (Testbed testbed = new Testbed(options, dataset, TrinoTuning.CONCURRENT)) {
+            testbed.prepareSystems(systems, (_, database) -> database.replayTrace(warmUpTrace));
+            answers.get();
+            testbed.runRounds(task);
+        }
+    }
+
+    /** Returns {@code queryCount} matching queries of the trace, which repeat if it has fewer. */
+    private Iterable<TraceQuery> selectQueries(Predicate<QueryTemplate> filter, int queryCount) {
+        return Iterables.limit(
+                Iterables.cycle(Iterables.filter(trace, query -> filter.test(query.template()))), queryCount);
+    }
+
+    private ReplayReport checkOutcomes(List<QueryOutcome> outcomes, Results.Recorder recorder)
+            throws IOException, ExecutionException, InterruptedException {
+        ReplayReport report = ReplayReport.checkOutcomes(outcomes, answers.get());
+        List<String> failures = Stream.concat(report.wrongAnswers().stream(), report.errors().stream())
+                .toList();
+        recorder.recordValue(Results.FAILURE_METRIC, failures.size());
+        failures.stream().findFirst().ifPresent(System.err::println);
+        return report;
+    }
+}
