@@ -10,13 +10,17 @@ import java.util.concurrent.ThreadLocalRandom;
  *
  * @param threadLimit the most threads that the plan may need on one worker
  * @param avoidedWorkers workers that get a task only for a shard that has no other readable replica
+ * @param concurrentStatementCount the team's queued and running statements. A task takes no more than an equal share of
+ *     {@code threadLimit}, since further threads would only make those statements wait.
  */
-public record ExecutionTarget(DataLayout layout, int threadLimit, Set<Integer> avoidedWorkers) {
+public record ExecutionTarget(
+        DataLayout layout, int threadLimit, Set<Integer> avoidedWorkers, int concurrentStatementCount) {
     public ExecutionTarget(DataLayout layout, int threadLimit) {
-        this(layout, threadLimit, Set.of());
+        this(layout, threadLimit, Set.of(), 0);
     }
 
     StageScheduler createScheduler() {
-        return new StageScheduler(layout, threadLimit, avoidedWorkers, ThreadLocalRandom.current());
+        int maxTaskThreads = Math.ceilDiv(threadLimit, Math.max(1, concurrentStatementCount));
+        return new StageScheduler(layout, threadLimit, maxTaskThreads, avoidedWorkers, ThreadLocalRandom.current());
     }
 }

@@ -148,7 +148,7 @@ class SchedulingTest {
         catalog.setReplicas("charges", 5, 2);
 
         DistributedPlan plan = catalog.bindQuery(planner, "SELECT sum(amount) FROM charges")
-                .planDistributed(new ExecutionTarget(catalog, 48, Set.of(2)));
+                .planDistributed(new ExecutionTarget(catalog, 48, Set.of(2), 0));
 
         assertThat(plan.tasks())
                 .filteredOn(task -> task.worker() == 2)

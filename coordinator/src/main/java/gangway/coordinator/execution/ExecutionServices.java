@@ -1,5 +1,6 @@
 package gangway.coordinator.execution;
 
+import com.google.common.collect.Multiset;
 import gangway.rpc.RpcEndpoint;
 import gangway.rpc.query.NodeTimer;
 import gangway.rpc.query.SpoolSpace;
@@ -9,6 +10,7 @@ import java.util.Map;
  * What the queries of one coordinator share.
  *
  * @param attempts the running attempts by grant index
+ * @param statementsByTeam the team of each queued or running statement
  */
 record ExecutionServices(
         RpcEndpoint endpoint,
@@ -18,4 +20,5 @@ record ExecutionServices(
         QueryProfiles profiles,
         SpoolSpace spoolSpace,
         NodeTimer timer,
-        Map<Long, Attempt> attempts) {}
+        Map<Long, Attempt> attempts,
+        Multiset<String> statementsByTeam) {}

@@ -2,6 +2,7 @@ package gangway.coordinator.execution;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Multiset;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.Team;
 import gangway.control.catalog.TeamSettings;
@@ -20,12 +21,14 @@ final class PlanSelector {
     private final QuerySpecification.DistributedWork work;
     private final String team;
     private final WorkerDirectory workers;
+    private final Multiset<String> statementsByTeam;
     private @Nullable DistributedPlan plan;
 
-    PlanSelector(QuerySpecification.DistributedWork work, String team, WorkerDirectory workers) {
+    PlanSelector(QuerySpecification.DistributedWork work, String team, ExecutionServices services) {
         this.work = work;
         this.team = team;
-        this.workers = workers;
+        workers = services.workers();
+        statementsByTeam = services.statementsByTeam();
     }
 
     DistributedPlan createPlan(Catalog catalog) {
@@ -34,7 +37,10 @@ final class PlanSelector {
         int teamLimit = (definition == null ? TeamSettings.DEFAULT : definition.settings()).threadLimit();
         plan = work.planner()
                 .apply(new ExecutionTarget(
-                        catalog, Math.min(teamLimit, work.maxThreadsPerWorker()), workers.getAvoidedWorkers()));
+                        catalog,
+                        Math.min(teamLimit, work.maxThreadsPerWorker()),
+                        workers.getAvoidedWorkers(),
+                        statementsByTeam.count(team)));
         return plan;
     }
 

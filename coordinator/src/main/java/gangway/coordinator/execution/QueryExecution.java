@@ -91,7 +91,7 @@ final class QueryExecution implements Attempt.Listener {
         this.onEnded = onEnded;
         controlPlane = services.controlPlane();
         plans = specification.work() instanceof QuerySpecification.DistributedWork work
-                ? new PlanSelector(work, specification.request().team(), services.workers())
+                ? new PlanSelector(work, specification.request().team(), services)
                 : null;
         handle = new QueryHandle(
                 controlPlane, specification.request().isDetached(), error -> enqueueEvent(() -> cancelQuery(error)));

@@ -2,6 +2,7 @@ package gangway.coordinator.execution;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.util.concurrent.MoreExecutors;
 import gangway.columnar.SqlError;
 import gangway.control.catalog.Catalog;
@@ -61,7 +62,15 @@ public final class QueryService implements AutoCloseable {
                 endpoint,
                 () -> mailboxesByQueryId.values().stream().flatMap(mailbox -> Stream.ofNullable(mailbox.execution)));
         services = new ExecutionServices(
-                endpoint, controlPlane, workers, retainedResults, profiles, spoolSpace, timer, attempts);
+                endpoint,
+                controlPlane,
+                workers,
+                retainedResults,
+                profiles,
+                spoolSpace,
+                timer,
+                attempts,
+                ConcurrentHashMultiset.create());
 
         endpoint.onMessage(CoordinatorMessage.class, controlPlane::onMessage);
         endpoint.onMessage(
@@ -112,6 +121,7 @@ public final class QueryService implements AutoCloseable {
         ResourceVector vector = execution.planVector();
 
         mailboxesByQueryId.put(queryId, mailbox);
+        services.statementsByTeam().add(specification.request().team());
         execution.requestTicket(vector);
         execution.startTimeout();
         return execution.getHandle();
@@ -156,8 +166,11 @@ public final class QueryService implements AutoCloseable {
     }
 
     private QueryExecution createExecution(long queryId, QuerySpecification specification, Mailbox mailbox) {
-        QueryExecution execution = new QueryExecution(
-                services, queryId, specification, mailbox.events, () -> mailboxesByQueryId.remove(queryId));
+        QueryExecution execution = new QueryExecution(services, queryId, specification, mailbox.events, () -> {
+            if (mailboxesByQueryId.remove(queryId) != null) {
+                services.statementsByTeam().remove(specification.request().team());
+            }
+        });
         mailbox.execution = execution;
         return execution;
     }
@@ -196,6 +209,7 @@ public final class QueryService implements AutoCloseable {
                 QueryExecution execution = createExecution(queryId, specification, mailbox);
                 execution.onAccepted(ticketId);
                 execution.startTimeout();
+                services.statementsByTeam().add(request.team());
             } catch (RuntimeException | Error exception) {
                 mailboxesByQueryId.remove(queryId);
                 services.controlPlane()

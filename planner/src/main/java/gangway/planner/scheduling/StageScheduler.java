@@ -42,6 +42,7 @@ import org.jspecify.annotations.Nullable;
 public final class StageScheduler {
     private final DataLayout layout;
     private final int threadLimit;
+    private final int maxTaskThreads;
     private final WorkerAssigner workerAssigner;
     private final List<StageDraft> drafts = new ArrayList<>();
     private final Map<Long, TableDefinition> tablesById = new LinkedHashMap<>();
@@ -52,9 +53,15 @@ public final class StageScheduler {
      *
      * @param avoidedWorkers workers that get a task only if no other worker can run it
      */
-    public StageScheduler(DataLayout layout, int threadLimit, Set<Integer> avoidedWorkers, RandomGenerator random) {
+    public StageScheduler(
+            DataLayout layout,
+            int threadLimit,
+            int maxTaskThreads,
+            Set<Integer> avoidedWorkers,
+            RandomGenerator random) {
         this.layout = layout;
         this.threadLimit = threadLimit;
+        this.maxTaskThreads = maxTaskThreads;
         workerAssigner = new WorkerAssigner(layout, avoidedWorkers, random);
     }
 
@@ -146,7 +153,8 @@ public final class StageScheduler {
             return null;
         }
         List<StageDraft> fusedDrafts = StageFuser.fuseStages(drafts);
-        ThreadAllocator.Allocation allocation = new ThreadAllocator(fusedDrafts, layout, threadLimit).allocateThreads();
+        ThreadAllocator.Allocation allocation =
+                new ThreadAllocator(fusedDrafts, layout, threadLimit, maxTaskThreads).allocateThreads();
         List<Stage> stages = new ArrayList<>();
         List<Double> rowCounts = new ArrayList<>();
         for (StageDraft draft : fusedDrafts) {
