@@ -153,7 +153,7 @@ test("hides other teams' tickets and refuses their changes", async () => {
 
 test("shows the one worker of 1,000 on which a team is at its limit", async () => {
   /** @type {ClusterOverview} */
-  const cluster = (await sendRequest("admin", "GET", "/console/api/cluster")).body;
+  const cluster = (await sendRequest("admin", "GET", "/console/api/cluster")).body.overview;
   const [template] = cluster.teams;
   const indexes = [...Array(1000).keys()];
   cluster.threads = indexes.slice(0, 60).map((teamIndex) => {
@@ -177,7 +177,7 @@ test("shows the one worker of 1,000 on which a team is at its limit", async () =
     hasReplied: true,
   }));
   const page = await openConsole("");
-  await page.route("**/api/cluster*", (route) => route.fulfill({ json: cluster }));
+  await page.route("**/api/cluster*", (route) => route.fulfill({ json: { overview: cluster, ageMillis: 0 } }));
   await waitForText(page, "1,000 workers · each cell is the busiest of 4");
 
   const canvas = page.locator("canvas");
@@ -204,4 +204,18 @@ test("shows a stopped worker and its degraded replicas", async () => {
     process.kill(nodesByName["worker-1"].pid, "SIGCONT");
   }
   await page.getByRole("row", { name: "parcels healthy" }).waitFor();
+});
+
+test("shows the last known state and its age while the manager is stopped", async () => {
+  const page = await openConsole("teams");
+  await waitForText(page, "First in the queue");
+  process.kill(nodesByName["manager-0"].pid, "SIGSTOP");
+  try {
+    await openRoute(page, "");
+    await waitForText(page, "The managers are not answering");
+    await waitForText(page, "Healthy shards");
+  } finally {
+    process.kill(nodesByName["manager-0"].pid, "SIGCONT");
+  }
+  await page.getByText("The managers are not answering").waitFor({ state: "hidden" });
 });

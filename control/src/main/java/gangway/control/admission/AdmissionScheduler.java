@@ -161,6 +161,16 @@ public final class AdmissionScheduler {
         return getTeam(teamName).reservedThreads.getTotal();
     }
 
+    public ReadResult.TeamReservations listTeamReservations() {
+        Map<String, ResourceVector> vectorsByTeam = new TreeMap<>();
+        teamsByName.forEach((name, team) -> {
+            if (team.reservedThreads.getTotal() > 0) {
+                vectorsByTeam.put(name, team.reservedThreads.toVector());
+            }
+        });
+        return new ReadResult.TeamReservations(vectorsByTeam);
+    }
+
     /** Returns the first request of the team's queue, or null. */
     public @Nullable AdmissionRequest findHead(String teamName) {
         return Iterables.getFirst(getTeam(teamName).requestsBySequence.values(), null);

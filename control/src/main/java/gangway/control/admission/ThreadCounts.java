@@ -20,6 +20,10 @@ final class ThreadCounts {
         return Arrays.stream(counts).max().orElse(0);
     }
 
+    ResourceVector toVector() {
+        return ResourceVector.of(counts);
+    }
+
     void set(int workerIndex, int threadCount) {
         addRange(workerIndex, workerIndex + 1, threadCount - get(workerIndex));
     }

@@ -32,6 +32,9 @@ public sealed interface ReadRequest {
     /** Returns {@link ReadResult.Reservations}. */
     record ListReservations() implements ReadRequest {}
 
+    /** Returns {@link ReadResult.TeamReservations}. */
+    record ListTeamReservations() implements ReadRequest {}
+
     /** Returns {@link ReadResult.Teams}. */
     record ListTeams() implements ReadRequest {}
 

@@ -5,6 +5,7 @@ import gangway.control.ticket.TeamUsage;
 import gangway.control.ticket.Ticket;
 import gangway.plan.ResourceVector;
 import java.util.List;
+import java.util.Map;
 
 /** The result of a {@link ReadRequest}. */
 public sealed interface ReadResult {
@@ -12,6 +13,9 @@ public sealed interface ReadResult {
     record Tickets(List<Ticket> tickets, long nextCursor) implements ReadResult {}
 
     record Reservations(List<Reservation> reservations) implements ReadResult {}
+
+    /** The sum of the granted vectors of each team that has any. */
+    record TeamReservations(Map<String, ResourceVector> vectorsByTeam) implements ReadResult {}
 
     record Teams(List<TeamStatus> teams) implements ReadResult {}
 

@@ -160,6 +160,7 @@ public final class ClusterStateMachine {
                         .toList());
             case ReadRequest.ListReservations() ->
                 new ReadResult.Reservations(scheduler.getLedger().listReservations());
+            case ReadRequest.ListTeamReservations() -> scheduler.listTeamReservations();
             case ReadRequest.ListTeams() ->
                 new ReadResult.Teams(catalog.teams().keySet().stream()
                         .map(scheduler::getTeamStatus)

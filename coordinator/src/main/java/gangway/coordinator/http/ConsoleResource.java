@@ -10,14 +10,17 @@ import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.Team;
+import gangway.control.protocol.ReadRequest;
+import gangway.control.protocol.ReadResult;
 import gangway.control.ticket.Ticket;
 import gangway.control.ticket.TicketState;
 import gangway.coordinator.administration.TeamChanges;
 import gangway.coordinator.execution.Blocking;
 import gangway.coordinator.execution.ControlPlane;
 import gangway.coordinator.execution.QueryService;
-import gangway.coordinator.monitoring.ClusterMonitor;
+import gangway.coordinator.monitoring.ClusterOverview;
 import gangway.coordinator.monitoring.QueueHistory;
+import gangway.coordinator.monitoring.SharedRead;
 import gangway.coordinator.security.Identity;
 import gangway.coordinator.system.ClusterReader;
 import gangway.coordinator.system.TicketsTable;
@@ -40,20 +43,26 @@ final class ConsoleResource {
     private static final int MAX_LISTED_TICKET_COUNT = 100;
     private static final long COMMIT_REPLY_TIMEOUT_MILLIS = 500;
 
+    record ClusterReply(ClusterOverview overview, long ageMillis) {}
+
     private final QueryService queries;
     private final ControlPlane controlPlane;
     private final ClusterReader reader;
     private final TicketResource tickets;
-    private final ClusterMonitor monitor;
+    private final SharedRead<ClusterOverview> monitor;
     private final QueueHistory history;
+    private final SharedRead<ReadResult.Tickets> queueHeads;
 
-    ConsoleResource(QueryService queries, TicketResource tickets, ClusterMonitor monitor, QueueHistory history) {
+    ConsoleResource(
+            QueryService queries, TicketResource tickets, SharedRead<ClusterOverview> monitor, QueueHistory history) {
         this.queries = queries;
         this.tickets = tickets;
         this.monitor = monitor;
         this.history = history;
         controlPlane = queries.getControlPlane();
         reader = new ClusterReader(controlPlane);
+        queueHeads = new SharedRead<>(() -> Blocking.awaitFuture(
+                controlPlane.readState(new ReadRequest.ListQueueHeads(), ReadResult.Tickets.class)));
     }
 
     void routeRequest(HttpExchange exchange, Identity identity) throws IOException {
@@ -62,9 +71,9 @@ final class ConsoleResource {
         String team = Requests.findParameter(exchange, "team");
         Object reply = switch (name) {
             case "identity" -> identity;
-            case "cluster" -> monitor.getOverview();
+            case "cluster" -> describeCluster();
             case "history" -> history.listPoints(team, parsePeriod(exchange));
-            case "queue-heads" -> formatTickets(reader.listQueueHeads(identity));
+            case "queue-heads" -> formatTickets(ClusterReader.filterVisible(queueHeads.getLatestValue(), identity));
             case "tickets" ->
                 formatTickets(reader.searchTickets(team, parseState(exchange), MAX_LISTED_TICKET_COUNT, identity));
             case "ticket" -> describeTicket(tickets.requireTicket(parseTicketId(exchange), identity));
@@ -72,6 +81,11 @@ final class ConsoleResource {
             default -> throw Requests.createUnknownPath(exchange);
         };
         Responses.sendJson(exchange, HTTP_OK, reply);
+    }
+
+    private ClusterReply describeCluster() {
+        ClusterOverview overview = monitor.getLatestValue();
+        return new ClusterReply(overview, System.currentTimeMillis() - overview.timeMillis());
     }
 
     private List<ObjectNode> formatTickets(List<Ticket> list) {

@@ -17,8 +17,10 @@ import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.coordinator.execution.QueryService;
 import gangway.coordinator.monitoring.ClusterMonitor;
+import gangway.coordinator.monitoring.ClusterOverview;
 import gangway.coordinator.monitoring.PrometheusScrape;
 import gangway.coordinator.monitoring.QueueHistory;
+import gangway.coordinator.monitoring.SharedRead;
 import gangway.coordinator.security.Identity;
 import gangway.coordinator.state.SettingValue;
 import gangway.coordinator.system.ClusterReader;
@@ -55,7 +57,7 @@ public final class HttpApiServer implements AutoCloseable {
     private final QueryService queries;
     private final RequestGuard guard;
     private final TicketResource tickets;
-    private final ClusterMonitor monitor;
+    private final SharedRead<ClusterOverview> monitor;
     private final ConsoleResource console;
 
     private HttpApiServer(HttpServer server, QueryService queries, QueueHistory history, RequestGuard guard) {
@@ -63,7 +65,7 @@ public final class HttpApiServer implements AutoCloseable {
         this.guard = guard;
         this.queries = queries;
         tickets = new TicketResource(queries);
-        monitor = new ClusterMonitor(queries);
+        monitor = new SharedRead<>(new ClusterMonitor(queries)::readOverview);
         console = new ConsoleResource(queries, tickets, monitor, history);
     }
 

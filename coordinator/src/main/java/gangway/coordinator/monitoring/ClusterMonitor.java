@@ -10,8 +10,8 @@ import gangway.control.protocol.ReadResult;
 import gangway.coordinator.execution.Blocking;
 import gangway.coordinator.execution.ControlPlane;
 import gangway.coordinator.execution.QueryService;
-import gangway.coordinator.system.ClusterReader;
 import gangway.coordinator.system.NodeStatus;
+import gangway.plan.ResourceVector;
 import gangway.rpc.query.WorkerStatus;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,13 +21,9 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
-/** Builds a {@link ClusterOverview} on demand, at most once per second however many clients ask. Thread-safe. */
+/** Builds a {@link ClusterOverview} from the managers, the catalog replica and the workers. Thread-safe. */
 public final class ClusterMonitor {
-    private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(1);
-    private static final Duration MANAGER_TIMEOUT = Duration.ofSeconds(3);
-
     /** A later reply is used by the next overview, so that one paused worker can't delay the console. */
     private static final Duration WORKER_TIMEOUT = Duration.ofMillis(300);
 
@@ -38,30 +34,17 @@ public final class ClusterMonitor {
     private final ControlPlane controlPlane;
     private final Cache<Integer, WorkerStatus> statusesByWorker =
             CacheBuilder.newBuilder().expireAfterWrite(MAX_STATUS_AGE).build();
-    private @Nullable CompletableFuture<ClusterOverview> overview;
-    private long refreshStartNanos;
 
     public ClusterMonitor(QueryService queries) {
         this.queries = queries;
         controlPlane = queries.getControlPlane();
     }
 
-    /** Blocks, and fails with SQLSTATE 57P03 if the managers do not answer. */
-    public ClusterOverview getOverview() {
-        return ClusterReader.awaitReply(refreshIfStale(), MANAGER_TIMEOUT);
-    }
-
-    private synchronized CompletableFuture<ClusterOverview> refreshIfStale() {
-        if (overview == null
-                || (overview.isDone() && System.nanoTime() - refreshStartNanos >= REFRESH_INTERVAL.toNanos())) {
-            refreshStartNanos = System.nanoTime();
-            overview = CompletableFuture.supplyAsync(this::readOverview, Thread::startVirtualThread);
-        }
-        return overview;
-    }
-
-    private ClusterOverview readOverview() {
+    /** Blocks until the managers answer. */
+    public ClusterOverview readOverview() {
         var teams = controlPlane.readState(new ReadRequest.ListTeamActivities(), ReadResult.TeamActivities.class);
+        var reservations =
+                controlPlane.readState(new ReadRequest.ListTeamReservations(), ReadResult.TeamReservations.class);
         List<NodeStatus> nodes = NodeStatus.listNodes(
                 controlPlane,
                 Blocking.awaitFuture(
@@ -73,22 +56,25 @@ public final class ClusterMonitor {
                 .toList();
         pollWorkers(workers);
 
-        List<ClusterOverview.WorkerLoad> loads = new ArrayList<>();
         Map<String, ClusterOverview.TeamThreads> threadsByTeam = new TreeMap<>();
+        Blocking.awaitFuture(reservations)
+                .vectorsByTeam()
+                .forEach((team, vector) -> threadsByTeam.put(team, createRow(team, vector, workers)));
+        List<ClusterOverview.WorkerLoad> loads = new ArrayList<>();
         for (Worker worker : workers) {
+            int columnIndex = loads.size();
             WorkerStatus reply = worker.isAlive() ? statusesByWorker.getIfPresent(worker.index()) : null;
             WorkerStatus status = Objects.requireNonNullElse(reply, NO_STATUS);
-            int reservedThreads = 0;
+            int reservedThreads = threadsByTeam.values().stream()
+                    .mapToInt(row -> row.reserved().get(columnIndex))
+                    .sum();
             int runningThreads = 0;
             for (WorkerStatus.TeamThreads threads : status.teams()) {
-                if (threads.reservedThreads() > 0) {
-                    ClusterOverview.TeamThreads row = threadsByTeam.computeIfAbsent(
-                            threads.team(),
-                            team -> new ClusterOverview.TeamThreads(
-                                    team, Ints.asList(new int[workers.size()]), Ints.asList(new int[workers.size()])));
-                    row.reserved().set(loads.size(), threads.reservedThreads());
-                    row.running().set(loads.size(), threads.runningThreads());
-                    reservedThreads += threads.reservedThreads();
+                if (threads.runningThreads() > 0) {
+                    threadsByTeam
+                            .computeIfAbsent(threads.team(), team -> createRow(team, ResourceVector.EMPTY, workers))
+                            .running()
+                            .set(columnIndex, threads.runningThreads());
                     runningThreads += threads.runningThreads();
                 }
             }
@@ -114,6 +100,15 @@ public final class ClusterMonitor {
                 catalog.tables().values().stream()
                         .map(table -> TableHealth.fromTable(table, catalog))
                         .toList());
+    }
+
+    /** Returns a row without running threads. */
+    private static ClusterOverview.TeamThreads createRow(String team, ResourceVector reserved, List<Worker> workers) {
+        int[] reservedThreads = workers.stream()
+                .mapToInt(worker -> reserved.getThreads(worker.index()))
+                .toArray();
+        return new ClusterOverview.TeamThreads(
+                team, Ints.asList(reservedThreads), Ints.asList(new int[workers.size()]));
     }
 
     private void pollWorkers(List<Worker> workers) {

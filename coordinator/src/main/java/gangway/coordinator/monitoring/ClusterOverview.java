@@ -12,7 +12,7 @@ public record ClusterOverview(
         List<WorkerLoad> workers,
         List<TeamThreads> threads,
         List<TableHealth> tables) {
-    /** One worker's own counters, which are 0 unless {@code hasReplied}. */
+    /** {@code reservedThreads} is from the managers' ledger. The later counters are 0 unless {@code hasReplied}. */
     public record WorkerLoad(
             int index,
             String name,

@@ -35,7 +35,7 @@ public final class PrometheusScrape {
     private PrometheusScrape() {}
 
     /** Returns this coordinator's metrics and, unless {@code monitor} is null, the cluster's. Blocks. */
-    public static String formatMetrics(QueryService queries, @Nullable ClusterMonitor monitor) {
+    public static String formatMetrics(QueryService queries, @Nullable SharedRead<ClusterOverview> monitor) {
         PrometheusScrape scrape = new PrometheusScrape();
         try {
             scrape.addCoordinator(queries);
@@ -65,10 +65,10 @@ public final class PrometheusScrape {
         new UptimeMetrics().bindTo(registry);
     }
 
-    private boolean tryAddCluster(ClusterMonitor monitor) {
+    private boolean tryAddCluster(SharedRead<ClusterOverview> monitor) {
         ClusterOverview overview;
         try {
-            overview = monitor.getOverview();
+            overview = monitor.getFreshValue();
         } catch (SqlException exception) {
             if (exception.getState() == SqlState.CANNOT_CONNECT_NOW) {
                 return false;

@@ -69,11 +69,6 @@ public final class ClusterReader {
         return filterVisible(readTickets(new ReadRequest.SearchTickets(searchedTeam, state, maxCount)), identity);
     }
 
-    /** Returns the first queued ticket of each team. */
-    public List<Ticket> listQueueHeads(Identity identity) {
-        return filterVisible(readTickets(new ReadRequest.ListQueueHeads()), identity);
-    }
-
     /** Returns the unfinished and the retained finished tickets as of one instant, in ticket order. */
     List<Ticket> listTickets(Identity identity) {
         ReadResult.Tickets page = readTickets(new ReadRequest.ListUnfinishedTickets());
@@ -98,7 +93,7 @@ public final class ClusterReader {
         return readState(request, ReadResult.Tickets.class);
     }
 
-    private static List<Ticket> filterVisible(ReadResult.Tickets page, Identity identity) {
+    public static List<Ticket> filterVisible(ReadResult.Tickets page, Identity identity) {
         return page.tickets().stream()
                 .filter(ticket -> identity.canActFor(ticket.team()))
                 .toList();

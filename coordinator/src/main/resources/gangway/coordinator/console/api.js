@@ -54,8 +54,13 @@ function formatPath(name, parameters = {}) {
 /** @type {() => Promise<Identity>} */
 export const fetchIdentity = () => sendRequest(formatPath("identity"));
 
-/** @type {() => Promise<ClusterOverview>} */
-export const fetchCluster = () => sendRequest(formatPath("cluster"));
+/** Also dispatches the event `overviewage`, because the coordinator repeats its last overview while it has no newer one. */
+export async function fetchCluster() {
+  /** @type {{ overview: ClusterOverview, ageMillis: number }} */
+  const { overview, ageMillis } = await sendRequest(formatPath("cluster"));
+  dispatchEvent(new CustomEvent("overviewage", { detail: ageMillis }));
+  return overview;
+}
 
 /** @type {(team: string | null, seconds: number) => Promise<Point[]>} */
 export const fetchHistory = (team, seconds) => sendRequest(formatPath("history", { team, seconds }));

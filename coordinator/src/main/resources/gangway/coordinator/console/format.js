@@ -1,4 +1,4 @@
-// Formats numbers for display.
+// Formats, sums and orders values for display.
 
 const COUNT_FORMAT = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
 const FRACTION_FORMAT = new Intl.NumberFormat("en", { maximumFractionDigits: 1 });
@@ -32,3 +32,6 @@ export const formatTime = (epochMillis) => new Date(epochMillis).toTimeString().
 
 /** @type {<Row>(rows: Row[], getValue: (row: Row) => number) => number} */
 export const sumBy = (rows, getValue) => rows.reduce((sum, row) => sum + getValue(row), 0);
+
+/** Orders `worker-2` before `worker-10`. */
+export const compareNames = new Intl.Collator("en", { numeric: true }).compare;

@@ -3,7 +3,7 @@
 /** @import { Child, WorkerLoad } from "./types.js" */
 import { hideTooltip, showTooltip } from "./components.js";
 import { createDiv, createElement, createSpan, updateChildren } from "./dom.js";
-import { formatQuantity } from "./format.js";
+import { compareNames, formatQuantity } from "./format.js";
 
 /**
  * A column index refers to the array of workers.
@@ -11,7 +11,7 @@ import { formatQuantity } from "./format.js";
  * @typedef {object} HeatMapRow
  * @property {Child} label
  * @property {string} summary
- * @property {(columnIndex: number) => number} getFraction the cell's value, from 0 to 1
+ * @property {(columnIndex: number) => number} getFraction the cell's value from 0 to 1, or NaN if the worker has not replied
  * @property {(columnIndex: number) => string[]} describeCell the lines of the cell's tooltip
  */
 
@@ -42,6 +42,8 @@ export class HeatMap {
   #workers = [];
   /** @type {HeatMapRow[]} */
   #rows = [];
+  /** @type {number[]} the column indexes in the order of the workers' names */
+  #sortedColumns = [];
   /** @type {number[][]} the column indexes of each drawn cell of a row */
   #cells = [];
   /** @type {number | null} */
@@ -68,7 +70,10 @@ export class HeatMap {
       const lastStartIndex = this.#workers.length - ZOOMED_WORKER_COUNT;
       this.#zoomStartIndex =
         cell && this.#zoomStartIndex === null && lastStartIndex > 0
-          ? Math.max(0, Math.min(cell.columnIndex - ZOOMED_WORKER_COUNT / 2, lastStartIndex))
+          ? Math.max(
+              0,
+              Math.min(this.#sortedColumns.indexOf(cell.columnIndex) - ZOOMED_WORKER_COUNT / 2, lastStartIndex),
+            )
           : null;
       this.#render();
     };
@@ -81,6 +86,9 @@ export class HeatMap {
   setRows(workers, rows) {
     this.#workers = workers;
     this.#rows = rows;
+    this.#sortedColumns = [...workers.keys()].sort((first, second) =>
+      compareNames(workers[first].name, workers[second].name),
+    );
     updateChildren(this.#labels, ...rows.map((row) => createDiv("", row.label)));
     updateChildren(this.#summaries, ...rows.map((row) => createDiv("", row.summary)));
     this.#render();
@@ -101,7 +109,7 @@ export class HeatMap {
    */
   #selectColumn(row, cell) {
     return (
-      cell.find((index) => !this.#workers[index].hasReplied) ??
+      cell.find((index) => Number.isNaN(row.getFraction(index))) ??
       cell.reduce((best, index) => (row.getFraction(index) > row.getFraction(best) ? index : best))
     );
   }
@@ -109,10 +117,7 @@ export class HeatMap {
   #render() {
     const width = Math.max(1, this.#canvas.clientWidth);
     const start = this.#zoomStartIndex;
-    const columns = [...this.#workers.keys()].slice(
-      start ?? 0,
-      start === null ? undefined : start + ZOOMED_WORKER_COUNT,
-    );
+    const columns = this.#sortedColumns.slice(start ?? 0, start === null ? undefined : start + ZOOMED_WORKER_COUNT);
     const workersPerCell = Math.max(1, Math.ceil((columns.length * MIN_CELL_PIXELS) / width));
     this.#cells = splitIntoGroups(columns, workersPerCell);
     this.#drawCells(width);
@@ -161,10 +166,8 @@ export class HeatMap {
     const gap = cellWidth >= 10 ? 2 : 0;
     this.#rows.forEach((row, rowIndex) => {
       this.#cells.forEach((cell, cellIndex) => {
-        const columnIndex = this.#selectColumn(row, cell);
-        context.fillStyle = this.#workers[columnIndex].hasReplied
-          ? colors[getColorLevel(row.getFraction(columnIndex))]
-          : unknownColor;
+        const fraction = row.getFraction(this.#selectColumn(row, cell));
+        context.fillStyle = Number.isNaN(fraction) ? unknownColor : colors[getColorLevel(fraction)];
         const left = Math.round(cellIndex * cellWidth);
         context.fillRect(
           left,

@@ -3,16 +3,19 @@
 /** @import { Identity, Page } from "./types.js" */
 import { ApiError, fetchIdentity, IS_LOCAL_CLUSTER, setLocalUser } from "./api.js";
 import { hideTooltip } from "./components.js";
+import { formatDuration } from "./format.js";
 import { createNodesPage } from "./nodes-page.js";
 import { createOverviewPage } from "./overview-page.js";
 import { createQueryPage, createTicketCard } from "./query-pages.js";
 import { createTeamPage, createTeamsPage } from "./team-pages.js";
 
 const REFRESH_INTERVAL_MILLIS = 2000;
+const STALE_AGE_MILLIS = 5000;
 const HTTP_UNAUTHORIZED = 401;
 
 const container = /** @type {HTMLElement} */ (document.getElementById("page"));
 const errorBanner = /** @type {HTMLElement} */ (document.getElementById("refresh-error"));
+const staleBanner = /** @type {HTMLElement} */ (document.getElementById("stale-warning"));
 const liveCheckbox = /** @type {HTMLInputElement} */ (document.getElementById("live"));
 const userInput = /** @type {HTMLInputElement} */ (document.getElementById("user"));
 const ticketInput = /** @type {HTMLInputElement} */ (document.getElementById("ticket-search"));
@@ -42,6 +45,7 @@ async function refreshPage() {
   if (route?.fragment !== fragment) {
     container.ariaBusy = "true";
     hideTooltip();
+    staleBanner.hidden = true;
     for (const link of document.querySelectorAll("nav a")) {
       link.ariaCurrent = link.getAttribute("href") === `#/${fragment.split("/")[1] ?? ""}` ? "page" : null;
     }
@@ -87,6 +91,11 @@ ticketInput.onkeydown = (/** @type {KeyboardEvent} */ event) => {
     ticketInput.value = "";
   }
 };
+addEventListener("overviewage", (event) => {
+  const ageMillis = /** @type {CustomEvent<number>} */ (event).detail;
+  staleBanner.textContent = `The managers are not answering. This page shows the state of ${formatDuration(ageMillis)} ago.`;
+  staleBanner.hidden = ageMillis < STALE_AGE_MILLIS;
+});
 for (const eventName of ["hashchange", "refresh"]) {
   addEventListener(eventName, scheduleRefresh);
 }

@@ -12,7 +12,7 @@ import {
   createTable,
 } from "./components.js";
 import { createDiv, createElement, updateChildren } from "./dom.js";
-import { formatBytes, formatCount, sumBy } from "./format.js";
+import { compareNames, formatBytes, formatCount, sumBy } from "./format.js";
 
 const MAX_ROW_COUNT = 100;
 
@@ -66,7 +66,10 @@ function createWorkerTable({ nodes, workers }, filterText) {
       const state = statesByName.get(worker.name) ?? "live";
       return { ...worker, state: state === "live" && !worker.hasReplied ? "unresponsive" : state };
     })
-    .sort((first, second) => Number(first.state === "live") - Number(second.state === "live"));
+    .sort(
+      (first, second) =>
+        Number(first.state === "live") - Number(second.state === "live") || compareNames(first.name, second.name),
+    );
   return [
     createTable(
       rows.slice(0, MAX_ROW_COUNT),

@@ -37,7 +37,7 @@ function createStatistics({ timeMillis, teams, workers, nodes, tables }) {
       longestWaiting?.status.team.name ?? "no ticket is queued",
     ),
     createStatistic(
-      "Threads granted",
+      "Threads reserved",
       `${formatCount((100 * reservedThreads) / Math.max(1, capacity))}%`,
       `${formatCount(reservedThreads)} of ${formatCount(capacity)}`,
     ),

@@ -15,7 +15,7 @@ import {
   createTicketLink,
 } from "./components.js";
 import { createDiv, createElement, updateChildren } from "./dom.js";
-import { formatCount, formatDuration, formatQuantity, sumBy } from "./format.js";
+import { compareNames, formatCount, formatDuration, formatQuantity, sumBy } from "./format.js";
 import { createHistoryCard } from "./history-card.js";
 import { createTicketCard } from "./query-pages.js";
 import { createThreadCard } from "./thread-card.js";
@@ -45,7 +45,7 @@ export function createQueueTable(teams, heads, nowMillis, identity) {
       },
       createNumberColumn("Queued", ({ status }) => formatCount(status.queuedCount)),
       createNumberColumn("Running", ({ status }) => formatCount(status.runningCount)),
-      createNumberColumn("Threads granted", (team) =>
+      createNumberColumn("Threads reserved", (team) =>
         createProgressBar(team.reservedThreads, maxThreads, formatCount(team.reservedThreads)),
       ),
       createNumberColumn("Limit", ({ status }) => formatCount(status.team.settings.threadLimit)),
@@ -114,7 +114,7 @@ export function createTeamsPage(identity) {
       const [cluster, heads] = await Promise.all([fetchCluster(), fetchQueueHeads()]);
       const teams = cluster.teams
         .filter(({ status }) => status.team.name.includes(filter.value))
-        .sort((first, second) => first.status.team.name.localeCompare(second.status.team.name));
+        .sort((first, second) => compareNames(first.status.team.name, second.status.team.name));
       updateChildren(
         table,
         view === "usage" ? createUsageTable(teams) : createQueueTable(teams, heads, cluster.timeMillis, identity),
@@ -161,7 +161,7 @@ export function createTeamPage(identity, name) {
         createStatistic(
           "Running",
           formatCount(status.runningCount),
-          `${formatQuantity(activity.reservedThreads, "thread")} granted`,
+          `${formatQuantity(activity.reservedThreads, "thread")} reserved`,
         ),
         createStatistic(
           "Queued",

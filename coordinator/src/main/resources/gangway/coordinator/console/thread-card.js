@@ -5,7 +5,7 @@
 import { requestRefresh } from "./actions.js";
 import { createCard, createSelector, createTeamLink } from "./components.js";
 import { createElement } from "./dom.js";
-import { formatCount, sumBy } from "./format.js";
+import { compareNames, formatCount, sumBy } from "./format.js";
 import { HeatMap } from "./heat-map.js";
 
 const DEFAULT_TEAM_COUNT = 15;
@@ -31,12 +31,15 @@ export function createThreadCard(team) {
   /** @param {ClusterOverview} cluster */
   function showCluster({ teams, workers, threads }) {
     const totalField = measure === "reserved" ? "reservedThreads" : "runningThreads";
+    /** @type {(index: number, threadCount: number, limit: number) => number} */
+    const computeFraction = (index, threadCount, limit) =>
+      measure === "running" && !workers[index].hasReplied ? NaN : threadCount / Math.max(1, limit);
     /** @type {HeatMapRow[]} */
     const rows = [
       {
         label: createElement("strong", {}, "All teams"),
         summary: formatCount(sumBy(workers, (worker) => worker[totalField])),
-        getFraction: (index) => workers[index][totalField] / Math.max(1, workers[index].threadCapacity),
+        getFraction: (index) => computeFraction(index, workers[index][totalField], workers[index].threadCapacity),
         describeCell: (index) => [
           `${workers[index].reservedThreads} reserved of capacity ${workers[index].threadCapacity}`,
           `${workers[index].runningThreads} running`,
@@ -51,13 +54,13 @@ export function createThreadCard(team) {
     // Name order keeps a team in the same row between refreshes.
     const shown = candidates
       .slice(0, showsAllTeams ? undefined : DEFAULT_TEAM_COUNT)
-      .sort((first, second) => first.team.localeCompare(second.team));
+      .sort((first, second) => compareNames(first.team, second.team));
     for (const row of shown) {
       const limit = limitsByTeam.get(row.team) ?? Infinity;
       rows.push({
         label: createTeamLink(row.team),
         summary: formatCount(row.total),
-        getFraction: (index) => row[measure][index] / limit,
+        getFraction: (index) => computeFraction(index, row[measure][index], limit),
         describeCell: (index) => [
           row.team,
           `${row.reserved[index]} reserved of limit ${limit}`,
