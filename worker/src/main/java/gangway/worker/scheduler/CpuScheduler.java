@@ -112,9 +112,8 @@ public final class CpuScheduler {
         /**
          * Offers the core to other threads if the time slice has ended.
          *
-         * @return whether one more thread of this query would get a core: one is idle, the team has precedence, or the
-         *     query is still first in order after a whole slice. It is true at most once per
-         *     {@link #GROWTH_INTERVAL_NANOS} of continuous work.
+         * @return whether one more thread of this query would get a core: one is idle, or the query is still first in
+         *     order after a whole slice. It is true at most once per {@link #GROWTH_INTERVAL_NANOS} of continuous work.
          */
         public boolean passCheckpoint() {
             long nowNanos = System.nanoTime();
@@ -125,7 +124,7 @@ public final class CpuScheduler {
             ScheduledThread next;
             synchronized (lock) {
                 if (nowNanos - sliceStartNanos < TIME_SLICE_NANOS) {
-                    return idleCoreCount > 0 || runQueue.hasPrecedence(account.team);
+                    return idleCoreCount > 0;
                 }
                 next = enterState(State.RUNNABLE);
             }

@@ -17,9 +17,6 @@ final class RunQueue<T> {
     static final long MAX_DELAY_NANOS = 2_000_000_000L;
     private static final int DELAY_PER_SERVICE_NANO = 100;
 
-    /** How far an idle team may fall behind, so that its next short query gets all cores ahead of a busy team. */
-    static final long MAX_CREDIT_NANOS = 100_000_000;
-
     private record Entry<T>(T thread, long deadlineNanos) {}
 
     /** The scheduling state of one team. */
@@ -51,18 +48,12 @@ final class RunQueue<T> {
 
     void addThread(T thread, Team<T> team, long queryServiceNanos, long nowNanos) {
         if (team.entries.isEmpty()) {
-            team.virtualNanos = Math.max(team.virtualNanos, currentVirtualNanos - MAX_CREDIT_NANOS / team.weight);
+            // A team accumulates no credit while it is idle.
+            team.virtualNanos = Math.max(team.virtualNanos, currentVirtualNanos);
             enqueueTeam(team);
         }
         long delayNanos = Math.min(queryServiceNanos * DELAY_PER_SERVICE_NANO, MAX_DELAY_NANOS);
         team.entries.add(new Entry<>(thread, nowNanos + delayNanos));
-    }
-
-    /** Returns whether {@code team} has credit, and would get the next core before every team that waits. */
-    boolean hasPrecedence(Team<T> team) {
-        Team<T> next = runnableTeams.peek();
-        double nextVirtualNanos = next == null ? currentVirtualNanos : next.queuedVirtualNanos;
-        return (nextVirtualNanos - team.virtualNanos) * team.weight > MAX_CREDIT_NANOS / 2.0;
     }
 
     @Nullable
@@ -72,7 +63,7 @@ final class RunQueue<T> {
                 enqueueTeam(runnableTeams.remove());
                 continue;
             }
-            currentVirtualNanos = Math.max(currentVirtualNanos, team.virtualNanos);
+            currentVirtualNanos = team.virtualNanos;
             T thread = team.entries.remove().thread();
             if (team.entries.isEmpty()) {
                 runnableTeams.remove();

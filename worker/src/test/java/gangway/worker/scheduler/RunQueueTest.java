@@ -25,25 +25,12 @@ class RunQueueTest {
     }
 
     @Test
-    void boundsTheCreditOfAnIdleTeam() {
+    void givesIdleTeamNoCredit() {
         addThreads("busy", 1, 1);
         runSlices(1_000);
         addThreads("idle", 1, 1);
 
-        assertThat(runSlices((int) (RunQueue.MAX_CREDIT_NANOS / SLICE_NANOS))).containsOnly("idle");
         assertThat(Collections.frequency(runSlices(100), "idle")).isBetween(49, 51);
-    }
-
-    @Test
-    void givesPrecedenceUntilCreditIsUsed() {
-        addThreads("busy", 1, 1);
-        runSlices(1_000);
-        addThreads("idle", 1, 1);
-        RunQueue.Team<String> team = teams.get(queue.pollThread());
-
-        assertThat(queue.hasPrecedence(team)).isTrue();
-        queue.chargeTeam(team, RunQueue.MAX_CREDIT_NANOS);
-        assertThat(queue.hasPrecedence(team)).isFalse();
     }
 
     @Test
