@@ -101,7 +101,8 @@ final class NodeCommandLine {
         }
         if (node.role() == NodeRole.WORKER) {
             ClusterSettings settings = cluster.settings();
-            addWords("--threads", settings.workerThreads(), "--cores", resources.coreCount());
+            addWords("--threads", settings.workerThreads());
+            addWords("--cores", NodeResources.computeDriverCount(settings, machine));
             addWords("--memory", requireNonNullElse(settings.workerMemoryBytes(), resources.getQueryMemoryBytes()));
             if (settings.audit()) {
                 addWords("--audit");

@@ -43,6 +43,16 @@ record NodeResources(int coreCount, long heapBytes) {
         };
     }
 
+    /**
+     * Returns how many drivers a worker runs at once. Drivers beyond its exact share would wait in the kernel, which
+     * does not know teams. A small share is still doubled, because its load varies more. See journal/flood-fairness.md.
+     */
+    static int computeDriverCount(ClusterSettings settings, Machine machine) {
+        return Math.max(
+                Math.ceilDiv(machine.coreCount(), settings.workerCount()),
+                Math.min(compute(NodeRole.WORKER, settings, machine).coreCount(), 4));
+    }
+
     /** Returns a worker's default memory for queries. The other half of the heap is headroom for the collector. */
     long getQueryMemoryBytes() {
         return (heapBytes - WORKER_BASE_HEAP_BYTES) / 2;
