@@ -1,6 +1,9 @@
 package gangway.worker;
 
-import com.google.common.primitives.Longs;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Splitter;
+import com.google.common.hash.Hashing;
 import gangway.rpc.node.StartupException;
 import gangway.storage.SegmentStore;
 import java.io.IOException;
@@ -8,58 +11,78 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Binds a data directory to one worker name in one cluster. Under any other name or cluster, the managers would list none
  * of its segments, and the worker would delete them all.
  *
- * <p>The file has three lines: the format version, the cluster id and the worker name.
+ * <p>The file has four lines: the CRC-32C of the rest, the format version, the cluster id and the worker name. It is
+ * stored twice, and each registration restores a damaged copy.
  */
 final class MembershipFile {
+    private static final Logger LOG = LoggerFactory.getLogger(MembershipFile.class);
     private static final String FORMAT_VERSION = "1";
 
-    private final Path path;
     private final String workerName;
+    private final List<Path> invalidCopies = new ArrayList<>();
     private long clusterId;
 
     MembershipFile(Path path, String workerName) throws IOException {
-        this.path = path;
         this.workerName = workerName;
-        if (!Files.exists(path)) {
-            return;
+        for (Path copy : List.of(path, path.resolveSibling(path.getFileName() + ".copy"))) {
+            if (Files.notExists(copy) || !readCopy(copy)) {
+                invalidCopies.add(copy);
+            }
         }
-        List<String> lines = Files.readAllLines(path);
-        Long storedClusterId =
-                lines.size() == 3 && lines.getFirst().equals(FORMAT_VERSION) ? Longs.tryParse(lines.get(1)) : null;
-        if (storedClusterId == null) {
-            throw new StartupException(
-                    "%s is damaged or does not have format version %s".formatted(path, FORMAT_VERSION));
-        }
-        if (!lines.get(2).equals(workerName)) {
-            throw new StartupException(
-                    "--name is \"%s\", but %s belongs to worker \"%s\"".formatted(workerName, path, lines.get(2)));
-        }
-        clusterId = storedClusterId;
     }
 
-    /** Returns 0 if the directory has never joined a cluster. */
+    /** Returns 0 if the directory has never joined a cluster, or has lost both copies. */
     long getClusterId() {
         return clusterId;
     }
 
     void storeClusterId(long newClusterId) throws IOException {
-        if (newClusterId != clusterId) {
+        clusterId = newClusterId;
+        for (Path path : invalidCopies) {
             Path temporaryPath = path.resolveSibling(path.getFileName() + ".tmp");
-            Files.write(
+            Files.writeString(
                     temporaryPath,
-                    List.of(FORMAT_VERSION, Long.toString(newClusterId), workerName),
+                    prependChecksum(FORMAT_VERSION + "\n" + clusterId + "\n" + workerName),
                     StandardOpenOption.CREATE,
                     StandardOpenOption.TRUNCATE_EXISTING,
                     StandardOpenOption.SYNC);
             Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
             SegmentStore.syncDirectory(path.resolveSibling("."));
-            clusterId = newClusterId;
         }
+        invalidCopies.clear();
+    }
+
+    /** Returns false if the copy is damaged. */
+    private boolean readCopy(Path path) throws IOException {
+        String text = new String(Files.readAllBytes(path), UTF_8);
+        String body = text.substring(text.indexOf('\n') + 1);
+        if (!text.equals(prependChecksum(body))) {
+            LOG.warn("{} has a checksum mismatch, and will be rewritten", path);
+            return false;
+        }
+        List<String> lines = Splitter.on('\n').limit(3).splitToList(body);
+        if (!lines.getFirst().equals(FORMAT_VERSION)) {
+            throw new StartupException("%s has format version %s, but this release reads only format version %s"
+                    .formatted(path, lines.getFirst(), FORMAT_VERSION));
+        }
+        if (!lines.get(2).equals(workerName)) {
+            throw new StartupException(
+                    "--name is \"%s\", but %s belongs to worker \"%s\"".formatted(workerName, path, lines.get(2)));
+        }
+        clusterId = Long.parseLong(lines.get(1));
+        return true;
+    }
+
+    private static String prependChecksum(String body) {
+        return Hashing.crc32c().hashString(body, UTF_8) + "\n" + body;
     }
 }

@@ -1,8 +1,10 @@
 package gangway.worker;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,8 +27,30 @@ class MembershipFileTest {
     }
 
     @Test
+    void restoresEitherCopyAfterAnyByteIsDamaged() throws IOException {
+        Path path = directory.resolve("membership");
+        new MembershipFile(path, "w").storeClusterId(42);
+
+        for (Path copy : List.of(path, directory.resolve("membership.copy"))) {
+            byte[] expectedBytes = Files.readAllBytes(copy);
+            for (int index = 0; index < expectedBytes.length; index++) {
+                byte[] damagedBytes = expectedBytes.clone();
+                damagedBytes[index] ^= (byte) (index % 2 == 0 ? 0x01 : 0x80);
+                Files.write(copy, damagedBytes);
+
+                MembershipFile membership = new MembershipFile(path, "w");
+                assertThat(membership.getClusterId()).isEqualTo(42);
+                membership.storeClusterId(42);
+                assertThat(copy).hasBinaryContent(expectedBytes);
+            }
+        }
+    }
+
+    @Test
     void refusesUnknownFormatVersion() throws IOException {
-        Path path = Files.write(directory.resolve("membership"), List.of("2", "42", "worker-0"));
+        String body = "2\n42\nworker-0";
+        Path path = Files.writeString(
+                directory.resolve("membership"), Hashing.crc32c().hashString(body, UTF_8) + "\n" + body);
 
         assertThatThrownBy(() -> new MembershipFile(path, "worker-0")).hasMessageContaining("format version 1");
     }
