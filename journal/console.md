@@ -43,8 +43,8 @@ is an estimated 0.2%, and somewhat more with the larger replies under load.
 ## Wrong guesses
 
 - **Keeping the plan of every query that ran for 1 s is free.** With 64 workers at load 500, ordinary queries took that
-  long, and formatting plans was 16 of a coordinator's 137 profile samples. A rate limit would bound
-  that. The log line of slow queries was 7 more samples, and remains.
+  long, and formatting plans was 16 of a coordinator's 137 profile samples. Retention is now limited to five plans per
+  second; that was not profiled again. The log line of slow queries was 7 more samples, and remains.
 - **The workers can report reserved threads.** They reported 2,220 while the ledger held 9,799, because a worker frees
   its part of a grant before the slowest worker does. The map showed room on a worker for which tickets were waiting. It
   now shows the ledger.

@@ -278,7 +278,7 @@ final class QueryExecution implements Attempt.Listener {
     private void finishAttempt(Attempt ended, Attempt.Result result) {
         attempt = null;
         runTime = Duration.ofNanos(System.nanoTime() - attemptStartNanos);
-        if (runTime.compareTo(QueryProfiles.SLOW_RUN_TIME) >= 0) {
+        if (services.profiles().shouldRetainProfile(runTime)) {
             retainProfile(result.reports());
         }
         SqlError loss = ticketLoss;

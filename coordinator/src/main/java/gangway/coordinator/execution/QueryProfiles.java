@@ -2,6 +2,7 @@ package gangway.coordinator.execution;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.util.concurrent.RateLimiter;
 import gangway.control.ticket.Ticket;
 import gangway.rpc.RpcEndpoint;
 import gangway.transport.NodeAddress;
@@ -15,8 +16,11 @@ import org.jspecify.annotations.Nullable;
  * That of a finished one is kept only if the query was slow, so that short queries pay nothing. Thread-safe.
  */
 public final class QueryProfiles {
-    /** The run time from which a query is slow. */
-    static final Duration SLOW_RUN_TIME = Duration.ofSeconds(1);
+    private static final Duration MIN_RETAINED_RUN_TIME = Duration.ofSeconds(1);
+    private static final Duration ALWAYS_RETAINED_RUN_TIME = Duration.ofMinutes(1);
+
+    /** Under overload every query is slow, and formatting every plan would add to it; see journal/console.md. */
+    private static final double MAX_RETAINED_PER_SECOND = 5;
 
     private static final Duration OWNER_TIMEOUT = Duration.ofMillis(700);
     private static final int MAX_RETAINED_CHARACTERS = 16 << 20;
@@ -28,6 +32,7 @@ public final class QueryProfiles {
     record ProfileReply(@Nullable QueryProfile profile) {}
 
     private final RpcEndpoint endpoint;
+    private final RateLimiter retentionLimiter = RateLimiter.create(MAX_RETAINED_PER_SECOND);
     private final Cache<Long, QueryProfile> retainedByTicketId = CacheBuilder.newBuilder()
             .concurrencyLevel(1)
             .maximumWeight(MAX_RETAINED_CHARACTERS)
@@ -60,6 +65,11 @@ public final class QueryProfiles {
                                         OWNER_TIMEOUT)
                                 .exceptionally(_ -> new ProfileReply(null)))
                         .profile();
+    }
+
+    boolean shouldRetainProfile(Duration runTime) {
+        return runTime.compareTo(MIN_RETAINED_RUN_TIME) >= 0
+                && (runTime.compareTo(ALWAYS_RETAINED_RUN_TIME) >= 0 || retentionLimiter.tryAcquire());
     }
 
     void retainProfile(long ticketId, QueryProfile profile) {

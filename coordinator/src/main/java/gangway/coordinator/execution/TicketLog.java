@@ -13,6 +13,7 @@ import tools.jackson.databind.json.JsonMapper;
 /** Logs what happens to tickets as {@code key=value} pairs. Text values are JSON strings, so they can't forge a line. */
 final class TicketLog {
     private static final Logger LOG = LoggerFactory.getLogger("gangway.tickets");
+    private static final Duration SLOW_RUN_TIME = Duration.ofSeconds(1);
 
     private TicketLog() {}
 
@@ -28,7 +29,7 @@ final class TicketLog {
     /** Logs a failed or slow query at level INFO and any other at DEBUG. {@code runTime} is that of the last attempt. */
     static void logEnd(
             long ticketId, QueryRequest request, Duration elapsedTime, Duration runTime, @Nullable SqlError error) {
-        Level level = error != null || runTime.compareTo(QueryProfiles.SLOW_RUN_TIME) >= 0 ? Level.INFO : Level.DEBUG;
+        Level level = error != null || runTime.compareTo(SLOW_RUN_TIME) >= 0 ? Level.INFO : Level.DEBUG;
         if (LOG.isEnabledForLevel(level)) {
             LOG.atLevel(level)
                     .log(
