@@ -80,10 +80,7 @@ final class FaultInjector {
     void restartExitedNodes(long startMillis) throws IOException, InterruptedException {
         for (NodeProcess node : cluster.listNodes()) {
             if (!node.isAlive()) {
-                String lastMessage = node.readBootLog()
-                        .lines()
-                        .filter(line -> !line.startsWith("\t"))
-                        .reduce("", (_, line) -> line);
+                String exit = node.describeExit();
                 node.startProcess();
                 node.awaitStart();
                 history.appendEvent(new Event.Fault(
@@ -91,7 +88,7 @@ final class FaultInjector {
                         List.of(node.name),
                         startMillis,
                         System.currentTimeMillis(),
-                        lastMessage));
+                        exit));
             }
         }
     }

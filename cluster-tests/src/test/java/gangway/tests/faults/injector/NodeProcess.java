@@ -90,6 +90,11 @@ public final class NodeProcess {
         return process.isAlive();
     }
 
+    String describeExit() throws IOException {
+        String lastMessage = readBootLog().lines().filter(line -> !line.startsWith("\t")).reduce("", (_, line) -> line);
+        return "exit status %s after: %s".formatted(process.exitValue(), lastMessage);
+    }
+
     void sendSignal(String signal) throws IOException {
         if (isAlive()) {
             runCommand("sh", "-c", "kill -" + signal + " " + process.pid());
