@@ -84,11 +84,7 @@ final class FaultInjector {
                 node.startProcess();
                 node.awaitStart();
                 history.appendEvent(new Event.Fault(
-                        FaultKind.UNEXPECTED_EXIT,
-                        List.of(node.name),
-                        startMillis,
-                        System.currentTimeMillis(),
-                        exit));
+                        FaultKind.UNEXPECTED_EXIT, List.of(node.name), startMillis, System.currentTimeMillis(), exit));
             }
         }
     }

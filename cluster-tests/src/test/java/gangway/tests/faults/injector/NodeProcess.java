@@ -91,7 +91,8 @@ public final class NodeProcess {
     }
 
     String describeExit() throws IOException {
-        String lastMessage = readBootLog().lines().filter(line -> !line.startsWith("\t")).reduce("", (_, line) -> line);
+        String lastMessage =
+                readBootLog().lines().filter(line -> !line.startsWith("\t")).reduce("", (_, line) -> line);
         return "exit status %s after: %s".formatted(process.exitValue(), lastMessage);
     }
 

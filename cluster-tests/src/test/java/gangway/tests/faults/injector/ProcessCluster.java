@@ -124,6 +124,10 @@ public final class ProcessCluster implements AutoCloseable {
             int port = getPort(nodes.size());
             List<String> command =
                     new ArrayList<>(List.of(Commands.getJdkTool("java"), "@" + HOME.resolve("conf/jvm.options")));
+            if (role != NodeRole.MANAGER) {
+                command.add("@" + HOME.resolve("conf/engine-jvm.options"));
+                command.add("@" + HOME.resolve("conf/" + role + "-jvm.options"));
+            }
             command.addAll(List.of("-XX:ActiveProcessorCount=2", "-XX:+UseSerialGC", "-Xms64m", "-Xmx1g"));
             command.addAll(shape.jvmOptions());
             command.addAll(
