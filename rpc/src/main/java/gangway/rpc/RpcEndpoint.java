@@ -159,6 +159,11 @@ public final class RpcEndpoint implements AutoCloseable {
         transport.sendFrame(peer, message);
     }
 
+    /** Returns whether the silence of {@code peer} may be due to an unfinished handshake, which has its own timeout. */
+    public boolean isInTlsHandshake(NodeAddress peer) {
+        return transport.isInTlsHandshake(peer);
+    }
+
     /** Blocks while more than 1 MiB is queued for {@code peer}. A bulk sender calls this between messages. */
     public void awaitWritable(NodeAddress peer) throws InterruptedException {
         transport.awaitWritable(peer);

@@ -29,6 +29,9 @@ final class Connection implements FrameDecoder.Sink {
 
     static final int CLOSE_AFTER_TICKS = 10;
 
+    /** The first wide shuffle starts hundreds of handshakes on each node, which together take many seconds of CPU. */
+    static final int TLS_HANDSHAKE_TIMEOUT_FACTOR = 9;
+
     private static final int KEEPALIVE_IDLE_SECONDS = 60;
     private static final int KEEPALIVE_INTERVAL_SECONDS = 5;
     private static final int COALESCING_LIMIT_BYTES = 32 << 10;
@@ -48,6 +51,7 @@ final class Connection implements FrameDecoder.Sink {
     private volatile @Nullable NodeAddress peer;
     private volatile @Nullable Handshake peerHandshake;
     private volatile boolean isAwaitingInput = true;
+    private volatile boolean hasStartedTlsHandshake;
     private volatile boolean isClosed;
     private int silentTickCount;
 
@@ -57,6 +61,15 @@ final class Connection implements FrameDecoder.Sink {
         this.loop = loop;
         this.peer = peer;
         outbound.addFrame(handshake);
+    }
+
+    void markTlsHandshakeStarted() {
+        hasStartedTlsHandshake = true;
+    }
+
+    /** The handshake lasts until the peer's first frame, because a client finishes it before the server does. */
+    boolean isInTlsHandshake() {
+        return hasStartedTlsHandshake && peerHandshake == null;
     }
 
     /** Starts I/O. {@code stream} is {@code channel} itself or its TLS layer. */
@@ -191,7 +204,7 @@ final class Connection implements FrameDecoder.Sink {
         silentTickCount++;
         if (silentTickCount == PING_AFTER_TICKS) {
             sendFrame(Frame.PING);
-        } else if (silentTickCount >= CLOSE_AFTER_TICKS) {
+        } else if (silentTickCount >= CLOSE_AFTER_TICKS * (isInTlsHandshake() ? TLS_HANDSHAKE_TIMEOUT_FACTOR : 1)) {
             closeNow(new SocketTimeoutException("the peer did not answer a liveness probe"));
         }
     }

@@ -5,17 +5,23 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ByteChannel;
 import java.nio.channels.SocketChannel;
+import java.util.concurrent.Semaphore;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
 import javax.net.ssl.SSLEngineResult.HandshakeStatus;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLParameters;
 
 /**
  * TLS 1.3 on a socket, with a certificate from each side. Host names are not checked: the cluster's authority signs
  * only node certificates. One thread may read while another writes.
  */
 final class TlsChannel implements ByteChannel {
+    /** Limits the handshakes that compute at once, so that hundreds of them do not occupy every carrier thread. */
+    private static final Semaphore HANDSHAKE_PERMITS =
+            new Semaphore(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2));
+
     private final SocketChannel socket;
     private final SSLEngine engine;
     private final ByteBuffer inboundRecords;
@@ -36,13 +42,17 @@ final class TlsChannel implements ByteChannel {
         SSLEngine engine = context.createSSLEngine();
         engine.setUseClientMode(isClient);
         engine.setNeedClientAuth(true);
+        SSLParameters parameters = engine.getSSLParameters();
+        // By default a client generates a key for each of two groups.
+        parameters.setNamedGroups(new String[] {"x25519"});
+        engine.setSSLParameters(parameters);
         engine.setEnabledProtocols(new String[] {"TLSv1.3"});
-        engine.beginHandshake();
+        runWithPermit(engine::beginHandshake);
         TlsChannel channel = new TlsChannel(socket, engine);
         ByteBuffer unusedPlaintext = ByteBuffer.allocate(engine.getSession().getApplicationBufferSize());
         while (engine.getHandshakeStatus() != HandshakeStatus.NOT_HANDSHAKING) {
             switch (engine.getHandshakeStatus()) {
-                case NEED_TASK -> engine.getDelegatedTask().run();
+                case NEED_TASK -> runWithPermit(engine.getDelegatedTask()::run);
                 case NEED_WRAP -> {
                     channel.encryptRecord(ByteBuffer.allocate(0));
                     socket.write(channel.outboundRecord);
@@ -55,6 +65,19 @@ final class TlsChannel implements ByteChannel {
             }
         }
         return channel;
+    }
+
+    private interface HandshakeStep {
+        void runStep() throws SSLException;
+    }
+
+    private static void runWithPermit(HandshakeStep step) throws SSLException {
+        HANDSHAKE_PERMITS.acquireUninterruptibly();
+        try {
+            step.runStep();
+        } finally {
+            HANDSHAKE_PERMITS.release();
+        }
     }
 
     /** Decrypts all complete records, so {@code target} must have room for more than one TLS record. */

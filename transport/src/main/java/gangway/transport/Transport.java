@@ -102,6 +102,12 @@ public final class Transport implements AutoCloseable {
         }
     }
 
+    /** Returns whether {@code peer} has accepted a connection whose TLS handshake is unfinished, so that it can't send. */
+    public boolean isInTlsHandshake(NodeAddress peer) {
+        Connection connection = connections.get(peer);
+        return connection != null && connection.isInTlsHandshake();
+    }
+
     private Connection openConnection(NodeAddress peer) {
         Connection connection = createConnection(peer);
         try {
@@ -118,12 +124,19 @@ public final class Transport implements AutoCloseable {
             // An interrupt closes the socket and ends the blocking call.
             Runnable interruption = Thread.currentThread()::interrupt;
             Future<?> timeout = TIMEOUT_EXECUTOR.schedule(
-                    interruption, config.livenessTimeout().toNanos(), NANOSECONDS);
+                    interruption,
+                    config.livenessTimeout().toNanos() * Connection.TLS_HANDSHAKE_TIMEOUT_FACTOR,
+                    NANOSECONDS);
             try {
                 if (peer != null) {
-                    socket.connect(new InetSocketAddress(InetAddress.getByName(peer.host()), peer.port()));
+                    socket.socket()
+                            .connect(new InetSocketAddress(InetAddress.getByName(peer.host()), peer.port()), (int)
+                                    config.livenessTimeout().toMillis());
                 }
                 SSLContext context = config.sslContext();
+                if (context != null) {
+                    connection.markTlsHandshakeStarted();
+                }
                 connection.attachSocket(
                         socket, context == null ? socket : TlsChannel.performHandshake(socket, context, peer != null));
             } catch (IOException exception) {

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.joining;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import gangway.cli.cluster.NodeResources.Machine;
+import gangway.control.protocol.Timeouts;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,6 +14,9 @@ import java.util.List;
 /** Builds the {@code java} command that runs one node of a local cluster. */
 final class NodeCommandLine {
     private static final long MAX_INITIAL_HEAP_BYTES = 1L << 30;
+
+    /** The density up to which a busy worker still sends its heartbeats within the standard timeouts. */
+    private static final int WORKERS_PER_CORE = 3;
 
     private final Machine machine = Machine.detect();
     private final List<String> words = new ArrayList<>();
@@ -52,6 +56,8 @@ final class NodeCommandLine {
                 "-Xms" + formatSize(Math.min(resources.heapBytes() / 4, MAX_INITIAL_HEAP_BYTES)),
                 "-Xmx" + formatSize(resources.heapBytes()));
         addCompilerOptions(configDirectory);
+        int timeoutFactor = cluster.settings().workerCount() / (WORKERS_PER_CORE * machine.coreCount());
+        addWords("-D%s=%s".formatted(Timeouts.WORKER_TIMEOUT_FACTOR_PROPERTY, Math.max(1, timeoutFactor)));
         for (String variable :
                 List.of("GANGWAY_JAVA_OPTIONS", "GANGWAY_" + node.role().name() + "_JAVA_OPTIONS")) {
             words.addAll(Splitter.on(CharMatcher.whitespace())
@@ -75,6 +81,8 @@ final class NodeCommandLine {
             case WORKER -> {
                 if (cluster.settings().workerCount() > machine.coreCount()) {
                     addCompilerDirectives(configDirectory.resolve("shared-core-compiler-directives.json"));
+                    // Otherwise each worker generates and compiles a class for every frequently used method handle.
+                    addWords("-Djava.lang.invoke.MethodHandle.CUSTOMIZE_THRESHOLD=-1");
                 }
             }
         }

@@ -221,6 +221,9 @@ final class Attempt {
             ticksSinceFailure++;
             endIfSettled();
         } else if (silenceDetector.advanceTick()) {
+            unconfirmedWorkers.stream()
+                    .filter(workerIndex -> services.endpoint().isInTlsHandshake(getAddress(workerIndex)))
+                    .forEach(this::onKeepAlive);
             failLostWorkers(
                     silenceDetector.findSilentNodes(unconfirmedWorkers),
                     "worker \"%s\" sent no keep-alive for " + SilenceDetector.TIMEOUT.toSeconds() + " s");

@@ -31,15 +31,18 @@ final class StreamRelay {
         this.link = link;
     }
 
-    /** Relays each exchange that has a single task on one side and is estimated to be tiny. */
+    /**
+     * Relays all exchanges if each has a single task on one side and is estimated to be tiny, and otherwise none, because a
+     * worker uses one route for all of its streams with a peer.
+     */
     void addTinyExchanges(long grantIndex, List<Stage> stages) {
-        for (Stage producer : stages.subList(0, stages.size() - 1)) {
+        List<Stage> producers = stages.subList(0, stages.size() - 1);
+        if (!producers.stream().allMatch(producer -> isTiny(producer, stages.get(producer.consumerStageId())))) {
+            return;
+        }
+        for (Stage producer : producers) {
             int[] producerIndexes = producer.workers();
             int[] consumerIndexes = stages.get(producer.consumerStageId()).workers();
-            if (Math.min(producerIndexes.length, consumerIndexes.length) > 1
-                    || producer.estimatedOutputBytes() > MAX_STREAM_BYTES * producerIndexes.length) {
-                continue;
-            }
             relayedStageIds.set(producer.id());
             for (int producerIndex : producerIndexes) {
                 for (int consumerIndex : consumerIndexes) {
@@ -51,6 +54,11 @@ final class StreamRelay {
                 }
             }
         }
+    }
+
+    private static boolean isTiny(Stage producer, Stage consumer) {
+        return Math.min(producer.workers().length, consumer.workers().length) == 1
+                && producer.estimatedOutputBytes() <= MAX_STREAM_BYTES * producer.workers().length;
     }
 
     boolean isRelayed(int exchangeId) {

@@ -46,6 +46,19 @@ class StreamRelayTest {
         assertThat(relay.isRelayed(0)).isFalse();
     }
 
+    @Test
+    void excludesTinyExchangeBetweenWorkersThatAlsoShareLargeOne() {
+        List<Stage> stages = new ArrayList<>(createStages(1_000_000, 2, 3).subList(0, 1));
+        PlanNode root = stages.getFirst().root();
+        stages.add(new Stage(1, 0, root, new Partitioning.Broadcast(), 2, new int[] {2, 3}, 100, false));
+        stages.add(new Stage(2, 1, root, new Partitioning.Result(), Stage.COORDINATOR, new int[] {3}, 0, false));
+
+        relay.addTinyExchanges(GRANT_INDEX, stages);
+
+        assertThat(relay.isRelayed(1)).isFalse();
+        assertThat(relay.hasOpenStream(3)).isFalse();
+    }
+
     private static List<Stage> createStages(double outputBytes, int... consumerIndexes) {
         PlanNode root = new PlanNode.ExchangeSource(0, List.of());
         return List.of(

@@ -123,6 +123,9 @@ final class WorkerQuery implements QueryContext {
             return List.of();
         }
         Set<Integer> peers = listDirectPeers();
+        peers.stream()
+                .filter(peer -> endpoint.isInTlsHandshake(getAddress(peer)))
+                .forEach(this::onKeepAlive);
         List<Integer> silentPeers = silenceDetector.findSilentNodes(peers);
         if (!silentPeers.isEmpty()) {
             // A worker that misses several peers at once is probably the one that is cut off.
