@@ -50,3 +50,11 @@ compacting the batch between conjuncts.
   first group is `ab` and RE2's is `a`. Literal alternatives are now sorted by length; the rest is a documented difference.
 - big-math's `pow` was expected to accept any exponent. The test that calls every function with extreme arguments made it
   overflow the stack for -2^63, so huge exponents go through `exp` and `log`.
+
+## Rounded division
+
+A numeric quotient has 16 or more digits and a scale that depends on its value, so it does not fit the long representation.
+Reports nearly always round it, and `RoundedDivisionKernel` computes `round(a / b, n)` on longs. Rounding once is not
+always PostgreSQL's answer: its first rounding can lift a quotient onto a tie, so those rows fall back to BigDecimal.
+`sum(round(a / b, 4))` over 4 million rows took 344, 90 and 111 ms of CPU, against 1,785 ms in one run with the kernel
+bypassed by `coalesce`, on a heavily loaded machine. Division without rounding is unchanged.

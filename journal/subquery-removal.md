@@ -23,8 +23,7 @@ moved predicate would need renumbering, and a mistake there is a wrong answer, n
 
 Plans are trees, so the distinct outer values and a repeated `WITH` item are computed twice. Ties in limits and
 `row_number`, and the input order of floating-point aggregates, are fixed so that both copies agree. That costs a sort.
-A stage with several consumers would remove the cost and the refusals of volatile functions. Recursive `WITH` needs
-iteration under one grant, and is not built.
+A stage with several consumers would remove the cost and the refusals of volatile functions.
 
 ## Wrong guesses
 

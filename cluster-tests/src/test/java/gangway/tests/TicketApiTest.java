@@ -11,6 +11,7 @@ import java.net.Socket;
 import java.net.http.HttpResponse;
 import java.sql.Connection;
 import java.util.Base64;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -72,6 +73,46 @@ final class TicketApiTest {
         runQuery("INSERT INTO notes VALUES (1), (2)");
         assertThat(sendRequest("GET", runQuery("SELECT 6 * 7") + "/result").body())
                 .contains("[[42]]");
+    }
+
+    @Test
+    void commitsEachSchemaChangeOnceWithItsTicket() throws Exception {
+        for (int repetition = 0; repetition < 2; repetition++) {
+            runQuery("CREATE TABLE budgets (id int)");
+            runQuery("ALTER TABLE budgets ADD amount int DEFAULT 7");
+            runQuery("TRUNCATE budgets");
+            cluster.executeSql("INSERT INTO budgets VALUES (1)");
+        }
+        assertThat(cluster.queryRows("SELECT sum(amount) FROM budgets")).containsExactly("14");
+
+        for (String sql : List.of(
+                "ALTER TABLE budgets ALTER id SET NOT NULL",
+                "CREATE TABLE IF NOT EXISTS copies AS SELECT 1",
+                "CREATE TABLE pg_temp.copies (id int)")) {
+            assertThat(cluster.sendHttp(
+                                    0,
+                                    TEAM,
+                                    "POST",
+                                    "/v1/queries",
+                                    JsonMapper.shared().writeValueAsString(Map.of("sql", sql)))
+                            .body())
+                    .contains("0A000");
+        }
+    }
+
+    @Test
+    void leavesTheCatalogUnchangedIfAQueuedSchemaChangeIsCancelledOrConflicts() throws Exception {
+        runQuery("CREATE TABLE kept AS SELECT 1 AS id");
+        cluster.executeSql("ALTER TEAM finance PAUSE");
+        String dropPath = "/v1/queries/" + submitQuery("DROP TABLE kept");
+        String createPath = "/v1/queries/" + submitQuery("CREATE TABLE contested (other text)");
+        assertThat(sendRequest("DELETE", dropPath).body()).contains("57014");
+        cluster.executeSql("CREATE TABLE contested AS SELECT 1 AS id", "ALTER TEAM finance RESUME");
+
+        waitUntilAsserted(
+                () -> assertThat(sendRequest("GET", createPath).body()).contains("42P07"));
+        assertThat(cluster.queryRows("SELECT id FROM kept JOIN contested USING (id)"))
+                .containsExactly("1");
     }
 
     @Test

@@ -29,7 +29,6 @@ import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** {@code CREATE TABLE}, {@code CREATE TABLE AS} and {@code CREATE VIEW}. One object runs one statement. */
@@ -115,7 +114,6 @@ public final class RelationCreator {
     }
 
     String createView(SchemaStatement.CreateView statement) {
-        QualifiedName name = resolveNewName(statement.name(), false);
         AnalyzedQuery query = queries.analyzeQuery(statement.query().text(), List.of());
         if (!query.prepared().getParameterTypes().isEmpty()) {
             throw new SqlException(SqlState.UNDEFINED_PARAMETER, "a view cannot have parameters");
@@ -123,15 +121,15 @@ public final class RelationCreator {
         List<Relation> relations = query.prepared().getReadRelations();
         List<QualifiedName> dependencies =
                 relations.stream().map(Relation::name).toList();
-        if (Stream.concat(Stream.of(name), dependencies.stream())
-                .map(QualifiedName::schema)
-                .anyMatch(CatalogView::isTemporarySchema)) {
-            throw SqlException.createUnsupported("a temporary view, or a view of a temporary table,");
-        }
+        QualifiedName name = resolveNewName(
+                statement.name(),
+                statement.isTemporary()
+                        || dependencies.stream().map(QualifiedName::schema).anyMatch(CatalogView::isTemporarySchema));
+        addTemporarySchemaIfNeeded(name);
         List<ColumnDefinition> columns =
                 TableDefinitions.deriveColumns(query.prepared().getColumns(), statement.columnNames(), type -> type);
         List<String> searchPath = query.searchPath().stream()
-                .filter(schema -> !CatalogView.isTemporarySchema(schema))
+                .filter(schema -> schema.equals(name.schema()) || !CatalogView.isTemporarySchema(schema))
                 .toList();
         List<Map<Integer, String>> columnNames = relations.stream()
                 .<Map<Integer, String>>map(relation -> relation.columns().stream()
@@ -179,9 +177,7 @@ public final class RelationCreator {
 
     private TableDefinition addTable(
             QualifiedName name, List<ColumnDefinition> columns, SchemaStatement.TableLayout layout) {
-        if (!view.hasSchema(name.schema())) {
-            transaction.addChange(new CatalogChange.CreateSchema(view.getTemporarySchema(), owner));
-        }
+        addTemporarySchemaIfNeeded(name);
         TableDefinition table = new TableDefinition(
                 allocateRelationId(),
                 name,
@@ -189,6 +185,12 @@ public final class RelationCreator {
                 TableDefinitions.createDistribution(layout, columns, view.getCatalog()));
         transaction.addChange(new CatalogChange.CreateTable(table, owner));
         return table;
+    }
+
+    private void addTemporarySchemaIfNeeded(QualifiedName name) {
+        if (!view.hasSchema(name.schema())) {
+            transaction.addChange(new CatalogChange.CreateSchema(view.getTemporarySchema(), owner));
+        }
     }
 
     private QualifiedName resolveNewName(gangway.planner.syntax.QualifiedName name, boolean isTemporary) {

@@ -385,6 +385,10 @@ final class QueryExecution implements Attempt.Listener {
                 batches.stream().mapToLong(Batch::rowCount).sum());
         retainResult(grant.ticketId(), spool, null);
         releaseGrant(grant, List.of(), 0, new Outcome.Succeeded());
+        if (specification.request().isWrite()) {
+            // A schema change. As for a write of rows, the commit or its failure ends the ticket.
+            var _ = controlPlane.commitTransaction(specification.transactionChanges(), List.of(grant.grantIndex()));
+        }
         handle.publishSuccess(spool, null, null);
         endQuery(null);
     }

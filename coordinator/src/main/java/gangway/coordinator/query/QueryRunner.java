@@ -138,6 +138,7 @@ public final class QueryRunner {
 
     /** Runs a query that another statement needs, and returns its boxed rows. */
     public List<List<@Nullable Object>> queryRows(String sql) {
+        session.requireConnection();
         try (StatementResult.Rows result = runQuery(analyzeQuery(sql, List.of()), List.of())) {
             List<DataType> types = Lists.transform(result.columns(), ResultColumn::type);
             BatchBuilder rows = new BatchBuilder(types);
@@ -163,6 +164,7 @@ public final class QueryRunner {
 
     /** Runs a write as part of the transaction, and returns the number of affected rows. */
     public long runWrite(AnalyzedQuery query, List<@Nullable Object> parameters) {
+        session.requireConnection();
         if (insertBuffer.isEmpty()) {
             // A write is not analyzed again after its grant. The later INSERTs of a batch avoid the round trip.
             session.synchronizeCatalog();

@@ -5,20 +5,24 @@ import gangway.columnar.SqlState;
 import gangway.control.ticket.QueryRequest;
 import gangway.coordinator.activity.SessionDirectory;
 import gangway.coordinator.ddl.RelationCreator;
+import gangway.coordinator.ddl.SchemaStatements;
 import gangway.coordinator.ddl.TemporarySchemas;
 import gangway.coordinator.execution.QuerySpecification;
 import gangway.coordinator.query.AnalyzedQuery;
 import gangway.coordinator.query.QueryInvocation;
 import gangway.coordinator.query.QueryRunner;
 import gangway.coordinator.security.Identity;
+import gangway.coordinator.state.CatalogView;
 import gangway.coordinator.state.CoordinatorServices;
 import gangway.coordinator.state.SessionClient;
 import gangway.coordinator.state.SessionState;
 import gangway.coordinator.state.Setting;
 import gangway.coordinator.state.Settings;
+import gangway.planner.OutputColumn;
 import gangway.planner.PreparedQuery;
 import gangway.planner.syntax.SchemaStatement;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Opens the sessions of a coordinator. Thread-safe. */
@@ -52,7 +56,7 @@ public final class SessionManager {
     }
 
     /**
-     * Analyzes and authorizes a statement that has no connection: a query, a write or {@code CREATE TABLE AS}. Any
+     * Analyzes and authorizes a statement that has no connection: a query, a write or a schema change. Any
      * other statement is refused before it has a ticket, so a password never reaches one.
      */
     public QuerySpecification analyzeDetached(QueryRequest request) {
@@ -66,17 +70,26 @@ public final class SessionManager {
             // Nothing checks the analysis again after the grant, as a connection does.
             session.synchronizeCatalog();
             QueryRunner queries = new QueryRunner(session, directory);
-            String sql = switch (statement.syntax()) {
-                case null -> statement.sql();
+            String sql = statement.sql();
+            switch (statement.syntax()) {
+                case null -> {}
                 case SchemaStatement.CreateTableAs create
-                when create.withData() && !create.ifNotExists() && !create.isTemporary() ->
-                    new RelationCreator(session, queries).createTableForQuery(create, request.parameterTypes());
+                when create.withData() && !create.ifNotExists() ->
+                    sql = new RelationCreator(session, queries).createTableForQuery(create, request.parameterTypes());
+                case SchemaStatement change -> {
+                    var _ = new SchemaStatements(session, queries)
+                            .executeStatement(change, request.parameterTypes(), request.parameterValues());
+                    return createSpecification(
+                            request,
+                            session,
+                            /* isWrite= */ true,
+                            List.of(),
+                            new QuerySpecification.LocalWork(List::of));
+                }
                 default ->
-                    throw new SqlException(
-                            SqlState.FEATURE_NOT_SUPPORTED,
-                            "only a query, INSERT, UPDATE, DELETE or plain CREATE TABLE AS can run without a connection",
-                            "Send other statements over the PostgreSQL protocol.");
-            };
+                    throw SessionState.createConnectionRequired(
+                            "a statement other than a query, a write or a schema change");
+            }
             AnalyzedQuery query = queries.analyzeQuery(sql, request.parameterTypes());
             if (query.prepared().getParameterTypes().size()
                     > request.parameterValues().size()) {
@@ -85,7 +98,14 @@ public final class SessionManager {
                         "there is no parameter $"
                                 + query.prepared().getParameterTypes().size());
             }
-            return createSpecification(request, session, queries.bindQuery(query, request.parameterValues()));
+            QueryInvocation invocation = queries.bindQuery(query, request.parameterValues());
+            PreparedQuery prepared = invocation.query().prepared();
+            return createSpecification(
+                    request,
+                    session,
+                    prepared.findWriteTarget() != null,
+                    prepared.getColumns(),
+                    invocation.createDetachedWork(session.getSettings()));
         } finally {
             session.endRequest();
         }
@@ -107,8 +127,15 @@ public final class SessionManager {
     }
 
     private static QuerySpecification createSpecification(
-            QueryRequest request, SessionState session, QueryInvocation invocation) {
-        PreparedQuery prepared = invocation.query().prepared();
+            QueryRequest request,
+            SessionState session,
+            boolean isWrite,
+            List<OutputColumn> columns,
+            QuerySpecification.Work work) {
+        CatalogView view = session.getCatalogView();
+        if (view.hasSchema(view.getTemporarySchema())) {
+            throw SessionState.createConnectionRequired("a temporary relation");
+        }
         QueryRequest analyzedRequest = new QueryRequest(
                 request.team(),
                 request.userName(),
@@ -119,15 +146,15 @@ public final class SessionManager {
                 request.parameterTypes(),
                 request.parameterValues(),
                 request.settings(),
-                prepared.findWriteTarget() != null,
+                isWrite,
                 /* isDetached= */ true);
         Settings settings = session.getSettings();
         return new QuerySpecification(
                 analyzedRequest,
-                invocation.context().getSession(),
-                prepared.getColumns(),
+                session.getValues(view.getExplicitSearchPath()),
+                columns,
                 session.getTransaction().getChanges(),
                 settings.getStatementTimeoutMillis(),
-                invocation.createDetachedWork(settings));
+                work);
     }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Ascii;
 import gangway.columnar.SqlError;
+import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
 import gangway.coordinator.security.AccessControl;
@@ -114,6 +115,20 @@ public final class SessionState {
     /** Waits until the catalog replica includes every commit that preceded this call. */
     public void synchronizeCatalog() {
         cancellation.awaitFuture(services.getControlPlane().synchronizeCatalog());
+    }
+
+    public static SqlException createConnectionRequired(String feature) {
+        return new SqlException(
+                SqlState.FEATURE_NOT_SUPPORTED,
+                feature + " needs a connection",
+                "Send the statement over the PostgreSQL protocol.");
+    }
+
+    /** Refuses to run a query during the analysis of a statement that has no connection, and no ticket yet. */
+    public void requireConnection() {
+        if (client.equals(SessionClient.DETACHED)) {
+            throw createConnectionRequired("this schema change reads or writes rows, so it");
+        }
     }
 
     public SessionValues getValues(List<String> explicitSearchPath) {

@@ -15,6 +15,7 @@ import gangway.expression.value.Numerics;
 import gangway.expression.value.ValueErrors;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.DoubleConsumer;
@@ -59,6 +60,14 @@ final class MathFunctions {
         }
         library.define("random() float8", _ -> ThreadLocalRandom.current().nextDouble())
                 .setVolatility(Volatility.VOLATILE);
+        library.define("width_bucket(anyelement,anyarray) int4", row -> {
+            if (row.getArray(1).stream().anyMatch(Objects::isNull)) {
+                throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "thresholds array must not contain NULLs");
+            }
+            return row.getArray(1).stream()
+                    .filter(threshold -> Values.compareValues(threshold, row.getValue(0)) <= 0)
+                    .count();
+        });
         library.define("width_bucket(float8,float8,float8,int4) int4", row -> {
             double low = row.getDouble(1);
             double high = row.getDouble(2);

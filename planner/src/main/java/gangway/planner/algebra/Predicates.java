@@ -22,7 +22,7 @@ public final class Predicates {
                 continue;
             }
             List<List<Expression>> branches =
-                    or.operands().stream().map(Expressions::splitConjuncts).toList();
+                    or.operands().stream().map(Predicates::factorConjuncts).toList();
             Set<Expression> common = new LinkedHashSet<>(branches.getFirst());
             branches.forEach(common::retainAll);
             branches.forEach(branch -> branch.removeAll(common));

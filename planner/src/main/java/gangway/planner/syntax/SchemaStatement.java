@@ -25,7 +25,8 @@ public sealed interface SchemaStatement extends Statement {
             boolean withData)
             implements SchemaStatement {}
 
-    record CreateView(QualifiedName name, boolean orReplace, List<String> columnNames, NestedStatement query)
+    record CreateView(
+            QualifiedName name, boolean isTemporary, boolean orReplace, List<String> columnNames, NestedStatement query)
             implements SchemaStatement {}
 
     record CreateSchema(

@@ -90,7 +90,7 @@ final class SchemaStatementParser {
         if (orReplace && kind != ObjectKind.VIEW) {
             throw tokens.createUnsupported("CREATE OR REPLACE " + kind);
         }
-        if (isTemporary && kind != ObjectKind.TABLE) {
+        if (isTemporary && kind != ObjectKind.TABLE && kind != ObjectKind.VIEW) {
             throw tokens.createUnsupported("CREATE TEMPORARY " + kind);
         }
         return switch (kind) {
@@ -98,6 +98,7 @@ final class SchemaStatementParser {
             case VIEW ->
                 new CreateView(
                         tokens.parseQualifiedName(),
+                        isTemporary,
                         orReplace,
                         tokens.parseOptionalColumnNames(),
                         parseDefiningQuery());
