@@ -7,7 +7,7 @@ CPU time on the first replay after a start as on later ones. The profiles of coo
 that the C2 compiler had 56% of a cold coordinator's samples.
 
 The machine was shared, with a load average of 100 to 600 on 32 cores, so wall time meant nothing and CPU time was
-inflated by cache contention. All figures are CPU seconds from single runs. Differences under 10% are noise.
+inflated by cache contention. Figures are CPU seconds from single runs. Differences under 10% are noise.
 
 ## Compilers of managers and coordinators
 
@@ -22,14 +22,14 @@ Three consecutive replays of a light trace: all 4,200 narrow queries and 446 of 
 | C1 only, generated record accessors | 4.0, 1.6, 1.3 | |
 
 Coordinators keep C2 for per-row code, because they parse `COPY` input and format results: loading 20.8 million rows took
-18.6 s of their time before and 17.7 s after. Fully compiled, they would save about 0.3 to 0.4 ms per query, so 48 s of
+18.6 and 17.1 s of their time before, and 17.7 and 19.4 s after. Fully compiled, they would save about 0.3 to 0.4 ms per query, so 48 s of
 compilation pays off after an estimated 100,000 queries or more. The limits therefore apply only to a local cluster, where
 the compiler takes cores from workers.
 
 ## Compiler and heap of workers
 
 Each worker of one cluster had other options, so that they saw the same noise. First and second replay of the full trace,
-for one worker. Rows between two "Default" rows are from one cluster.
+for one worker. Each "Default" row starts another cluster. The workers' shares of the work differed by up to 15%.
 
 | Option | Total | Of which C2 |
 | --- | --- | --- |
@@ -40,6 +40,27 @@ for one worker. Rows between two "Default" rows are from one cluster.
 | Default | 54.9, 26.6 | 15.7, 4.0 |
 | `FreqInlineSize=70` | **47.4, 24.7** | 9.4, 1.9 |
 | The same with transparent huge pages | 50.3, 23.7 | 8.9, 1.6 |
+
+## The compiler options together, on a machine without other users
+
+Two clusters ran at a time, on 16 cores each, with 8 drivers per worker and a JDBC client that did not check answers.
+
+| Options | Makespan of three replays (s) | CPU of the first (s) | Then a four-key lookup, median of 500 (ms) |
+| --- | --- | --- | --- |
+| Default | 16.6, 9.5, 7.8 | 270 | 2.4 |
+| Chosen | 12.0, 8.1, 7.8 | 194 | 2.6 |
+| Chosen, as the first cluster after boot | 18.1, 8.4, 8.4 | 273 | 3.5 |
+
+The first cluster after boot spent 91 s in the kernel instead of 22 s, probably because the host had yet to back the guest's
+memory. Each worker allocates about 15 GB per replay and grows to 4.4 GB, so less allocation in operators is the remedy.
+
+## Changes whose own gain is within the noise
+
+- **Generated record accessors.** Reflective field reads were 5 to 6% of a coordinator's samples outside the compiler.
+- **A semaphore in place of `Object.wait` for a session.** It removes one wake-up per query. It was not timed alone.
+- **Eight digits per word, and short doubles without allocation.** Sending the 4 million rows of `shipments` took the
+  coordinator 4.8, 3.1 and 4.3 s before, and 4.7, 3.5 and 2.9 s with this change and the compiler options. Dates and
+  timestamps are still a quarter of it.
 
 ## Wrong guesses
 

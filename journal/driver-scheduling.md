@@ -26,4 +26,4 @@ Four-key lookups from psql, 200 in sequence, on 4 workers, while 6 clients of an
 | From another team than the flood's | 11.3 | 46.7 |
 | From the flooding team, where they also wait for admission | 5.8 | 519.1 |
 
-The 2 ms slice and the 250 µs threshold are estimates that have not been tuned. A profile in which mounting and unmounting threads is significant would favour resumable drivers.
+The 2 ms slice and the 250 µs threshold are estimates. A slice of 16 ms gained nothing measurable (`control-path-cost.md`). A profile in which mounting and unmounting threads is significant would favour resumable drivers.

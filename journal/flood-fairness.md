@@ -1,0 +1,44 @@
+# Keep other teams fast during one team's flood
+
+## Problem and evidence
+
+While one team ran giant queries on 50 connections, the p99 of 20 other teams was four times as long as without it. Each
+of those teams had one client, which ran month-end's other queries with pauses of 0 to 120 ms.
+
+## Options
+
+Month-end at scale 1, with 4 workers, 2 coordinators, 3 managers and a JDBC client on 16 cores of a 32-core virtual
+machine. Another option ran on the other 16 cores. Each row is one fresh cluster. A flood measurement lasted 4 s, about
+1,000 queries, so its p99 is rough. The client did not check answers.
+
+| Option | Others' p99 without and with the flood (ms) | Ratio | Third replay: makespan, p99 (s) |
+| --- | --- | --- | --- |
+| 8 drivers per worker | 21.1, 88.0 | 4.2 | 8.39, 4.96 |
+| | 18.8, 74.3 | 4.0 | 7.84, 4.87 |
+| 8 drivers, credit | 20.1, 69.2 | 3.4 | 8.48, 5.28 |
+| 8 drivers, credit, workers under `nice -n 10` | 22.0, 61.2 | 2.8 | 7.74, 5.47 |
+| **4 drivers** | 18.3, 42.7 | 2.3 | 7.59, 4.70 |
+| 4 drivers, credit | 23.6, 52.4 | 2.2 | 9.42, 6.62 |
+| | 21.6, 41.5 | 1.9 | 8.52, 6.02 |
+| 4 drivers, credit, huge pages | 20.1, 53.6 | 2.7 | 8.90, 5.83 |
+| 4 drivers, credit, workers under `SCHED_IDLE` | 20.6, 57.9 | 2.8 | 9.31, 6.51 |
+
+With *credit*, an idle team could fall 100 ms of CPU time behind the others, and its queries then gained drivers at once.
+Commit ed23f1a adds it, and 378bf19 removes it.
+
+## Decision
+
+A local worker runs as many drivers as its share of the cores. With twice as many, the kernel chooses among them, and it
+does not know teams. The cost is idle cores while queries are queued: mostly 4 to 12% per half second, against 0 to 8%.
+Shares below four cores are still doubled, which was not measured.
+
+The ratio remains above the goal of 1.5. A narrow query's median grows from 4.4 to 12.6 ms, although it should wait well
+under 1 ms for a driver's slice to end. The probable cause is its 15 or so thread wake-ups in the client, coordinator,
+managers and workers, each of which waits for a busy core. Coordinators and managers on their own cores would test that.
+
+## Wrong guesses
+
+- **Equal shares limit the ratio to 2, so light teams need a credit.** It lowered the flood p99 only with 8 drivers, and
+  made month-end's p99 6 to 40% longer.
+- **Idle priority for workers removes the wake-up delay at no cost.** The narrow median fell to 9.4 ms, but p99 rose, and
+  about a fifth of the CPU time was unused.
