@@ -18,6 +18,8 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 /** One I/O thread, which reads from its connections, finishes their writes and checks their liveness. */
 final class EventLoop implements AutoCloseable {
     private static final int READ_BUFFER_BYTES = 128 << 10;
+    private static final int CONNECTIONS_PER_TICK_INTERVAL = 64;
+    private static final int MAX_TICK_INTERVAL_FACTOR = 6;
 
     /** Listeners decode nested messages recursively on this thread. */
     private static final long STACK_BYTES = 16 << 20;
@@ -85,7 +87,7 @@ final class EventLoop implements AutoCloseable {
                 for (int taskCount = tasks.size(); taskCount > 0; taskCount--) {
                     tasks.remove().run();
                 }
-                if (System.nanoTime() - lastTickNanos >= tickInterval.toNanos()) {
+                if (System.nanoTime() - lastTickNanos >= getTickIntervalNanos()) {
                     lastTickNanos = System.nanoTime();
                     listConnections().forEach(Connection::checkLiveness);
                 }
@@ -100,6 +102,12 @@ final class EventLoop implements AutoCloseable {
     private void handleReadyKey(SelectionKey key) {
         isAwake = true;
         ((Connection) key.attachment()).handleReadiness(key);
+    }
+
+    /** Under congestion, the longest retransmission backoff among the connections grows with their number. */
+    private long getTickIntervalNanos() {
+        return tickInterval.toNanos()
+                * Math.clamp(selector.keys().size() / CONNECTIONS_PER_TICK_INTERVAL, 1, MAX_TICK_INTERVAL_FACTOR);
     }
 
     private List<Connection> listConnections() {

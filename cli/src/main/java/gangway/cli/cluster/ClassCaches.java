@@ -42,10 +42,13 @@ final class ClassCaches {
         }
     }
 
-    /** Returns the option that loads the cache, if the directory has one for this build and JVM. */
+    /** Returns the options that load the cache, if the directory has one for this build and JVM. */
     static List<String> listJvmOptions(Path directory, NodeRole role) throws IOException {
         Path cacheFile = getCacheFile(directory, role);
-        return Files.exists(cacheFile) ? List.of("-XX:AOTCache=" + cacheFile) : List.of();
+        // Without relocation, all processes share the pages of the cache.
+        return Files.exists(cacheFile)
+                ? List.of("-XX:AOTCache=" + cacheFile, "-XX:+UnlockDiagnosticVMOptions", "-XX:ArchiveRelocationMode=0")
+                : List.of();
     }
 
     private static Path getCacheFile(Path directory, NodeRole role) throws IOException {

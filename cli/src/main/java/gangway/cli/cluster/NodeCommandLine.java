@@ -18,6 +18,9 @@ final class NodeCommandLine {
     /** The density up to which a busy worker still sends its heartbeats within the standard timeouts. */
     private static final int WORKERS_PER_CORE = 3;
 
+    /** The density from which a worker processes too few rows for C2 to pay off. See journal/large-clusters.md. */
+    private static final int C1_ONLY_WORKERS_PER_CORE = 8;
+
     private final Machine machine = Machine.detect();
     private final List<String> words = new ArrayList<>();
     private final ClusterFile cluster;
@@ -83,6 +86,10 @@ final class NodeCommandLine {
                     addCompilerDirectives(configDirectory.resolve("shared-core-compiler-directives.json"));
                     // Otherwise each worker generates and compiles a class for every frequently used method handle.
                     addWords("-Djava.lang.invoke.MethodHandle.CUSTOMIZE_THRESHOLD=-1");
+                }
+                if (cluster.settings().workerCount() >= C1_ONLY_WORKERS_PER_CORE * machine.coreCount()) {
+                    // The vector size selects the scalar loops, because the Vector API is fast only with C2.
+                    addWords("-XX:TieredStopAtLevel=1", "-XX:MaxVectorSize=16");
                 }
             }
         }

@@ -16,6 +16,9 @@ record NodeResources(int coreCount, long heapBytes) {
     /** What a worker needs beside its queries' operators: connections, plans, segment metadata. */
     private static final long WORKER_BASE_HEAP_BYTES = 32 * MIB;
 
+    /** What a worker needs outside its heap: classes, compiled code and stacks. */
+    private static final long WORKER_NATIVE_BYTES = 32 * MIB;
+
     /** The cores and memory that this process may use, which reflect its CPU affinity and cgroup limits. */
     record Machine(int coreCount, long memoryBytes) {
         static Machine detect() {
@@ -38,7 +41,7 @@ record NodeResources(int coreCount, long heapBytes) {
                 new NodeResources(
                         coreCount,
                         settings.workerMemoryBytes() == null
-                                ? Math.clamp(35 * memoryPercent, 96 * MIB, 16 * GIB)
+                                ? Math.clamp(35 * memoryPercent - WORKER_NATIVE_BYTES, 96 * MIB, 16 * GIB)
                                 : WORKER_BASE_HEAP_BYTES + 2 * Math.max(settings.workerMemoryBytes(), 32 * MIB));
         };
     }

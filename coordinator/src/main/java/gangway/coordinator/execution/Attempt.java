@@ -66,7 +66,7 @@ final class Attempt {
     private final Listener listener;
     private final long startMillis = NodeTimer.readClockMillis();
     private final StreamRelay relay = new StreamRelay(this::sendToWorker);
-    private final SilenceDetector silenceDetector = new SilenceDetector();
+    private final SilenceDetector silenceDetector;
     private final Map<Integer, InboundStream> resultStreams = new HashMap<>();
     private final Set<Integer> unconfirmedWorkers = new HashSet<>();
     private final Set<Integer> lostWorkers = new HashSet<>();
@@ -91,6 +91,7 @@ final class Attempt {
         this.catalog = catalog;
         this.listener = listener;
         this.spool = spool;
+        silenceDetector = new SilenceDetector(plan.vector().getWorkerCount());
     }
 
     Grant getGrant() {
@@ -226,7 +227,8 @@ final class Attempt {
                     .forEach(this::onKeepAlive);
             failLostWorkers(
                     silenceDetector.findSilentNodes(unconfirmedWorkers),
-                    "worker \"%s\" sent no keep-alive for " + SilenceDetector.TIMEOUT.toSeconds() + " s");
+                    "worker \"%s\" sent no keep-alive for "
+                            + silenceDetector.getTimeout().toSeconds() + " s");
         }
     }
 

@@ -18,11 +18,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Holds the current plan of a query, and replaces it when it can no longer run. Not thread-safe. */
 final class PlanSelector {
+    private static final int MAX_SUSPICION_REPLAN_COUNT = 2;
+
     private final QuerySpecification.DistributedWork work;
     private final String team;
     private final WorkerDirectory workers;
     private final Multiset<String> statementsByTeam;
     private @Nullable DistributedPlan plan;
+    private int suspicionReplanCount;
 
     PlanSelector(QuerySpecification.DistributedWork work, String team, ExecutionServices services) {
         this.work = work;
@@ -46,9 +49,16 @@ final class PlanSelector {
 
     /** Returns the current plan if it can run on {@code catalog}, and otherwise a new one. */
     DistributedPlan selectPlan(Catalog catalog) {
-        return plan != null && plan.isValid(catalog) && !usesUnavailableWorker(plan.vector(), catalog)
-                ? plan
-                : createPlan(catalog);
+        if (plan == null || !plan.isValid(catalog)) {
+            return createPlan(catalog);
+        }
+        if (!usesUnavailableWorker(plan.vector(), catalog)) {
+            return plan;
+        }
+        boolean usesDeadWorker = Arrays.stream(plan.vector().getWorkers())
+                .anyMatch(workerIndex -> !catalog.getWorker(workerIndex).isAlive());
+        // A new plan usually costs an attempt, so changing suspicions could fail a ticket that has never run.
+        return usesDeadWorker || ++suspicionReplanCount <= MAX_SUSPICION_REPLAN_COUNT ? createPlan(catalog) : plan;
     }
 
     /** Returns the profile of the current plan, without progress, or null if there is no plan yet. */

@@ -17,9 +17,24 @@ public final class SilenceDetector {
     public static final Duration TICK_INTERVAL = Duration.ofMillis(500);
     public static final Duration TIMEOUT = Duration.ofSeconds(6 * Timeouts.WORKER_TIMEOUT_FACTOR);
     private static final long TIMEOUT_TICKS = TIMEOUT.dividedBy(TICK_INTERVAL);
+    private static final int NODES_PER_TIMEOUT = 5;
+    private static final int MAX_TIMEOUT_FACTOR = 10;
 
     private final Map<Integer, Integer> lastKeepAliveTicks = new HashMap<>();
+    private final int timeoutFactor;
     private int tickCount;
+
+    /**
+     * The timeout grows with {@code nodeCount}: under congestion, some of many connections are in retransmission backoff
+     * for seconds, and keep-alives queue behind pages. The managers still detect a dead worker in constant time.
+     */
+    public SilenceDetector(int nodeCount) {
+        timeoutFactor = Math.clamp(nodeCount / NODES_PER_TIMEOUT, 1, MAX_TIMEOUT_FACTOR);
+    }
+
+    public Duration getTimeout() {
+        return TIMEOUT.multipliedBy(timeoutFactor);
+    }
 
     /** Counts a tick, and returns whether the grant is old enough to need keep-alives. */
     public synchronized boolean advanceTick() {
@@ -32,7 +47,8 @@ public final class SilenceDetector {
 
     public synchronized List<Integer> findSilentNodes(Collection<Integer> nodeIndexes) {
         return nodeIndexes.stream()
-                .filter(nodeIndex -> tickCount - lastKeepAliveTicks.getOrDefault(nodeIndex, 0) > TIMEOUT_TICKS)
+                .filter(nodeIndex ->
+                        tickCount - lastKeepAliveTicks.getOrDefault(nodeIndex, 0) > TIMEOUT_TICKS * timeoutFactor)
                 .toList();
     }
 }

@@ -97,8 +97,21 @@ class StreamTest {
     }
 
     @Test
+    void extendsSilenceTimeoutWithNodeCount() {
+        SilenceDetector detector = new SilenceDetector(400);
+        for (int tick = 0; tick < 120; tick++) {
+            detector.advanceTick();
+        }
+        assertThat(detector.findSilentNodes(List.of(1))).isEmpty();
+
+        detector.advanceTick();
+
+        assertThat(detector.findSilentNodes(List.of(1))).containsExactly(1);
+    }
+
+    @Test
     void detectsOnlyNodesWithoutRecentKeepAlive() {
-        SilenceDetector detector = new SilenceDetector();
+        SilenceDetector detector = new SilenceDetector(2);
         for (long tick = 0; tick <= SilenceDetector.TIMEOUT.dividedBy(SilenceDetector.TICK_INTERVAL); tick++) {
             assertThat(detector.findSilentNodes(List.of(1, 2))).isEmpty();
             detector.recordKeepAlive(1);

@@ -58,7 +58,7 @@ final class WorkerQuery implements QueryContext {
     private final CpuScheduler.CpuAccount cpuAccount;
     private final MemoryPool.QueryMemory memory;
     private final QueryDisk disk;
-    private final SilenceDetector silenceDetector = new SilenceDetector();
+    private final SilenceDetector silenceDetector;
     private final List<Driver> drivers = new ArrayList<>();
     private final List<TaskRunner> runningTasks = new ArrayList<>();
     private final List<TaskReport> taskReports = new ArrayList<>();
@@ -81,6 +81,7 @@ final class WorkerQuery implements QueryContext {
         this.threads = threads;
         this.onExited = onExited;
         grant = start.grant();
+        silenceDetector = new SilenceDetector(start.peerAddresses().size());
         plan = Suppliers.memoize(() -> SharedPlan.CODEC.decode(start.encodedPlan()));
         cpuAccount = services.scheduler().openAccount(grant.team(), grant.teamWeight());
         memory = services.memoryPool().openQuery(grant.threadCount());
@@ -134,7 +135,7 @@ final class WorkerQuery implements QueryContext {
                             .formatted(
                                     endpoint.getLocalAddress(),
                                     getAddress(silentPeers.getFirst()),
-                                    SilenceDetector.TIMEOUT.toSeconds()),
+                                    silenceDetector.getTimeout().toSeconds()),
                     silentPeers.size() == 1 ? silentPeers : List.of(grant.workerIndex())));
         }
         return Stream.concat(Stream.of(coordinator), peers.stream().map(this::getAddress))
