@@ -169,7 +169,7 @@ final class ControlFixture {
         }
 
         void releaseTicket(long ticketId) {
-            releaseTicket(ticketId, List.of(), new Outcome.Succeeded());
+            releaseTicket(ticketId, List.of(), new Outcome.Succeeded(null));
         }
 
         void releaseTicket(long ticketId, List<Integer> unconfirmedWorkers, Outcome outcome) {

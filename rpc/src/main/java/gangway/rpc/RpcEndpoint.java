@@ -147,26 +147,12 @@ public final class RpcEndpoint implements AutoCloseable {
 
     /** Sends a one-way message without blocking. The message is encoded before the call returns. */
     public void send(NodeAddress peer, Object message) {
-        sendEncoded(peer, encode(message));
-    }
-
-    /** Encodes a one-way message once, for any number of calls to {@link #sendEncoded}. */
-    public static Frame encode(Object message) {
-        return encodeFrame(KIND_MESSAGE, 0, message);
-    }
-
-    public void sendEncoded(NodeAddress peer, Frame message) {
-        transport.sendFrame(peer, message);
+        transport.sendFrame(peer, encodeFrame(KIND_MESSAGE, 0, message));
     }
 
     /** Returns whether the silence of {@code peer} may be due to an unfinished handshake, which has its own timeout. */
     public boolean isInTlsHandshake(NodeAddress peer) {
         return transport.isInTlsHandshake(peer);
-    }
-
-    /** Blocks while more than 1 MiB is queued for {@code peer}. A bulk sender calls this between messages. */
-    public void awaitWritable(NodeAddress peer) throws InterruptedException {
-        transport.awaitWritable(peer);
     }
 
     /**

@@ -35,7 +35,6 @@ final class Connection implements FrameDecoder.Sink {
     private static final int KEEPALIVE_IDLE_SECONDS = 60;
     private static final int KEEPALIVE_INTERVAL_SECONDS = 5;
     private static final int COALESCING_LIMIT_BYTES = 32 << 10;
-    private static final int WRITABLE_LIMIT_BYTES = 1 << 20;
     private static final long QUEUE_LIMIT_BYTES = 4L * Frame.MAX_PAYLOAD_BYTES;
 
     private final Transport transport;
@@ -131,20 +130,9 @@ final class Connection implements FrameDecoder.Sink {
                 }
                 hasWriter.set(false);
             } while (outbound.getByteCount() > 0 && hasWriter.compareAndSet(false, true));
-            notifySenders();
         } catch (IOException | CancelledKeyException exception) {
             closeLater(exception);
         }
-    }
-
-    synchronized void awaitWritable() throws InterruptedException {
-        while (!isClosed && outbound.getByteCount() > WRITABLE_LIMIT_BYTES) {
-            wait();
-        }
-    }
-
-    private synchronized void notifySenders() {
-        notifyAll();
     }
 
     void handleReadiness(SelectionKey readyKey) {
@@ -223,7 +211,6 @@ final class Connection implements FrameDecoder.Sink {
             closeSocket(attachedKey.channel(), cause);
         }
         logClosure(cause);
-        notifySenders();
         NodeAddress knownPeer = peer;
         if (knownPeer != null) {
             transport.removeConnection(knownPeer, this);

@@ -94,14 +94,6 @@ public final class Transport implements AutoCloseable {
         EventLoop.getCurrent().submitTask(task);
     }
 
-    /** Blocks while more than 1 MiB is queued for {@code peer}. */
-    public void awaitWritable(NodeAddress peer) throws InterruptedException {
-        Connection connection = connections.get(peer);
-        if (connection != null) {
-            connection.awaitWritable();
-        }
-    }
-
     /** Returns whether {@code peer} has accepted a connection whose TLS handshake is unfinished, so that it can't send. */
     public boolean isInTlsHandshake(NodeAddress peer) {
         Connection connection = connections.get(peer);

@@ -83,7 +83,6 @@ final class TransportTest {
             try (ServerSocket silentSocket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
                 peer = new NodeAddress("127.0.0.1", silentSocket.getLocalPort());
                 sender.transport.sendFrame(peer, Frame.copyOf(new byte[32 << 20]));
-                sender.transport.awaitWritable(peer);
                 assertThat(sender.lostPeers.take()).isEqualTo(peer);
             }
             try (Node receiver = new Node(peer.port(), LONG_TIMEOUT)) {

@@ -79,7 +79,8 @@ class CoordinatorFailureTest {
 
     @Test
     void commitWithoutManagersReportsUnknownOutcomeAndNamesItsTicket() throws Exception {
-        try (Connection connection = openSession("unresolved", "BEGIN; CREATE TABLE postings AS SELECT 7 AS id");
+        try (Connection connection = openSession(
+                        "unresolved", "BEGIN; CREATE TABLE postings AS SELECT id FROM shipments WHERE id = 7");
                 Statement statement = connection.createStatement()) {
             statement.setQueryTimeout(1);
             nodes.killNode("manager-0");
@@ -119,6 +120,24 @@ class CoordinatorFailureTest {
 
         waitUntilAsserted(() -> assertThat(nodes.queryRows(compactionSql)).contains("succeeded"));
         assertThat(nodes.queryRows("SELECT count(*) FROM scans")).containsExactly("10");
+    }
+
+    @Test
+    void repeatedWriteReportsItsRowCountAfterItsCoordinatorHasDied() throws Exception {
+        String requestSql = "SET gangway.request_id = 'accruals';";
+        String insertSql = "INSERT INTO accruals SELECT id FROM shipments WHERE id <= 3";
+        nodes.executeSql("CREATE TABLE accruals (id int)");
+        openSession("admin", requestSql + insertSql).close();
+        nodes.killNode("coordinator-1");
+
+        try (Connection connection = nodes.openConnection(0, "admin");
+                Statement statement = connection.createStatement()) {
+            statement.execute(requestSql);
+            assertThat(statement.executeUpdate(insertSql)).isEqualTo(3);
+            assertThat(queryRows(connection, "SELECT count(*) FROM accruals")).containsExactly("3");
+        } finally {
+            nodes.startNode("coordinator-1");
+        }
     }
 
     @Test

@@ -6,8 +6,12 @@ import org.jspecify.annotations.Nullable;
 
 /** How an attempt ended. */
 public sealed interface Outcome {
-    /** A read is complete. A write has stored its files, and its ticket now awaits the commit. */
-    record Succeeded() implements Outcome {}
+    /**
+     * A read is complete. A write has stored its files, and its ticket now awaits the commit.
+     *
+     * @param writtenRowCount null for a read
+     */
+    record Succeeded(@Nullable Long writtenRowCount) implements Outcome {}
 
     /** The ticket ends: as cancelled if {@code error} has SQLSTATE 57014, otherwise as failed. */
     record Failed(SqlError error) implements Outcome {}

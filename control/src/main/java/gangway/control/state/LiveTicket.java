@@ -30,7 +30,8 @@ public final class LiveTicket {
             int attempt,
             long admittedAtMillis,
             long cpuMillis,
-            long grantedAtClusterMillis) {}
+            long grantedAtClusterMillis,
+            @Nullable Long writtenRowCount) {}
 
     final QueryRequest request;
     final AdmissionRequest admission;
@@ -55,6 +56,9 @@ public final class LiveTicket {
     /** The cluster time of the latest grant. */
     long grantedAtClusterMillis;
 
+    @Nullable
+    Long writtenRowCount;
+
     LiveTicket(QueryRequest request, AdmissionRequest admission, long submittedAtMillis) {
         this.request = request;
         this.admission = admission;
@@ -73,6 +77,7 @@ public final class LiveTicket {
         admittedAtMillis = snapshot.admittedAtMillis();
         cpuMillis = snapshot.cpuMillis();
         grantedAtClusterMillis = snapshot.grantedAtClusterMillis();
+        writtenRowCount = snapshot.writtenRowCount();
     }
 
     long getTicketId() {
@@ -107,7 +112,8 @@ public final class LiveTicket {
                 attempt,
                 admittedAtMillis,
                 cpuMillis,
-                grantedAtClusterMillis);
+                grantedAtClusterMillis,
+                writtenRowCount);
     }
 
     private Ticket createStatus(
@@ -134,7 +140,8 @@ public final class LiveTicket {
                 admittedAtMillis,
                 finishedAtMillis,
                 cpuMillis,
-                error);
+                error,
+                writtenRowCount);
     }
 
     private static String truncateSql(String sql) {

@@ -146,7 +146,8 @@ public final class TicketRegistry {
         scheduler.withdrawRequest(holder);
         setDeadline(ticket, 0);
         switch (release.outcome()) {
-            case Outcome.Succeeded() -> {
+            case Outcome.Succeeded succeeded -> {
+                ticket.writtenRowCount = succeeded.writtenRowCount();
                 if (ticket.writeId == 0) {
                     finishTicket(ticket, TicketState.SUCCEEDED, null);
                 }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param coordinatorAddress that coordinator's node address, where a detached query's result is stored
  * @param workerCount the width of the latest resource vector
  * @param reservedThreads the sum of the latest resource vector
+ * @param writtenRowCount the result of a write that has stored its files, which outlives its coordinator
  */
 public record Ticket(
         long ticketId,
@@ -36,4 +37,5 @@ public record Ticket(
         long admittedAtMillis,
         long finishedAtMillis,
         long cpuMillis,
-        @Nullable SqlError error) {}
+        @Nullable SqlError error,
+        @Nullable Long writtenRowCount) {}

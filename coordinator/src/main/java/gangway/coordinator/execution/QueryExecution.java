@@ -212,7 +212,7 @@ final class QueryExecution implements Attempt.Listener {
                     if (isEnded) {
                         answer.spool().close();
                     } else {
-                        retainResult(ticketId, answer.spool(), answer.write());
+                        retainResult(ticketId, answer.spool());
                         handle.publishSuccess(answer.spool(), null, answer.write());
                         endQuery(null);
                     }
@@ -309,8 +309,12 @@ final class QueryExecution implements Attempt.Listener {
             releaseGrant(grant, result.unconfirmedWorkers(), statistics.getCpuMillis(), chooseOutcome(grant, failure));
             return;
         }
-        retainResult(grant.ticketId(), ended.getSpool(), write);
-        releaseGrant(grant, List.of(), statistics.getCpuMillis(), new Outcome.Succeeded());
+        retainResult(grant.ticketId(), ended.getSpool());
+        releaseGrant(
+                grant,
+                List.of(),
+                statistics.getCpuMillis(),
+                new Outcome.Succeeded(write == null ? null : write.rowCount()));
         if (write != null && specification.request().isDetached()) {
             // The commit, or its failure, ends the ticket.
             var _ = controlPlane.commitTransaction(appendToTransaction(write), write.writeIds());
@@ -383,9 +387,10 @@ final class QueryExecution implements Attempt.Listener {
         var _ = spool.appendPages(
                 batches.stream().map(encoder::encodeBatch).toList(),
                 batches.stream().mapToLong(Batch::rowCount).sum());
-        retainResult(grant.ticketId(), spool, null);
-        releaseGrant(grant, List.of(), 0, new Outcome.Succeeded());
-        if (specification.request().isWrite()) {
+        retainResult(grant.ticketId(), spool);
+        boolean isWrite = specification.request().isWrite();
+        releaseGrant(grant, List.of(), 0, new Outcome.Succeeded(isWrite ? 0L : null));
+        if (isWrite) {
             // A schema change. As for a write of rows, the commit or its failure ends the ticket.
             var _ = controlPlane.commitTransaction(specification.transactionChanges(), List.of(grant.grantIndex()));
         }
@@ -394,14 +399,9 @@ final class QueryExecution implements Attempt.Listener {
     }
 
     /** Must precede the release, because a client may ask for the result as soon as the ticket has succeeded. */
-    private void retainResult(long ticketId, ResultSpool spool, @Nullable WriteResult write) {
-        if (specification.retainsResult()) {
-            services.retainedResults()
-                    .retainResult(
-                            ticketId,
-                            specification.columns(),
-                            write == null ? spool.getRowCount() : write.rowCount(),
-                            spool);
+    private void retainResult(long ticketId, ResultSpool spool) {
+        if (specification.retainsResult() && !specification.request().isWrite()) {
+            services.retainedResults().retainResult(ticketId, specification.columns(), spool);
         }
     }
 

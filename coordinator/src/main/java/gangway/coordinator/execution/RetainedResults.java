@@ -53,10 +53,10 @@ final class RetainedResults {
                 .build();
     }
 
-    /** Keeps a reference to {@code spool}. For a write, {@code rowCount} is the number of affected rows. */
-    void retainResult(long ticketId, List<OutputColumn> columns, long rowCount, ResultSpool spool) {
+    /** Keeps a reference to {@code spool}. */
+    void retainResult(long ticketId, List<OutputColumn> columns, ResultSpool spool) {
         spool.addReference();
-        entriesByTicketId.put(ticketId, new Entry(columns, rowCount, spool));
+        entriesByTicketId.put(ticketId, new Entry(columns, spool.getRowCount(), spool));
     }
 
     void dropExpiredResults() {
@@ -66,6 +66,10 @@ final class RetainedResults {
     /** Opens the result of a succeeded ticket of any coordinator; returns null if it has expired or is unreachable. */
     @Nullable
     TicketResult openResult(Ticket ticket) {
+        Long writtenRowCount = ticket.writtenRowCount();
+        if (writtenRowCount != null) {
+            return new TicketResult(_ -> new Chunk(List.of(), writtenRowCount, List.of(), true));
+        }
         String owner = ticket.coordinatorAddress();
         if (owner == null) {
             return null;

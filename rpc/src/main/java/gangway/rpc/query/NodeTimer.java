@@ -41,8 +41,11 @@ public final class NodeTimer implements AutoCloseable {
     private static void runTask(Runnable task) {
         try {
             task.run();
-        } catch (RuntimeException | Error failure) {
-            LOG.error("A timer task failed", failure);
+        } catch (RuntimeException exception) {
+            LOG.error("A timer task failed", exception);
+        } catch (Error error) {
+            // The executor would discard it, and a state machine may have stopped in the middle of a step.
+            Thread.currentThread().getUncaughtExceptionHandler().uncaughtException(Thread.currentThread(), error);
         }
     }
 }

@@ -248,7 +248,7 @@ final class SimulatedCoordinator extends SimulatedNode {
         if (attemptsByGrantIndex.remove(grantIndex) == null) {
             return;
         }
-        Outcome outcome = attempt.hasFailed ? new Outcome.Retry(null, ATTEMPT_FAILED) : new Outcome.Succeeded();
+        Outcome outcome = attempt.hasFailed ? new Outcome.Retry(null, ATTEMPT_FAILED) : new Outcome.Succeeded(null);
         performEffects(getController()
                 .releaseGrant(
                         attempt.queryId, grantIndex, List.copyOf(attempt.unconfirmedWorkers.values()), 0, outcome));

@@ -82,7 +82,7 @@ public final class AdmissionBenchmark {
                 Grant grant = heldGrants.remove();
                 records.add(createBatch(
                         grant.coordinatorId(),
-                        new Command.ReleaseGrant(grant.grantIndex(), List.of(), 0, new Outcome.Succeeded())));
+                        new Command.ReleaseGrant(grant.grantIndex(), List.of(), 0, new Outcome.Succeeded(null))));
                 records.add(createSubmission(grant.team()));
             }
             grantCount += applyEntry(records);

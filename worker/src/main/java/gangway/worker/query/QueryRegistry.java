@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -126,13 +127,13 @@ public final class QueryRegistry {
     }
 
     private void cancelQuery(NodeAddress coordinator, CancelQuery cancel) {
-        boolean isKnown;
-        synchronized (this) {
-            isKnown = queriesByGrantIndex.containsKey(cancel.grantIndex());
+        AtomicBoolean isKnown = new AtomicBoolean();
+        runStep(() -> {
+            isKnown.set(queriesByGrantIndex.containsKey(cancel.grantIndex()));
             earlyMessagesByGrantIndex.remove(cancel.grantIndex());
-            runStep(() -> controller.cancelGrant(cancel.grantIndex()));
-        }
-        if (!isKnown) {
+            return controller.cancelGrant(cancel.grantIndex());
+        });
+        if (!isKnown.get()) {
             endpoint.send(
                     coordinator,
                     new QueryReport(cancel.grantIndex(), cancel.workerIndex(), CANCELED, 0, List.of(), null));
