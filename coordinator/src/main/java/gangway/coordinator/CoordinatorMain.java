@@ -3,9 +3,11 @@ package gangway.coordinator;
 import gangway.rpc.node.NodeCommand;
 import gangway.rpc.node.NodeConfig;
 import java.io.IOException;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** The {@code gangway coordinator} command. */
+@Command(description = "Runs a coordinator, which serves SQL, the HTTP API and the console.")
 public final class CoordinatorMain extends NodeCommand {
     @Option(
             names = "--sql-port",

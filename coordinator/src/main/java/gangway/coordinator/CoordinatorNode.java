@@ -19,6 +19,7 @@ import gangway.planner.Planner;
 import gangway.rpc.RpcEndpoint;
 import gangway.rpc.node.Credentials;
 import gangway.rpc.node.NodeConfig;
+import gangway.rpc.node.RegistrationMonitor;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 
@@ -63,6 +64,8 @@ public final class CoordinatorNode implements AutoCloseable {
 
         endpoint.start();
         queries.start(sessions::analyzeDetached);
+        resources.register(
+                RegistrationMonitor.start(config, queries.getControlPlane().getRegistration()));
         warmUp.join();
         sqlServer.start(sessions, authenticator, credentials == null ? null : credentials.sslContext());
         QueueHistory history = new QueueHistory();

@@ -7,6 +7,7 @@ import gangway.rpc.node.StartupException;
 import java.io.IOException;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 
 /** The {@code gangway worker} command. */
@@ -15,16 +16,21 @@ public final class WorkerMain extends NodeCommand {
     /** The carrier threads beyond those of running drivers, for spilling and other short tasks. */
     private static final int SPARE_CARRIER_COUNT = 2;
 
-    @Option(names = "--threads", paramLabel = "COUNT", description = "Threads that grants may reserve. Default: 256.")
+    @Option(names = "--threads", paramLabel = "COUNT", description = "Threads that grants may reserve.")
     private int threadCapacity = 256;
 
-    @Option(names = "--cores", paramLabel = "COUNT", description = "Threads that run at once. Default: all cores.")
+    @Option(
+            names = "--cores",
+            paramLabel = "COUNT",
+            showDefaultValue = Visibility.NEVER,
+            description = "Threads that run at once. Default: all cores.")
     private int coreCount = Runtime.getRuntime().availableProcessors();
 
     @Option(
             names = "--memory",
             paramLabel = "SIZE",
             converter = ByteSizeConverter.class,
+            showDefaultValue = Visibility.NEVER,
             description = "Memory for queries. Default: half of the heap.")
     private long memoryBytes = Runtime.getRuntime().maxMemory() / 2;
 

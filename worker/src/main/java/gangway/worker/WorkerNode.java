@@ -5,6 +5,7 @@ import gangway.control.protocol.Timeouts;
 import gangway.control.worker.WorkerController;
 import gangway.rpc.RpcEndpoint;
 import gangway.rpc.node.NodeConfig;
+import gangway.rpc.node.RegistrationMonitor;
 import gangway.rpc.query.NodeTimer;
 import gangway.rpc.query.SilenceDetector;
 import gangway.rpc.query.SpoolSpace;
@@ -22,6 +23,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +39,7 @@ public final class WorkerNode implements AutoCloseable {
     private final ReplicaMaintenance maintenance;
     private final ThreadAccounting threads;
     private final QueryRegistry queries;
+    private final RegistrationMonitor registrationMonitor;
 
     private WorkerNode(NodeConfig config, WorkerOptions options, Consumer<String> onFatalError) throws IOException {
         Path directory = config.dataDirectory();
@@ -68,11 +71,14 @@ public final class WorkerNode implements AutoCloseable {
                 store,
                 transfer,
                 maintenance);
+        CompletableFuture<Integer> registration = new CompletableFuture<>();
+        registrationMonitor = RegistrationMonitor.start(config, registration);
         queries = new QueryRegistry(endpoint, controller, services, threads, new QueryRegistry.MembershipListener() {
             @Override
             public void onRegistered(int workerIndex, long clusterId) {
                 try {
                     membership.storeClusterId(clusterId);
+                    registration.complete(workerIndex);
                     LOG.info("Registered with worker index {}", workerIndex);
                 } catch (IOException exception) {
                     onFatalError.accept("could not store the cluster id: " + exception);
@@ -102,6 +108,7 @@ public final class WorkerNode implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
+        registrationMonitor.close();
         timer.close();
         endpoint.close();
         queries.failAllQueries();

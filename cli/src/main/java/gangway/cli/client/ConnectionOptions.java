@@ -7,6 +7,8 @@ import java.net.URLDecoder;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.Map;
+import java.util.Properties;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import picocli.CommandLine.Option;
@@ -14,6 +16,8 @@ import picocli.CommandLine.Option;
 /** The {@code --url} option. */
 public final class ConnectionOptions {
     private static final Pattern URL = Pattern.compile("postgres(?:ql)?://([^:@/]+)(?::([^@/]*))?@([^/]+/.+)");
+    private static final Map<String, String> PROPERTIES_BY_VARIABLE =
+            Map.of("PGPASSWORD", "password", "PGSSLMODE", "sslmode", "PGSSLROOTCERT", "sslrootcert");
 
     public interface ConnectionTask {
         void run(Connection connection) throws IOException, SQLException;
@@ -32,14 +36,28 @@ public final class ConnectionOptions {
         if (!parts.matches()) {
             throw new IOException("--url must have the form postgresql://USER@HOST:PORT/gangway");
         }
-        String password = parts.group(2) == null ? System.getenv("PGPASSWORD") : decodePercents(parts.group(2));
-        try (Connection connection = DriverManager.getConnection(
-                "jdbc:postgresql://" + parts.group(3), decodePercents(parts.group(1)), password)) {
+        Properties properties = convertEnvironment(System.getenv());
+        properties.setProperty("user", decodePercents(parts.group(1)));
+        if (parts.group(2) != null) {
+            properties.setProperty("password", decodePercents(parts.group(2)));
+        }
+        try (Connection connection = DriverManager.getConnection("jdbc:postgresql://" + parts.group(3), properties)) {
             task.run(connection);
         } catch (SQLException exception) {
             throw new IOException(
                     "%s (SQLSTATE %s)".formatted(exception.getMessage(), exception.getSQLState()), exception);
         }
+    }
+
+    /** Returns the driver properties for libpq's environment variables, which the JDBC driver does not read. */
+    static Properties convertEnvironment(Map<String, String> environment) {
+        Properties properties = new Properties();
+        PROPERTIES_BY_VARIABLE.forEach((variable, property) -> {
+            if (environment.containsKey(variable)) {
+                properties.setProperty(property, environment.get(variable));
+            }
+        });
+        return properties;
     }
 
     private static String decodePercents(String text) {

@@ -15,7 +15,10 @@ public sealed interface ReadRequest {
     record ListUnfinishedTickets() implements ReadRequest {}
 
     /** Returns one page of the {@link ReadResult.Tickets} that finished before {@code cursor}, newest first. */
-    record ListFinishedTickets(long cursor) implements ReadRequest {}
+    record ListFinishedTickets(long cursor) implements ReadRequest {
+        /** The size of every page but the last, and so the difference between consecutive cursors. */
+        public static final int PAGE_TICKET_COUNT = 2_000;
+    }
 
     /**
      * Returns up to {@code maxCount} {@link ReadResult.Tickets} in {@code state}: the oldest unfinished or the latest

@@ -1,5 +1,7 @@
 package gangway.control.state;
 
+import static gangway.control.protocol.ReadRequest.ListFinishedTickets.PAGE_TICKET_COUNT;
+
 import gangway.control.protocol.ReadResult;
 import gangway.control.ticket.Ticket;
 import java.util.ArrayDeque;
@@ -13,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 /** The latest finished tickets, and the request ids of all tickets that can be looked up. */
 public final class TicketHistory {
     public static final int RETAINED_TICKET_COUNT = 100_000;
-    private static final int PAGE_TICKET_COUNT = 2_000;
 
     /** The replicated fields. {@code tickets} are the last of {@code finishedCount}, oldest first. */
     public record Snapshot(long finishedCount, List<Ticket> tickets) {}

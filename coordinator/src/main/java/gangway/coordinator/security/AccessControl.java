@@ -43,13 +43,13 @@ public record AccessControl(Identity identity, Catalog catalog, boolean isLocalC
     public void requirePrivilege(Relation relation, Privilege privilege) {
         if (!hasPrivilege(relation, privilege)) {
             requireSchemaPrivilege(relation.name().schema(), Privilege.USAGE);
-            throw createError("permission denied for " + describeRelation(relation));
+            throw createPrivilegeError(describeRelation(relation), privilege);
         }
     }
 
     public void requireSchemaPrivilege(String schema, Privilege privilege) {
         if (!hasSchemaPrivilege(schema, privilege)) {
-            throw createError("permission denied for schema " + schema);
+            throw createPrivilegeError("schema " + schema, privilege);
         }
     }
 
@@ -135,6 +135,13 @@ public record AccessControl(Identity identity, Catalog catalog, boolean isLocalC
     private static String describeRelation(Relation relation) {
         return (relation instanceof ViewDefinition ? "view " : "table ")
                 + relation.name().name();
+    }
+
+    private SqlException createPrivilegeError(String objectDescription, Privilege privilege) {
+        return new SqlException(
+                SqlState.INSUFFICIENT_PRIVILEGE,
+                "permission denied for " + objectDescription,
+                "Team \"%s\" lacks the %s privilege on it.".formatted(identity.team(), privilege));
     }
 
     private static SqlException createError(String message) {

@@ -71,12 +71,11 @@ public final class ClusterReader {
 
     /** Returns the unfinished and the retained finished tickets as of one instant, in ticket order. */
     List<Ticket> listTickets(Identity identity) {
-        ReadResult.Tickets page = readTickets(new ReadRequest.ListUnfinishedTickets());
-        List<Ticket> tickets = new ArrayList<>(filterVisible(page, identity));
-        while (page.nextCursor() != 0) {
-            page = readTickets(new ReadRequest.ListFinishedTickets(page.nextCursor()));
-            tickets.addAll(filterVisible(page, identity));
-        }
+        ReadResult.Tickets unfinished = readTickets(new ReadRequest.ListUnfinishedTickets());
+        List<Ticket> tickets = new ArrayList<>(filterVisible(unfinished, identity));
+        new FinishedTicketPages(
+                        unfinished.nextCursor(), request -> controlPlane.readState(request, ReadResult.Tickets.class))
+                .forEachRemaining(page -> tickets.addAll(filterVisible(page, identity)));
         tickets.sort(Comparator.comparingLong(Ticket::ticketId));
         return tickets;
     }

@@ -1,0 +1,23 @@
+# Scanning the ticket history
+
+A full scan of `gangway.tickets` took up to 3.9 s under load, against a target of 1 s. It read 50 pages of 2,000 tickets
+in sequence, and each page is a linearizable read that waits for a Raft round trip.
+
+Cursors are ticket counts, so the coordinator can compute all of them from the first. It now keeps ten requests pending.
+
+The two versions ran alternately, on two coordinators of one TLS cluster, with 100,000 tickets of 550 characters of SQL.
+The 32-core machine had a load average of about 250 from other work.
+
+| Case | Sequential | Ten pending |
+|---|---|---|
+| A coordinator's first scan (the pipelined one had served no queries) | 1.7 s | 2.5 s |
+| Idle cluster, five scans after four others | 0.72 to 1.06 s | 0.38 to 0.63 s |
+| 1,900 queries per second through the sequential coordinator, three scans | 2.5 to 3.2 s | 0.66 to 1.17 s |
+
+The last row overstates the gain, because only the sequential coordinator also served the queries.
+
+Not built:
+
+- Requesting all pages at once would queue up to 200 MB ahead of the grants on the same connection.
+- A copy of the history on each coordinator would cost as much heap, and would not help the first scan.
+- Omitting `sql` when the query does not read it would save an estimated 85% of the bytes. It is the next step.
