@@ -59,7 +59,7 @@ public final class Transport implements AutoCloseable {
         } catch (BindException exception) {
             serverChannel.close();
             throw new IOException(
-                    "cannot listen on %s port %s: %s"
+                    "cannot listen on %s port %s (%s); change --port or --listen"
                             .formatted(listenAddress.getHostString(), listenAddress.getPort(), exception.getMessage()),
                     exception);
         }
