@@ -107,6 +107,30 @@ class AggregationTest {
         host.assertSpilledOnlyWithoutMemory();
     }
 
+    @ParameterizedTest(name = "keyCount={0}")
+    @ValueSource(ints = {1, 2, 3})
+    void matchesReferenceWhenOneDriverReusesItsTableForEachPartition(int keyCount) {
+        Random random = new Random(KeyHash.hashLong(keyCount));
+        TestHost host = new TestHost(TestHost.Mode.ONE_DRIVER);
+        List<List<Object>> values = TestRows.drawRows(random, TestRows.TYPES, 999, 100);
+        // Keys are drawn from a sliding window, which makes even a single driver partition its rows.
+        List<List<Object>> rows = TestRows.createRows(130_000, index -> {
+            long key = index + random.nextInt(30_000);
+            return TestRows.concatenateRows(values.get((int) (key % 999)), List.of(key));
+        });
+        List<DataType> types = new ArrayList<>(TestRows.TYPES);
+        types.add(DataType.BIGINT);
+        List<Integer> keys = List.of(types.size() - 1, types.indexOf(DataType.TEXT), types.indexOf(DataType.DOUBLE))
+                .subList(0, keyCount);
+        List<AggregateCall> calls = Stream.generate(() -> ReferenceAggregates.drawCall(random))
+                .limit(4)
+                .toList();
+
+        TestRows.assertSameRowsInAnyOrder(
+                host.runPlan(createSingleStep(host.addTable(types, rows), keys, calls)),
+                computeExpected(rows, keys, calls));
+    }
+
     @Test
     void partitionsAgainWhenOnePartitionExceedsMemory() {
         int groupCount = 100_000;

@@ -11,6 +11,7 @@ import gangway.expression.Expression;
 import gangway.plan.node.JoinKey;
 import gangway.plan.node.JoinType;
 import gangway.plan.node.PlanNode;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -94,6 +95,29 @@ class JoinTest {
         TestRows.assertSameRowsInAnyOrder(
                 host.runPlan(createJoin(JoinType.INNER, probe, build, keys, false)),
                 TestRows.createRows(1500, index -> List.of(index, index / 2, index, index / 2)));
+    }
+
+    /** The payload's range grows in both directions through every packed width, and late numerics exceed 64 bits. */
+    @ParameterizedTest
+    @EnumSource
+    void restoresPackedBuildColumns(TestHost.Mode mode) {
+        int rowCount = 64_000;
+        List<DataType> types = List.of(DataType.BIGINT, DataType.BIGINT, DataType.ofNumeric(38, 0), DataType.TEXT);
+        List<List<Object>> rows = TestRows.createRows(
+                rowCount,
+                index -> TestRows.createRow(
+                        index,
+                        index < 3000 || index % 7 == 0
+                                ? null
+                                : (Object) (KeyHash.hashLong(index) >> (63 - index / 1000)),
+                        BigDecimal.valueOf(index).pow(index == 60_000 ? 6 : 1),
+                        "name" + index % 11));
+        TestHost host = new TestHost(mode);
+        PlanNode probe = host.addTable(List.of(DataType.BIGINT), TestRows.createRows(rowCount, List::of));
+        PlanNode join = new PlanNode.Join(
+                JoinType.INNER, probe, host.addTable(types, rows), FIRST_COLUMNS, null, List.of(0, 2, 3, 4));
+
+        TestRows.assertSameRowsInAnyOrder(host.runPlan(join), rows);
     }
 
     @Test

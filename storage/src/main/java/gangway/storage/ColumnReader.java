@@ -104,19 +104,31 @@ final class ColumnReader {
 
     private TextVector readPayload(SegmentFile file, IntegerBlock lengthBlock, Payload source, RowSelection selection) {
         int blockRowCount = selection.getBlockRowCount();
-        wholeBlock.selectAll(blockRowCount);
-        LongVector lengths = readLongs(file, lengthBlock, wholeBlock);
+        boolean[] nulls = null;
         offsets = Buffers.ensureCapacity(offsets, blockRowCount + 1);
-        int offset = 0;
-        for (int rowIndex = 0; rowIndex < blockRowCount; rowIndex++) {
-            offset += lengths.isNull(rowIndex) ? 0 : (int) lengths.values()[rowIndex];
-            offsets[rowIndex + 1] = offset;
+        if (lengthBlock.hasNulls() || lengthBlock.minimum() != lengthBlock.maximum()) {
+            wholeBlock.selectAll(blockRowCount);
+            LongVector lengths = readLongs(file, lengthBlock, wholeBlock);
+            nulls = lengths.nulls();
+            int offset = 0;
+            for (int rowIndex = 0; rowIndex < blockRowCount; rowIndex++) {
+                offset += lengths.isNull(rowIndex) ? 0 : (int) lengths.values()[rowIndex];
+                offsets[rowIndex + 1] = offset;
+            }
+        } else {
+            fillMultiples(offsets, blockRowCount + 1, (int) lengthBlock.minimum());
         }
         payload = file.readExtent(source.extent(), payload);
-        TextVector values = new TextVector(payload, offsets, lengths.nulls());
+        TextVector values = new TextVector(payload, offsets, nulls);
         return selection.isWholeBlock()
                 ? values
                 : (TextVector) payloadGatherer.gather(values, selection.getRows(), selection.getCount());
+    }
+
+    private static void fillMultiples(int[] target, int count, int factor) {
+        for (int index = 0; index < count; index++) {
+            target[index] = index * factor;
+        }
     }
 
     private Vector deserializeValues(TextVector serialized, int rowCount) {

@@ -4,6 +4,7 @@ import gangway.columnar.Buffers;
 import gangway.columnar.Gatherer;
 import gangway.columnar.PackedIntegers;
 import gangway.columnar.simd.FlagLoops;
+import gangway.columnar.simd.WidthLoops;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes the selected rows of integer blocks. Each result is valid until the next call. Not thread-safe. */
@@ -81,7 +82,7 @@ final class IntegerBlockReader {
     }
 
     private static void scaleDistances(int[] distances, int count, long minimum, long step, long[] values) {
-        for (int index = 0; index < count; index++) {
+        for (int index = WidthLoops.scaleInts(distances, count, minimum, step, values); index < count; index++) {
             values[index] = minimum + step * distances[index];
         }
     }

@@ -4,6 +4,7 @@ import static gangway.columnar.simd.Lanes.INTS;
 import static gangway.columnar.simd.Lanes.LONGS;
 
 import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
@@ -113,6 +114,20 @@ public final class WidthLoops {
                     .reinterpretAsInts()
                     .convertShape(VectorOperators.ZERO_EXTEND_I2L, LONGS, 0)
                     .reinterpretAsLongs()
+                    .add(base)
+                    .intoArray(target, index);
+        }
+        return bound;
+    }
+
+    /** Writes {@code base + step * source[index]} to {@code target}. */
+    public static int scaleInts(int[] source, int count, long base, long step, long[] target) {
+        int bound = Lanes.getLoopBound(count);
+        for (int index = 0; index < bound; index += LONGS.length()) {
+            IntVector.fromArray(HALF_INTS, source, index)
+                    .convertShape(VectorOperators.I2L, LONGS, 0)
+                    .reinterpretAsLongs()
+                    .mul(step)
                     .add(base)
                     .intoArray(target, index);
         }

@@ -31,6 +31,16 @@ class VectorLoopsTest {
     }
 
     @Test
+    void scalesAPrefixOfTheInts() {
+        int scaledCount = WidthLoops.scaleInts(ints, count, -77, 1L << 40, longs);
+
+        assertThat(longs)
+                .isEqualTo(getIndexes()
+                        .mapToLong(index -> index < scaledCount ? ((long) ints[index] << 40) - 77 : ints[index])
+                        .toArray());
+    }
+
+    @Test
     void packsDistancesAsLittleEndianBytes() {
         for (int width : new int[] {1, 2, 4}) {
             int[] distances = random.ints(count, 0, width == 4 ? Integer.MAX_VALUE : 1 << (Byte.SIZE * width))

@@ -129,6 +129,15 @@ final class GroupTable {
         });
     }
 
+    /** Removes all groups, and keeps the arrays and the reservation. Requires mergeable calls and no finder. */
+    void clear() {
+        keys.clear();
+        for (Accumulator accumulator : accumulators) {
+            accumulator.clear();
+            accumulator.growGroups(getGroupCount());
+        }
+    }
+
     /** Frees the reservations and files. The table must not be used again. */
     void release() {
         memory.release();

@@ -17,6 +17,9 @@ abstract class LocalAggregation implements Operator {
     /** A table of up to this many groups stays in the CPU caches, so it is cheap even if it reduces little. */
     private static final long MAX_CACHED_GROUP_COUNT = 1 << 18;
 
+    /** From this size, partitioning the rows costs less than growing a table that removes few of them. */
+    private static final int MAX_UNPARTITIONED_GROUP_COUNT = 1 << 16;
+
     final Pipeline stateConsumer;
     private final AggregationLayout layout;
     private final Driver driver;
@@ -35,6 +38,9 @@ abstract class LocalAggregation implements Operator {
 
     /** Returns whether the groups will be merged with others even if they all fit in memory. */
     abstract boolean isMergeExpected();
+
+    /** Returns whether flushed state rows stay in this task, so that more of them cost no network traffic. */
+    abstract boolean isMergeLocal();
 
     @Override
     public final void processBatch(Batch batch) {
@@ -58,10 +64,24 @@ abstract class LocalAggregation implements Operator {
         boolean isRarelyRevisited = groupCount >= MIN_SAMPLED_GROUP_COUNT
                 && revisitCount < groupCount / 3
                 && (groupCount + revisitCount) * groupCount > 2 * revisitCount * MAX_CACHED_GROUP_COUNT;
-        if (!table.tryReserveMemory() || (isRarelyRevisited && isMergeExpected())) {
-            isBypassed = tableRowCount - groupCount < tableRowCount / 3;
+        boolean isPartitioningCheaper = isMergeLocal() && isPartitioningCheaper(table, batch.rowCount());
+        if (!table.tryReserveMemory() || isPartitioningCheaper || (isRarelyRevisited && isMergeExpected())) {
+            isBypassed = isPartitioningCheaper || tableRowCount - groupCount < tableRowCount / 3;
             flushGroups();
         }
+    }
+
+    /**
+     * Returns whether a table that removes few rows will keep growing, and the last batch accessed it at random. Sorted
+     * input hits only the newest groups, and a key set that is nearly complete still hits the oldest.
+     */
+    private boolean isPartitioningCheaper(GroupTable groups, int rowCount) {
+        int groupCount = groups.getGroupCount();
+        return groupCount > MAX_UNPARTITIONED_GROUP_COUNT
+                && tableRowCount < 3L * groupCount
+                && rowCount >= Batch.MAX_ROW_COUNT / 4
+                && groups.countRowsBelow(groupCount - 2 * Batch.MAX_ROW_COUNT, rowCount) > rowCount / 8
+                && groups.countRowsBelow(groupCount / 8, rowCount) < rowCount / 32;
     }
 
     /** Removes and returns the groups that have not been flushed, if there are any. */

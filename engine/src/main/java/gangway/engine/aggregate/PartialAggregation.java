@@ -14,6 +14,11 @@ public final class PartialAggregation extends LocalAggregation {
     }
 
     @Override
+    boolean isMergeLocal() {
+        return false;
+    }
+
+    @Override
     boolean isMergeExpected() {
         return true;
     }

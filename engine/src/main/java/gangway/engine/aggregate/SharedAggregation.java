@@ -16,6 +16,7 @@ import gangway.engine.pipeline.Step;
 import gangway.engine.vector.BatchGatherer;
 import gangway.engine.vector.Columns;
 import gangway.engine.vector.Selections;
+import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -102,6 +103,8 @@ public final class SharedAggregation {
     }
 
     private void aggregatePartitions(PartitionedRows rows, Operator output, Driver driver) {
+        // Holds the previous partition's table, whose arrays have the right size and are still in the CPU cache.
+        Queue<GroupTable> emptyTables = new ArrayDeque<>(1);
         rows.consumePartitions(partitionIndex -> {
             Partition partition = rows.getPartition(partitionIndex);
             if ((partition.getRowCount() > 0 || partitionedKeyColumns.length == 0) && output.needsInput()) {
@@ -111,18 +114,19 @@ public final class SharedAggregation {
                     reader = KeyQuotient.divideKeys(reader);
                     results = KeyQuotient.restoreKeys(partitionIndex, output);
                 }
-                PartitionedRows overflow = aggregatePartition(reader, rows.getLevel(), results, driver);
+                PartitionedRows overflow = aggregatePartition(reader, rows.getLevel(), emptyTables, results, driver);
                 if (overflow != null) {
                     aggregatePartitions(overflow, results, driver);
                 }
             }
         });
+        emptyTables.forEach(GroupTable::release);
     }
 
     /** Emits the groups that fit in memory, which is at least one batch, and returns the rows of the others. */
     private @Nullable PartitionedRows aggregatePartition(
-            BatchReader reader, int level, Operator output, Driver driver) {
-        GroupTable table = new GroupTable(layout, driver);
+            BatchReader reader, int level, Queue<GroupTable> emptyTables, Operator output, Driver driver) {
+        GroupTable table = emptyTables.isEmpty() ? new GroupTable(layout, driver) : emptyTables.remove();
         table.expectGroups(partitionGroupCount);
         PartitionedRows overflow = null;
         for (Batch batch = reader.readBatch(); batch != null; batch = reader.readBatch()) {
@@ -134,7 +138,12 @@ public final class SharedAggregation {
         }
         partitionGroupCount = overflow == null ? table.getGroupCount() : 0;
         Pipeline.transferBatches(table.readResults(), output);
-        table.release();
+        if (overflow == null && layout.isMergeable) {
+            table.clear();
+            emptyTables.add(table);
+        } else {
+            table.release();
+        }
         return overflow;
     }
 
@@ -174,6 +183,11 @@ public final class SharedAggregation {
     private final class Collector extends LocalAggregation {
         Collector(Driver driver) {
             super(layout, driver, _ -> getPartitions().createWriter());
+        }
+
+        @Override
+        boolean isMergeLocal() {
+            return true;
         }
 
         @Override

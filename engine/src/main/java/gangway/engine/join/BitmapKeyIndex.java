@@ -27,12 +27,13 @@ final class BitmapKeyIndex {
     private final long[] words;
     private final int keyCount;
 
-    BitmapKeyIndex(List<Batch> batches, int keyColumn, CodeRange range) {
+    /** Indexes the only column of {@code batches}. */
+    BitmapKeyIndex(List<Batch> batches, CodeRange range) {
         minimum = range.getMinimum();
         absentOffset = range.getSpan() + 1;
         words = new long[(int) (absentOffset / Integer.SIZE) + 1];
         for (Batch batch : batches) {
-            setBits(words, minimum, ((LongVector) batch.getColumn(keyColumn)).values(), batch.rowCount());
+            setBits(words, minimum, ((LongVector) batch.getColumn(0)).values(), batch.rowCount());
         }
         keyCount = storeRanks(words);
     }

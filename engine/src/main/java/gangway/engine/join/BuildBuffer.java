@@ -4,27 +4,40 @@ import gangway.columnar.Batch;
 import gangway.engine.memory.MemoryReservation;
 import gangway.engine.memory.TaskResources;
 import gangway.engine.pipeline.Operator;
-import gangway.engine.vector.RowBuffer;
 
 /** Build rows in memory, with a reservation that also covers turning them into a {@link JoinTable}. */
 final class BuildBuffer {
-    final RowBuffer rows;
     final MemoryReservation memory;
+    private final JoinLayout layout;
+    private BuildRows rows;
 
     BuildBuffer(JoinLayout layout, TaskResources resources) {
-        rows = new RowBuffer(layout.buildTypes);
+        this.layout = layout;
+        rows = new BuildRows(layout.buildTypes);
         memory = resources.createReservation();
     }
 
     /** Copies {@code batch}, and returns whether there is memory for more. */
     boolean appendBatch(Batch batch) {
-        rows.appendBatch(batch);
+        rows.appendRows(batch, null, batch.rowCount());
         // Building repacks the rows, so two copies exist for a moment.
-        return memory.tryResize(2 * rows.getRetainedBytes() + JoinTable.INDEX_BYTES_PER_ROW * rows.getRowCount());
+        return memory.tryResize(
+                2 * rows.getUnpackedBytes() + (long) JoinTable.INDEX_BYTES_PER_ROW * rows.getRowCount());
+    }
+
+    long getRowCount() {
+        return rows.getRowCount();
+    }
+
+    /** Removes and returns the rows, and keeps the reservation. */
+    BuildRows removeRows() {
+        BuildRows removedRows = rows;
+        rows = new BuildRows(layout.buildTypes);
+        return removedRows;
     }
 
     void moveRows(Operator target) {
-        rows.removeBatches().forEach(target::processBatch);
+        removeRows().getBatches().forEach(target::processBatch);
         memory.release();
     }
 }

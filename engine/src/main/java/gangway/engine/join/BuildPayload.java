@@ -15,31 +15,29 @@ final class BuildPayload {
     private final PayloadColumn[] columns;
     private final PackedRows rows;
 
-    /** Stores each row of {@code batches}, counted across them, at its element of {@code positions}. */
-    BuildPayload(JoinLayout layout, List<Batch> batches, int[] positions, Runnable checkpoint) {
+    /** Stores each row of {@code input} at its element of {@code positions}. */
+    BuildPayload(JoinLayout layout, BuildRows input, int[] positions, Runnable checkpoint) {
         buildColumns = layout.payloadColumns;
         columns = new PayloadColumn[buildColumns.length];
         CodeRange[] ranges = new CodeRange[columns.length];
         long[][] buffers = new long[columns.length][];
         for (int index = 0; index < columns.length; index++) {
             int buildColumn = buildColumns[index];
-            columns[index] =
-                    new PayloadColumn(layout.buildTypes.get(buildColumn), batches, buildColumn, positions.length);
-            ranges[index] = new CodeRange();
+            columns[index] = new PayloadColumn(layout.buildTypes.get(buildColumn), input, buildColumn);
             buffers[index] = new long[Math.min(positions.length, Batch.MAX_ROW_COUNT)];
-            int firstRow = 0;
-            for (Batch batch : batches) {
-                ranges[index].includeCodes(encodeColumn(index, batch, firstRow, buffers[index]), batch.rowCount());
-                firstRow += batch.rowCount();
-            }
+            CodeRange integerRange = input.getRange(buildColumn);
+            ranges[index] = integerRange != null
+                    ? integerRange
+                    : measureCodes(columns[index], input.selectColumns(buildColumn), buffers[index]);
             checkpoint.run();
         }
         rows = new PackedRows(ranges, positions.length);
         LongVector[] codes = new LongVector[columns.length];
         int firstRow = 0;
-        for (Batch batch : batches) {
+        for (Batch batch : input.selectColumns(buildColumns)) {
             for (int index = 0; index < columns.length; index++) {
-                codes[index] = encodeColumn(index, batch, firstRow, buffers[index]);
+                codes[index] =
+                        columns[index].encodeValues(batch.getColumn(index), firstRow, batch.rowCount(), buffers[index]);
             }
             rows.storeRows(codes, batch.rowCount(), positions, firstRow);
             firstRow += batch.rowCount();
@@ -81,7 +79,14 @@ final class BuildPayload {
         }
     }
 
-    private LongVector encodeColumn(int index, Batch batch, int firstRow, long[] buffer) {
-        return columns[index].encodeValues(batch.getColumn(buildColumns[index]), firstRow, batch.rowCount(), buffer);
+    private static CodeRange measureCodes(PayloadColumn column, List<Batch> batches, long[] buffer) {
+        CodeRange range = new CodeRange();
+        int firstRow = 0;
+        for (Batch batch : batches) {
+            range.includeCodes(
+                    column.encodeValues(batch.getColumn(0), firstRow, batch.rowCount(), buffer), batch.rowCount());
+            firstRow += batch.rowCount();
+        }
+        return range;
     }
 }

@@ -16,9 +16,7 @@ import gangway.engine.vector.Selections;
 import gangway.plan.node.JoinKey;
 import gangway.plan.node.JoinType;
 import gangway.plan.node.PlanNode;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -62,25 +60,21 @@ public final class HashJoin {
             sides.build().finishWriting();
             return;
         }
-        long rowBytes = 0;
-        List<Batch> batches = new ArrayList<>();
-        for (BuildBuffer buffer : finishedBuffers) {
-            rowBytes += buffer.rows.getRetainedBytes();
-            batches.addAll(buffer.rows.removeBatches());
-        }
-        table = new JoinTable(layout, layout.keys, batches, driver::checkpoint);
+        BuildRows rows = new BuildRows(layout.buildTypes);
+        finishedBuffers.forEach(buffer -> rows.absorbRows(buffer.removeRows()));
+        table = new JoinTable(layout, layout.keys, rows, driver::checkpoint);
         for (JoinKey key : layout.keys) {
             if (!key.nullsEqual() && !layout.type.emitsUnmatchedProbeRows()) {
                 probeDomains.put(
                         key,
-                        KeyDomains.computeDomain(layout.buildTypes.get(key.buildColumn()), batches, key.buildColumn()));
+                        KeyDomains.computeDomain(layout.buildTypes.get(key.buildColumn()), rows, key.buildColumn()));
             }
         }
         finishedBuffers.forEach(buffer -> tableMemory.absorbReservation(buffer.memory));
         // The buffers reserved more than the table needs, so only rounding can make this an increase.
         var _ = tableMemory.tryResize(
                 layout.type == JoinType.NULL_AWARE_MARK
-                        ? rowBytes + 2 * table.getRetainedBytes()
+                        ? rows.getUnpackedBytes() + 2 * table.getRetainedBytes()
                         : table.getRetainedBytes());
     }
 

@@ -1,12 +1,13 @@
 package gangway.engine.join;
 
+import static java.util.Objects.requireNonNull;
+
 import gangway.columnar.Batch;
 import gangway.columnar.TypeKind;
 import gangway.engine.key.CodeRange;
 import gangway.engine.key.KeyFinder;
 import gangway.engine.key.KeyTable;
 import gangway.engine.vector.Columns;
-import gangway.engine.vector.RowBuffer;
 import gangway.engine.vector.Selections;
 import gangway.plan.node.JoinKey;
 import gangway.plan.node.JoinType;
@@ -38,29 +39,29 @@ final class JoinTable {
     private final int @Nullable [] flagIndexByPosition;
     private final long indexBytes;
     /** The input of a null-aware join, from which the two candidate tables are built on demand. */
-    private final List<Batch> nullAwareRows;
+    private final @Nullable BuildRows nullAwareRows;
 
     private @Nullable JoinTable allCandidates;
     private @Nullable JoinTable nullCandidates;
 
-    JoinTable(JoinLayout layout, List<JoinKey> keys, List<Batch> batches, Runnable checkpoint) {
+    JoinTable(JoinLayout layout, List<JoinKey> keys, BuildRows rows, Runnable checkpoint) {
         this.layout = layout;
         this.keys = keys;
-        rowCount = Columns.countRows(batches);
-        nullAwareRows = layout.type == JoinType.NULL_AWARE_MARK ? batches : List.of();
+        rowCount = rows.getRowCount();
+        nullAwareRows = layout.type == JoinType.NULL_AWARE_MARK ? rows : null;
         int[] keyColumns = JoinLayout.getColumns(keys, JoinKey::buildColumn);
-        BitmapKeyIndex bitmap = tryCreateBitmap(batches);
+        BitmapKeyIndex bitmap = tryCreateBitmap(rows);
         int[] idByRow;
         int keyCount;
         long keyBytes;
         if (bitmap != null) {
-            idByRow = computeIds(bitmap.createFinder(), keyColumns, batches, checkpoint);
+            idByRow = computeIds(bitmap.createFinder(), rows.selectColumns(keyColumns), checkpoint);
             keyCount = bitmap.getKeyCount();
             keyBytes = bitmap.getRetainedBytes();
             finders = bitmap::createFinder;
         } else {
             KeyTable table = new KeyTable(Columns.selectTypes(layout.buildTypes, keyColumns));
-            idByRow = computeIds(table::insertKeys, keyColumns, batches, checkpoint);
+            idByRow = computeIds(table::insertKeys, rows.selectColumns(keyColumns), checkpoint);
             keyCount = table.getKeyCount();
             keyBytes = table.getRetainedBytes();
             finders = table::createFinder;
@@ -73,7 +74,7 @@ final class JoinTable {
         // Without pairs no row is looked up by key, so the rows keep their input order.
         flagIndexByPosition = layout.tracksBuildRows() && !layout.needsPairs() ? idByRow : null;
         payload = new BuildPayload(
-                layout, batches, flagIndexByPosition == null ? idByRow : Columns.createRange(0, rowCount), checkpoint);
+                layout, rows, flagIndexByPosition == null ? idByRow : Columns.createRange(0, rowCount), checkpoint);
         indexBytes = keyBytes
                 + (keyOffsets == null ? 0 : (long) Integer.BYTES * keyCount)
                 + (Integer.BYTES + 1L) * matchFlags.length;
@@ -95,7 +96,8 @@ final class JoinTable {
     /** For a null-aware join, returns all rows, indexed without the last key. */
     synchronized JoinTable getAllCandidates() {
         if (allCandidates == null) {
-            allCandidates = new JoinTable(layout, layout.candidateKeys, nullAwareRows, JoinTable::skipCheckpoint);
+            allCandidates = new JoinTable(
+                    layout, layout.candidateKeys, requireNonNull(nullAwareRows), JoinTable::skipCheckpoint);
         }
         return allCandidates;
     }
@@ -103,17 +105,16 @@ final class JoinTable {
     /** For a null-aware join, returns the rows whose last key is NULL, indexed without that key. */
     synchronized JoinTable getNullCandidates() {
         if (nullCandidates == null) {
-            RowBuffer nullRows = new RowBuffer(layout.buildTypes);
-            for (Batch batch : nullAwareRows) {
+            BuildRows nullRows = new BuildRows(layout.buildTypes);
+            for (Batch batch : requireNonNull(nullAwareRows).getBatches()) {
                 boolean[] nulls = batch.getColumn(keys.getLast().buildColumn()).nulls();
                 if (nulls != null) {
                     int[] selection = new int[batch.rowCount()];
                     nullRows.appendRows(
-                            batch, selection, 0, Selections.selectFlags(nulls, batch.rowCount(), true, selection));
+                            batch, selection, Selections.selectFlags(nulls, batch.rowCount(), true, selection));
                 }
             }
-            nullCandidates =
-                    new JoinTable(layout, layout.candidateKeys, nullRows.removeBatches(), JoinTable::skipCheckpoint);
+            nullCandidates = new JoinTable(layout, layout.candidateKeys, nullRows, JoinTable::skipCheckpoint);
         }
         return nullCandidates;
     }
@@ -121,7 +122,7 @@ final class JoinTable {
     /** For use under the table's lock: a driver that yielded there would leave the waiting drivers holding every core. */
     private static void skipCheckpoint() {}
 
-    private @Nullable BitmapKeyIndex tryCreateBitmap(List<Batch> batches) {
+    private @Nullable BitmapKeyIndex tryCreateBitmap(BuildRows rows) {
         if (keys.size() != 1 || keys.getFirst().nullsEqual()) {
             return null;
         }
@@ -129,16 +130,18 @@ final class JoinTable {
         if (layout.buildTypes.get(keyColumn).getRepresentation() != TypeKind.Representation.LONG) {
             return null;
         }
-        CodeRange range = CodeRange.measureColumn(batches, keyColumn);
-        return BitmapKeyIndex.isSuitable(range, rowCount) ? new BitmapKeyIndex(batches, keyColumn, range) : null;
+        CodeRange range = requireNonNull(rows.getRange(keyColumn));
+        return BitmapKeyIndex.isSuitable(range, rowCount)
+                ? new BitmapKeyIndex(rows.selectColumns(keyColumn), range)
+                : null;
     }
 
-    private int[] computeIds(KeyFinder numbering, int[] keyColumns, List<Batch> batches, Runnable checkpoint) {
+    private int[] computeIds(KeyFinder numbering, List<Batch> keyBatches, Runnable checkpoint) {
         int[] idByRow = new int[rowCount];
         int[] ids = new int[Math.min(rowCount, Batch.MAX_ROW_COUNT)];
         int firstRow = 0;
-        for (Batch batch : batches) {
-            numbering.findKeys(Columns.selectColumns(batch, keyColumns), batch.rowCount(), ids);
+        for (Batch batch : keyBatches) {
+            numbering.findKeys(batch.columns(), batch.rowCount(), ids);
             System.arraycopy(ids, 0, idByRow, firstRow, batch.rowCount());
             firstRow += batch.rowCount();
             checkpoint.run();

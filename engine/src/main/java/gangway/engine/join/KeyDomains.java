@@ -1,12 +1,13 @@
 package gangway.engine.join;
 
+import static java.util.Objects.requireNonNull;
+
 import gangway.columnar.Batch;
 import gangway.columnar.DataType;
 import gangway.columnar.TypeKind;
 import gangway.columnar.ValueDomain;
 import gangway.columnar.Values;
 import gangway.engine.key.CodeRange;
-import gangway.engine.vector.Columns;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -19,16 +20,16 @@ final class KeyDomains {
     private KeyDomains() {}
 
     /** Returns a domain that contains every non-null value of the column, or null if there is no useful one. */
-    static @Nullable ValueDomain computeDomain(DataType type, List<Batch> batches, int keyColumn) {
+    static @Nullable ValueDomain computeDomain(DataType type, BuildRows rows, int keyColumn) {
         TypeKind.Representation representation = type.getRepresentation();
         if (representation != TypeKind.Representation.LONG && representation != TypeKind.Representation.TEXT) {
             return null;
         }
-        if (Columns.countRows(batches) <= MAX_LISTED_ROW_COUNT) {
+        if (rows.getRowCount() <= MAX_LISTED_ROW_COUNT) {
             Set<Object> members = new HashSet<>();
-            for (Batch batch : batches) {
+            for (Batch batch : rows.selectColumns(keyColumn)) {
                 for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
-                    Object member = Values.getValue(type, batch.getColumn(keyColumn), rowIndex);
+                    Object member = Values.getValue(type, batch.getColumn(0), rowIndex);
                     if (member != null) {
                         members.add(member);
                     }
@@ -39,7 +40,7 @@ final class KeyDomains {
         if (representation != TypeKind.Representation.LONG) {
             return null;
         }
-        CodeRange range = CodeRange.measureColumn(batches, keyColumn);
+        CodeRange range = requireNonNull(rows.getRange(keyColumn));
         return new ValueDomain.Range(
                 Values.boxLong(type, range.getMinimum()), true, Values.boxLong(type, range.getMaximum()), true);
     }

@@ -31,19 +31,22 @@ final class PayloadColumn {
     private final @Nullable Dictionary dictionary;
     private final long retainedBytes;
 
-    PayloadColumn(DataType type, List<Batch> batches, int columnIndex, int rowCount) {
+    PayloadColumn(DataType type, BuildRows rows, int columnIndex) {
+        List<Batch> batches = rows.selectColumns(columnIndex);
+        int rowCount = rows.getRowCount();
         this.type = type;
         Dictionary firstDictionary =
-                !batches.isEmpty() && batches.getFirst().getColumn(columnIndex) instanceof DictionaryVector first
+                !batches.isEmpty() && batches.getFirst().getColumn(0) instanceof DictionaryVector first
                         ? first.dictionary()
                         : null;
-        if (Iterables.all(batches, batch -> hasOwnCodes(batch.getColumn(columnIndex), firstDictionary))) {
+        if (rows.getRange(columnIndex) != null
+                || Iterables.all(batches, batch -> hasOwnCodes(batch.getColumn(0), firstDictionary))) {
             indexedValues = null;
             dictionary = firstDictionary;
             retainedBytes = 0;
             return;
         }
-        ColumnBuffer buffer = ColumnBuffer.concatenateColumn(type, batches, columnIndex, rowCount);
+        ColumnBuffer buffer = ColumnBuffer.concatenateColumn(type, batches, 0, rowCount);
         retainedBytes = buffer.getRetainedBytes();
         indexedValues = buffer.build();
         if (indexedValues instanceof DictionaryVector encoded) {

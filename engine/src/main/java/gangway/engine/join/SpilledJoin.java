@@ -9,7 +9,6 @@ import gangway.engine.pipeline.Driver;
 import gangway.engine.pipeline.Operator;
 import gangway.engine.pipeline.Pipeline;
 import gangway.plan.node.JoinKey;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -70,16 +69,16 @@ final class SpilledJoin {
         BatchReader buildReader = build.openReader(driver);
         BuildBuffer chunk = new BuildBuffer(layout, driver.resources());
         loadChunk(buildReader, chunk);
-        if (isDivisible && chunk.rows.getRowCount() * MAX_PREFERRED_CHUNK_COUNT < build.getRowCount()) {
+        if (isDivisible && chunk.getRowCount() * MAX_PREFERRED_CHUNK_COUNT < build.getRowCount()) {
             chunk.memory.release();
             return false;
         }
-        long remainingCount = build.getRowCount() - chunk.rows.getRowCount();
+        long remainingCount = build.getRowCount() - chunk.getRowCount();
         try (ProbeFlagQueue flags = new ProbeFlagQueue(layout, driver.resources())) {
             joinChunk(chunk, probe, null, remainingCount == 0 ? null : flags);
             while (remainingCount > 0 && output.needsInput()) {
                 loadChunk(buildReader, chunk);
-                remainingCount -= chunk.rows.getRowCount();
+                remainingCount -= chunk.getRowCount();
                 joinChunk(chunk, probe, flags, remainingCount == 0 ? null : flags);
             }
         }
@@ -99,9 +98,8 @@ final class SpilledJoin {
             Partition probe,
             @Nullable ProbeFlagQueue earlierFlags,
             @Nullable ProbeFlagQueue laterFlags) {
-        List<Batch> buildRows = chunk.rows.removeBatches();
         ProbeOperator operator = new ProbeOperator(
-                layout, new JoinTable(layout, layout.keys, buildRows, driver::checkpoint), driver, output);
+                layout, new JoinTable(layout, layout.keys, chunk.removeRows(), driver::checkpoint), driver, output);
 
         BatchReader reader = probe.openReader(driver);
         for (Batch batch = reader.readBatch(); batch != null && operator.needsInput(); batch = reader.readBatch()) {

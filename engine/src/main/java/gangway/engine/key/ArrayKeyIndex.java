@@ -2,6 +2,7 @@ package gangway.engine.key;
 
 import gangway.columnar.Buffers;
 import gangway.engine.vector.Selections;
+import java.util.Arrays;
 
 /** Uses a packed key of few bits as an array index. */
 final class ArrayKeyIndex extends PackedKeyIndex {
@@ -33,6 +34,12 @@ final class ArrayKeyIndex extends PackedKeyIndex {
     @Override
     void findKeys(Workspace workspace, int rowCount, int[] ids) {
         gatherIds(slots, workspace.words[0], rowCount, ids);
+    }
+
+    @Override
+    void clear() {
+        Arrays.fill(slots, 0);
+        keyCount = 0;
     }
 
     @Override

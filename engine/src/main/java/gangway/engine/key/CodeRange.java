@@ -1,10 +1,8 @@
 package gangway.engine.key;
 
-import gangway.columnar.Batch;
 import gangway.columnar.Buffers;
 import gangway.columnar.LongVector;
 import gangway.columnar.simd.FlagLoops;
-import java.util.List;
 
 /** The bounds of the codes seen in one key column. */
 public final class CodeRange {
@@ -14,13 +12,10 @@ public final class CodeRange {
 
     private long[] nonNullValues = {};
 
-    /** Returns the range of a column that every batch holds as a {@link LongVector}. */
-    public static CodeRange measureColumn(List<Batch> batches, int columnIndex) {
-        CodeRange range = new CodeRange();
-        for (Batch batch : batches) {
-            range.includeCodes((LongVector) batch.getColumn(columnIndex), batch.rowCount());
-        }
-        return range;
+    public void includeRange(CodeRange other) {
+        minimum = Math.min(minimum, other.minimum);
+        maximum = Math.max(maximum, other.maximum);
+        isNullable |= other.isNullable;
     }
 
     public void includeCodes(LongVector codes, int rowCount) {

@@ -88,6 +88,12 @@ final class HashKeyIndex extends PackedKeyIndex {
     }
 
     @Override
+    void clear() {
+        Arrays.fill(slots, HashSlots.EMPTY);
+        keyCount = 0;
+    }
+
+    @Override
     long getSlotBytes() {
         return (long) Long.BYTES * slots.length;
     }

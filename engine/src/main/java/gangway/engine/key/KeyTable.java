@@ -23,6 +23,7 @@ public final class KeyTable {
     private static final int MIN_ARRAY_BIT_COUNT = 8;
     private static final int MAX_ARRAY_BIT_COUNT = 28;
 
+    private final List<DataType> types;
     private final KeyEncoder[] encoders;
     /** The first value of each key, for columns whose equal values can differ in form, such as 1.0 and 1.00. */
     private final @Nullable VectorBuilder[] firstValues;
@@ -35,6 +36,7 @@ public final class KeyTable {
     private int expectedKeyCount;
 
     public KeyTable(List<DataType> types) {
+        this.types = types;
         encoders = new KeyEncoder[types.size()];
         firstValues = new VectorBuilder[types.size()];
         fields = new FieldReader(types.size());
@@ -104,6 +106,18 @@ public final class KeyTable {
             }
         }
         return keys;
+    }
+
+    /** Removes all keys, and keeps the layout and the index's arrays for similar keys. No finder may have been created. */
+    public void clear() {
+        index.clear();
+        for (int columnIndex = 0; columnIndex < encoders.length; columnIndex++) {
+            encoders[columnIndex] = KeyEncoder.create(types.get(columnIndex));
+            VectorBuilder values = firstValues[columnIndex];
+            if (values != null) {
+                values.clear();
+            }
+        }
     }
 
     public long getRetainedBytes() {

@@ -32,6 +32,9 @@ abstract sealed class PackedKeyIndex permits ArrayKeyIndex, HashKeyIndex {
     /** Writes the id of each key in {@code workspace.words} to {@code ids}, or -1 if it is absent. */
     abstract void findKeys(Workspace workspace, int rowCount, int[] ids);
 
+    /** Removes all keys and keeps the arrays. No thread may have called {@link #findKeys}. */
+    abstract void clear();
+
     abstract long getSlotBytes();
 
     final long getRetainedBytes() {

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import gangway.columnar.Buffers;
 import gangway.columnar.LongVector;
+import gangway.engine.vector.Prefetcher;
 
 /**
  * A fixed number of rows of 64-bit codes, each packed into adjacent words like a key. Reading a random row costs one
@@ -48,11 +49,13 @@ public final class PackedRows {
         private final long[][] loadedWords = new long[wordCount][0];
         private final FieldReader fields = new FieldReader(columnCount);
         private int loadedCount;
+        private final Prefetcher prefetcher = new Prefetcher();
 
         private Reader() {}
 
         public void loadRows(int[] positions, int count) {
             loadedCount = count;
+            prefetcher.prefetchLongs(words, wordCount, positions, count);
             for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
                 loadedWords[wordIndex] = Buffers.ensureCapacity(loadedWords[wordIndex], count);
                 gatherWords(words, wordCount, wordIndex, positions, count, loadedWords[wordIndex]);

@@ -52,7 +52,11 @@ public final class SpillFile implements AutoCloseable {
     }
 
     public Block appendBatch(Batch batch) {
-        byte[] bytes = encoder.encodeBatch(batch);
+        return appendPage(encoder.encodeBatch(batch));
+    }
+
+    /** Appends a batch that a {@link BatchEncoder} has encoded. */
+    public Block appendPage(byte[] bytes) {
         diskQuota.reserve(bytes.length);
         Block block = new Block(this, size, bytes.length, computeChecksum(bytes));
         size += bytes.length;

@@ -1,6 +1,7 @@
 package gangway.engine.partition;
 
 import gangway.columnar.Batch;
+import gangway.columnar.BatchEncoder;
 import gangway.columnar.Buffers;
 import gangway.columnar.DataType;
 import gangway.columnar.KeyHash;
@@ -11,7 +12,6 @@ import gangway.engine.memory.SpillFile;
 import gangway.engine.memory.TaskResources;
 import gangway.engine.pipeline.Operator;
 import gangway.engine.vector.KeyHasher;
-import gangway.engine.vector.RowBuffer;
 import gangway.engine.vector.RowRouter;
 import java.util.Arrays;
 import java.util.List;
@@ -19,7 +19,6 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PartitionedRows {
     private static final int PARTITION_COUNT = 1 << KeyQuotient.PARTITION_BIT_COUNT;
-    /** The memory that processing a partition needs, as a multiple of its size. */
+    /** The memory that processing a partition needs, as a multiple of its decoded size. */
     private static final int WORKING_SET_FACTOR = 4;
 
     private final List<DataType> types;
@@ -44,7 +43,7 @@ public final class PartitionedRows {
 
     private final Queue<SpillFile> files = new ConcurrentLinkedQueue<>();
     private final AtomicInteger claimedCount = new AtomicInteger();
-    private final AtomicLong writtenBytes = new AtomicLong();
+    private final AtomicLong decodedBytes = new AtomicLong();
     private final AtomicInteger freeConsumerCount = new AtomicInteger(PARTITION_COUNT);
     private volatile boolean isSpilling;
     private long retainedBytes;
@@ -83,7 +82,6 @@ public final class PartitionedRows {
             for (Partition partition : partitions) {
                 partition.moveToDisk(file);
             }
-            writtenBytes.addAndGet(retainedBytes);
             retainedBytes = 0;
             memory.release();
         }
@@ -138,7 +136,7 @@ public final class PartitionedRows {
 
     /** Returns how many partitions fit in memory at once, and at least 1. More consumers would each spill again. */
     private int countAffordableConsumers() {
-        long workingSetBytes = WORKING_SET_FACTOR * writtenBytes.get() / partitions.length;
+        long workingSetBytes = WORKING_SET_FACTOR * decodedBytes.get() / partitions.length;
         MemoryReservation trial = resources.createReservation();
         int consumerCount = 0;
         for (; consumerCount < partitions.length && trial.tryResize(workingSetBytes); consumerCount++) {
@@ -167,18 +165,19 @@ public final class PartitionedRows {
         private final KeyHasher hasher = new KeyHasher(types, keyColumns);
         private final RowRouter router = new RowRouter(partitions.length);
         private int[] partitionIndexes = {};
-        private final RowBuffer[] buffers = new RowBuffer[partitions.length];
+        private final PageBuffer[] buffers = new PageBuffer[partitions.length];
         private final MemoryReservation bufferMemory = resources.createReservation();
         private @Nullable SpillFile file;
 
         Writer() {
-            Arrays.setAll(buffers, _ -> new RowBuffer(types));
+            BatchEncoder encoder = new BatchEncoder();
+            Arrays.setAll(buffers, _ -> new PageBuffer(types, encoder));
         }
 
         @Override
         public void processBatch(Batch batch) {
             if (buffers.length == 1) {
-                buffers[0].appendBatch(batch);
+                buffers[0].appendRows(batch, null, 0, batch.rowCount());
             } else {
                 int[] selection = groupRows(batch);
                 for (int index = 0; index < buffers.length; index++) {
@@ -186,13 +185,14 @@ public final class PartitionedRows {
                 }
             }
             if (isSpilling) {
-                spillBuffers(RowBuffer::removeFullBatches);
+                spillPages();
             }
             // The extra quarter is free again when the partitions are processed.
             long bufferedBytes = getBufferedBytes();
             if (!bufferMemory.tryResize(bufferedBytes + bufferedBytes / 4)) {
                 isSpilling = true;
-                spillBuffers(RowBuffer::removeBatches);
+                flushBuffers();
+                spillPages();
                 bufferMemory.release();
             }
         }
@@ -200,11 +200,13 @@ public final class PartitionedRows {
         @Override
         public void finish() {
             bufferMemory.release();
+            flushBuffers();
             if (!tryRetain(getBufferedBytes())) {
-                spillBuffers(RowBuffer::removeBatches);
+                spillPages();
             }
             for (int index = 0; index < buffers.length; index++) {
                 partitions[index].addRows(buffers[index]);
+                decodedBytes.addAndGet(buffers[index].getTotalDecodedBytes());
             }
         }
 
@@ -226,21 +228,25 @@ public final class PartitionedRows {
 
         private long getBufferedBytes() {
             long bufferedBytes = 0;
-            for (RowBuffer buffer : buffers) {
+            for (PageBuffer buffer : buffers) {
                 bufferedBytes += buffer.getRetainedBytes();
             }
             return bufferedBytes;
         }
 
-        private void spillBuffers(Function<RowBuffer, List<Batch>> removal) {
+        private void flushBuffers() {
+            for (PageBuffer buffer : buffers) {
+                buffer.flushRows();
+            }
+        }
+
+        private void spillPages() {
             if (file == null) {
                 file = createFile();
             }
-            long previousBytes = getBufferedBytes();
             for (int index = 0; index < buffers.length; index++) {
-                partitions[index].spillBatches(removal.apply(buffers[index]), file);
+                partitions[index].spillPages(buffers[index].removePages(), file);
             }
-            writtenBytes.addAndGet(previousBytes - getBufferedBytes());
         }
     }
 }

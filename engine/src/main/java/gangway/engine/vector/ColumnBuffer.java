@@ -102,6 +102,10 @@ public final class ColumnBuffer {
         return values.getRetainedBytes() + (Integer.BYTES + 1L) * codes.length;
     }
 
+    DataType getType() {
+        return values.getType();
+    }
+
     int getTextBytes() {
         return values.getType().getRepresentation() == TypeKind.Representation.TEXT
                 ? ((TextVector) values.build()).offsets()[values.getRowCount()]

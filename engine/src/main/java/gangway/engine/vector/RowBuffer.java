@@ -51,18 +51,10 @@ public final class RowBuffer {
     public List<Batch> removeBatches() {
         closeBatch();
         expectedBatchRowCount = 0;
-        return removeFullBatches();
-    }
-
-    /** Like {@link #removeBatches}, but keeps the last batch if it has room for more rows. */
-    public List<Batch> removeFullBatches() {
-        if (fullBatches.isEmpty()) {
-            return List.of();
-        }
         List<Batch> batches = fullBatches;
         fullBatches = new ArrayList<>();
         fullBatchBytes = 0;
-        rowCount = openBatch == null ? 0 : openBatch.getRowCount();
+        rowCount = 0;
         return batches;
     }
 

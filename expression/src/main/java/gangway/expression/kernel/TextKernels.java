@@ -18,14 +18,8 @@ public final class TextKernels {
     public static Kernel createLike(LikePattern pattern) {
         Buffers buffers = new Buffers();
         return (arguments, rowCount, nulls) -> {
-            TextRows rows = TextRows.of(arguments[0]);
             long[] results = buffers.getLongs(rowCount);
-            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-                if (nulls == null || !nulls[rowIndex]) {
-                    results[rowIndex] =
-                            pattern.matches(rows.bytes(), rows.getStart(rowIndex), rows.getEnd(rowIndex)) ? 1 : 0;
-                }
-            }
+            pattern.matchRows(TextRows.of(arguments[0]), rowCount, results);
             return new LongVector(results, nulls);
         };
     }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.expression.text.OutputBuffer;
+import gangway.expression.text.TextRows;
 import gangway.expression.text.Utf8Text;
 import gangway.expression.value.Texts;
 import java.lang.invoke.MethodHandles;
@@ -30,6 +31,32 @@ public final class LikePattern {
     private final byte[][] middleSegments;
     /** Null if the pattern has no percent sign. */
     private final byte @Nullable [] suffix;
+
+    private final LiteralWord leadingBytes;
+    /** In reverse order: the last byte of the suffix is the lowest. */
+    private final LiteralWord trailingBytes;
+
+    /** Up to eight bytes that a word must have in the bits of {@code mask}. */
+    private record LiteralWord(long bits, long mask) {
+        /** Takes the bytes from one end of {@code segment} up to an underscore. */
+        static LiteralWord fromSegment(byte[] segment, boolean isReversed) {
+            long bits = 0;
+            long mask = 0;
+            for (int index = 0; index < Math.min(segment.length, Long.BYTES); index++) {
+                byte value = segment[isReversed ? segment.length - 1 - index : index];
+                if (value == ANY_CHARACTER) {
+                    break;
+                }
+                bits |= (value & 0xFFL) << (Byte.SIZE * index);
+                mask |= 0xFFL << (Byte.SIZE * index);
+            }
+            return new LiteralWord(bits, mask);
+        }
+
+        long computeDifference(long word) {
+            return (word ^ bits) & mask;
+        }
+    }
 
     /** Compiles {@code pattern}, in which a backslash escapes the next character. */
     public LikePattern(String pattern) {
@@ -57,6 +84,8 @@ public final class LikePattern {
         suffix = segments.isEmpty() ? null : segments.removeLast();
         segments.removeIf(middle -> middle.length == 0);
         middleSegments = segments.toArray(byte[][]::new);
+        leadingBytes = LiteralWord.fromSegment(prefix, false);
+        trailingBytes = LiteralWord.fromSegment(suffix == null ? prefix : suffix, true);
     }
 
     /** Rewrites a pattern whose escape character is {@code escape}, or none if empty, to use a backslash. */
@@ -91,6 +120,23 @@ public final class LikePattern {
     public boolean matches(String text) {
         byte[] bytes = text.getBytes(UTF_8);
         return matches(bytes, 0, bytes.length);
+    }
+
+    /** Writes 1 to {@code results} for each of the first {@code rowCount} rows that matches, and 0 for the others. */
+    public void matchRows(TextRows rows, int rowCount, long[] results) {
+        byte[] bytes = rows.bytes();
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            int start = rows.getStart(rowIndex);
+            int end = rows.getEnd(rowIndex);
+            // Two words reject most texts with one branch. A mask exceeds a text only if that is too short to match.
+            long difference = 0;
+            if (start <= bytes.length - Long.BYTES && end >= Long.BYTES) {
+                long firstWord = (long) WORDS.get(bytes, start);
+                long lastWord = Long.reverseBytes((long) WORDS.get(bytes, end - Long.BYTES));
+                difference = leadingBytes.computeDifference(firstWord) | trailingBytes.computeDifference(lastWord);
+            }
+            results[rowIndex] = difference == 0 && matches(bytes, start, end) ? 1 : 0;
+        }
     }
 
     public boolean matches(byte[] bytes, int start, int end) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.base.Utf8;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.expression.text.TextRows;
 import java.util.Random;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -19,9 +20,14 @@ class PatternTest {
             String pattern = createText(random, 7, "a", "b", "é", "😀", "%", "%", "_");
             String text = createText(random, 12, "a", "b", "é", "😀");
             // The bytes of the neighboring rows must not affect the result.
-            byte[] bytes = ("ab" + text + "abéabbaab😀").getBytes(UTF_8);
+            String padding = "ab".repeat(random.nextInt(6));
+            byte[] bytes = (padding + text + createText(random, 12, "a", "b", "é", "😀")).getBytes(UTF_8);
+            int[] offsets = {padding.length(), padding.length() + Utf8.encodedLength(text)};
+            long[] results = new long[1];
 
-            assertThat(new LikePattern(pattern).matches(bytes, 2, 2 + Utf8.encodedLength(text)))
+            new LikePattern(pattern).matchRows(new TextRows(bytes, offsets, null), 1, results);
+
+            assertThat(results[0] == 1)
                     .as("%s LIKE %s", text, pattern)
                     .isEqualTo(text.matches(pattern.replace("_", ".").replace("%", ".*")));
         }
