@@ -60,9 +60,39 @@ The larger templates remain 2 to 4 times above their limits, and no method has m
 - Join co-located tables shard by shard, so that each table fits in the L2 cache.
 - Give scans the build side's bitmap, so that other columns are decoded for matching rows only.
 
+## Second round: write less new memory
+
+A profile gave about 30% of the time to random accesses in join and group tables and their growth, and 6% to garbage
+collection. Two workers of one cluster ran the old code and two the new, so both saw the same load (average 90 to 350).
+The table shows mean CPU seconds per worker: the first replay after a restart, then three more. All answers were right.
+
+| New code on | Old, all threads | New, all threads | Old, carrier threads | New, carrier threads |
+|---|---|---|---|---|
+| Workers 0 and 3, without the string change | 46.3; 22.9, 20.4, 23.2 | 40.9; 19.9, 16.9, 17.5 | 29.8; 18.4, 17.1, 17.1 | 26.0; 16.2, 14.6, 15.2 |
+| Workers 1 and 2 | 43.3; 21.1, 19.7, 19.2 | 42.7; 19.7, 17.9, 17.6 | 27.6; 17.0, 16.4, 16.5 | 27.1; 16.0, 15.7, 15.7 |
+
+The warm gain is 13% of all threads' time (18% and 8% in the two arrangements), and 9% of the carriers'.
+
+| Change | Its own effect |
+|---|---|
+| Build integers packed on arrival, with their range measured in the same pass | Dense self-join of 1 and 10 million rows: 48 to 33 and 57 to 47 ns per row (single runs) |
+| A probe batch prefetches a narrow range of build rows in address order | Reading build rows 5.8 to 3.8% of the profile; within the noise of a whole replay |
+| A single driver partitions rows whose keys move through a wide range | `scan_count_histogram` 5.3 to 4.8 s per worker (means of four runs, with the next change on both sides) |
+| Partitions hold encoded batches, and a driver reuses one group table | Not measured alone on month-end. It **costs** time where values do not narrow: at 10 million rows `count(DISTINCT)` went from 81 to 93 ns per row and `rank` from 101 to 113, and `rank` of 1 million from 52 to 90 (single runs). Kept for the smaller memory footprint |
+| `LIKE` compares the first and last word before it matches; fixed-length text skips its lengths | `LIKE` 3.0 to about 1.5% of the profile |
+| Strings are hashed, prefetched and interned in three loops | 35 to 26 ns per row for 100 distinct strings, 366 to 244 for a million (two runs each) |
+| The same prefetch for group slots and aggregate states | No gain on any giant template. Dropped before a commit |
+
+Spilled operators varied from 41% faster to 64% slower in these single runs, and need a measurement on an idle machine.
+The four untried ideas above remain open: arrays are now reused only within a task.
+
 ## Wrong guesses
 
 - "Branch-free scalar loops are close to the limit." They were ten times slower than a compress instruction.
 - "Checksums take 3% and `selectBetween` up to 11%." The profiler attributed inlined neighbors and copy stubs to them; the
   kernel takes 0.06 ns per row alone.
 - "The L3 cache holds a 25 MB join table." It is shared by all cores, and random access slowed already at 8 MB.
+- "The birthday test detects a table that will outgrow the cache." Keys from a sliding window revisit recent groups often
+  enough to pass it. The sign of such keys is that the oldest groups get no more hits.
+- "Copying exchange pages is a large cost." The copies in Java take under 2% of the profile, and socket writes 4%.
+- "`selectNegative` takes 7%." Without `-XX:+DebugNonSafepoints` the profiler charges a loop's misses to the next call.

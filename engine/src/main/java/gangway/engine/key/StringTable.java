@@ -13,13 +13,29 @@ final class StringTable {
     private TextVector strings = (TextVector) builder.build();
     private long[] slots = new long[16];
 
-    /** Returns the id of the string, or -1 if it is absent. */
-    int findString(TextVector source, int rowIndex) {
-        return HashSlots.getId(slots[findSlot(source, rowIndex, (int) KeyHash.hashText(source, rowIndex))]);
+    /**
+     * Writes the id of the string at each of the first {@code count} {@code rowIndexes} to {@code ids}.
+     *
+     * @param insertsAbsent whether an absent string gets a new id instead of -1
+     * @param hashes scratch space for {@code count} elements
+     */
+    void findStrings(TextVector source, int[] rowIndexes, int count, boolean insertsAbsent, int[] hashes, long[] ids) {
+        for (int index = 0; index < count; index++) {
+            hashes[index] = (int) KeyHash.hashText(source, rowIndexes[index]);
+        }
+        // This loop only prefetches. It has no branch, so its cache misses overlap, unlike those of the next loop.
+        int shift = HashSlots.getShift(slots);
+        for (int index = 0; index < count; index++) {
+            ids[index] = slots[hashes[index] >>> shift];
+        }
+        for (int index = 0; index < count; index++) {
+            ids[index] = insertsAbsent
+                    ? insertString(source, rowIndexes[index], hashes[index])
+                    : HashSlots.getId(slots[findSlot(source, rowIndexes[index], hashes[index])]);
+        }
     }
 
-    int insertString(TextVector source, int rowIndex) {
-        int hash = (int) KeyHash.hashText(source, rowIndex);
+    private int insertString(TextVector source, int rowIndex, int hash) {
         int slotIndex = findSlot(source, rowIndex, hash);
         if (slots[slotIndex] != HashSlots.EMPTY) {
             return HashSlots.getId(slots[slotIndex]);

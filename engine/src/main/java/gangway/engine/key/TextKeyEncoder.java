@@ -6,6 +6,7 @@ import gangway.columnar.DictionaryVector;
 import gangway.columnar.LongVector;
 import gangway.columnar.TextVector;
 import gangway.columnar.Vector;
+import gangway.engine.vector.Selections;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,8 @@ final class TextKeyEncoder implements KeyEncoder {
     private final StringTable strings;
     private final boolean isReadOnly;
     private long[] codes = {};
+    private int[] hashes = {};
+    private int[] newEntries = {};
     private @Nullable Dictionary inputDictionary;
     private long inputDictionaryRowCount;
     private boolean isCacheValid;
@@ -45,14 +48,10 @@ final class TextKeyEncoder implements KeyEncoder {
             if (prepareCache(encoded.dictionary(), rowCount)) {
                 encodeWithCache(entries, encoded.codes(), rowCount);
             } else {
-                for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-                    codes[rowIndex] = encodeString(entries, encoded.codes()[rowIndex]);
-                }
+                encodeStrings(entries, encoded.codes(), rowCount);
             }
         } else {
-            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-                codes[rowIndex] = encodeString((TextVector) values, rowIndex);
-            }
+            encodeStrings((TextVector) values, Selections.getIdentity(), rowCount);
         }
         return new LongVector(codes, values.nulls());
     }
@@ -103,9 +102,10 @@ final class TextKeyEncoder implements KeyEncoder {
     }
 
     private void encodeAllEntries(Dictionary dictionary) {
+        encodeStrings(dictionary.getEntries(), Selections.getIdentity(), dictionary.getSize());
         isIdentity = true;
         for (int entryIndex = 0; entryIndex < dictionary.getSize(); entryIndex++) {
-            codeByEntry[entryIndex] = encodeString(dictionary.getEntries(), entryIndex);
+            codeByEntry[entryIndex] = (int) codes[entryIndex];
             isIdentity &= codeByEntry[entryIndex] == entryIndex;
         }
     }
@@ -124,15 +124,20 @@ final class TextKeyEncoder implements KeyEncoder {
         if (gatherCodes(codeByEntry, entryIndexes, rowCount, codes) >= 0) {
             return;
         }
+        newEntries = Buffers.ensureCapacity(newEntries, rowCount);
+        int newEntryCount = 0;
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            if (codes[rowIndex] == NOT_CACHED) {
-                int entryIndex = entryIndexes[rowIndex];
-                if (codeByEntry[entryIndex] == NOT_CACHED) {
-                    codeByEntry[entryIndex] = encodeString(entries, entryIndex);
-                }
-                codes[rowIndex] = codeByEntry[entryIndex];
+            int entryIndex = entryIndexes[rowIndex];
+            if (codeByEntry[entryIndex] == NOT_CACHED) {
+                codeByEntry[entryIndex] = 0; // Any other value keeps the entry from being listed twice.
+                newEntries[newEntryCount++] = entryIndex;
             }
         }
+        encodeStrings(entries, newEntries, newEntryCount);
+        for (int index = 0; index < newEntryCount; index++) {
+            codeByEntry[newEntries[index]] = (int) codes[index];
+        }
+        gatherCodes(codeByEntry, entryIndexes, rowCount, codes);
     }
 
     /** Returns the bitwise OR of the gathered codes. */
@@ -146,7 +151,9 @@ final class TextKeyEncoder implements KeyEncoder {
         return allBits;
     }
 
-    private int encodeString(TextVector source, int rowIndex) {
-        return isReadOnly ? strings.findString(source, rowIndex) : strings.insertString(source, rowIndex);
+    /** Writes the codes of the first {@code count} {@code rowIndexes} to {@link #codes}. */
+    private void encodeStrings(TextVector source, int[] rowIndexes, int count) {
+        hashes = Buffers.ensureCapacity(hashes, count);
+        strings.findStrings(source, rowIndexes, count, !isReadOnly, hashes, codes);
     }
 }
