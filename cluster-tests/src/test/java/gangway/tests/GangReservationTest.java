@@ -28,26 +28,37 @@ final class GangReservationTest {
                     "CREATE TABLE parcels (id int, weight int) WITH (shards = 64) DISTRIBUTED BY (id)",
                     "INSERT INTO parcels SELECT id, 2 FROM generate_series(1, 1000000) AS id");
 
-            CyclicBarrier barrier = new CyclicBarrier(2);
-            Future<List<String>> firstResults = clients.submit(() -> runRounds(cluster, 0, barrier));
-            Future<List<String>> secondResults = clients.submit(() -> runRounds(cluster, 1, barrier));
-            assertThat(firstResults.get()).hasSize(ROUND_COUNT).containsOnly("1000000|2000000");
-            assertThat(secondResults.get()).hasSize(ROUND_COUNT).containsOnly("1000000|2000000");
+            // A plan may leave out a slow worker. Its round does not count, and is replaced by a further one.
+            int roundCount = 0;
+            int narrowQueryCount = 0;
+            while (roundCount - narrowQueryCount < ROUND_COUNT) {
+                int missingCount = ROUND_COUNT - roundCount + narrowQueryCount;
+                CyclicBarrier barrier = new CyclicBarrier(2);
+                Future<List<String>> firstResults = clients.submit(() -> runRounds(cluster, 0, missingCount, barrier));
+                Future<List<String>> secondResults = clients.submit(() -> runRounds(cluster, 1, missingCount, barrier));
+                assertThat(firstResults.get()).hasSize(missingCount).containsOnly("1000000|2000000");
+                assertThat(secondResults.get()).hasSize(missingCount).containsOnly("1000000|2000000");
+                roundCount += missingCount;
+                narrowQueryCount = cluster.queryRows(
+                                "SELECT ticket_id FROM gangway.tickets WHERE team = 'finance' AND worker_count < "
+                                        + WORKER_COUNT)
+                        .size();
+                assertThat(narrowQueryCount).isLessThan(ROUND_COUNT);
+            }
 
-            String ticketSummary =
-                    "SELECT state, worker_count, count(*) FROM gangway.tickets WHERE team = 'finance' GROUP BY 1, 2";
             waitUntilAsserted(() -> assertThat(cluster.queryRows("SELECT * FROM gangway.reservations"))
                     .isEmpty());
-            assertThat(cluster.queryRows(ticketSummary))
-                    .containsExactly("succeeded|" + WORKER_COUNT + "|" + 2 * ROUND_COUNT);
+            assertThat(cluster.queryRows(
+                            "SELECT state, count(*) FROM gangway.tickets WHERE team = 'finance' GROUP BY 1"))
+                    .containsExactly("succeeded|" + 2 * roundCount);
         }
     }
 
-    private static List<String> runRounds(TestCluster cluster, int coordinatorIndex, CyclicBarrier barrier)
-            throws Exception {
+    private static List<String> runRounds(
+            TestCluster cluster, int coordinatorIndex, int roundCount, CyclicBarrier barrier) throws Exception {
         List<String> results = new ArrayList<>();
         try (Connection connection = cluster.openConnection(coordinatorIndex, "finance")) {
-            for (int round = 0; round < ROUND_COUNT; round++) {
+            for (int round = 0; round < roundCount; round++) {
                 barrier.await(1, TimeUnit.MINUTES);
                 results.addAll(TestCluster.queryRows(connection, QUERY));
             }
