@@ -57,12 +57,15 @@ final class InitialPlacement {
         }
         long hostCount =
                 ring.stream().map(worker -> worker.identity().host()).distinct().count();
+        // Shards are adjacent, because a larger stride that divides the host count would reach only a few hosts.
+        int usedWorkerCount = Math.min(ring.size(), table.getShardCount() * REPLICA_COUNT);
         // Unrelated small tables start at different workers.
-        long offset = Math.max(0, getGroupKey(table)) * REPLICA_COUNT;
+        long offset = Math.max(getGroupKey(table), usedWorkerCount < ring.size() ? table.getShardCount() - 1 : 0)
+                * REPLICA_COUNT;
         return LongStream.range(0, table.getShardCount())
                 .mapToObj(shard -> selectReplicas(
                         ring,
-                        Math.floorMod(offset + shard * ring.size() / table.getShardCount(), ring.size()),
+                        Math.floorMod(offset + shard * usedWorkerCount / table.getShardCount(), ring.size()),
                         hostCount))
                 .toList();
     }

@@ -49,6 +49,19 @@ final class CatalogTest {
     }
 
     @Test
+    void placesShardsOfNarrowTableOnDistinctHosts() {
+        addWorkers(400, 50);
+        createTable(TABLE_ID, 40);
+
+        assertThat(catalog.getTable(TABLE_ID).shards())
+                .map(shard -> catalog.getWorker(shard.getAssignedWorkers().getFirst())
+                        .identity()
+                        .host())
+                .doesNotHaveDuplicates();
+        assertThat(RepairPlanner.planRepairs(catalog, new BitSet(), true)).isEmpty();
+    }
+
+    @Test
     void dropsLaggardFromInSyncSetButNeverBelowTwo() {
         addWorkers(3, 1);
         createTable(TABLE_ID, 1);

@@ -86,8 +86,12 @@ final class StartMessages {
         for (WorkerGrant workerGrant : grant.splitByWorker()) {
             List<TaskAssignment> tasks = tasksByWorker.get(workerGrant.workerIndex());
             if (tasks != null) {
-                messages.add(
-                        new StartQuery(workerGrant, encodedPlan, tasks, collectPeerAddresses(tasks, workers, relay)));
+                messages.add(new StartQuery(
+                        workerGrant,
+                        encodedPlan,
+                        tasks,
+                        collectPeerAddresses(tasks, workers, relay),
+                        tasksByWorker.size()));
             }
         }
         checkState(messages.size() == tasksByWorker.size(), "%s lacks a worker of the plan", grant.vector());

@@ -13,9 +13,14 @@ public sealed interface QueryMessage {
      * @param encodedPlan a {@link SharedPlan}, encoded once for all workers and decoded only inside a permit
      * @param peerAddresses the workers with which this one exchanges rows or segments directly. The coordinator
      *     relays the streams of any other worker, and detects their loss.
+     * @param workerCount the width of the whole query
      */
     record StartQuery(
-            WorkerGrant grant, byte[] encodedPlan, List<TaskAssignment> tasks, Map<Integer, NodeAddress> peerAddresses)
+            WorkerGrant grant,
+            byte[] encodedPlan,
+            List<TaskAssignment> tasks,
+            Map<Integer, NodeAddress> peerAddresses,
+            int workerCount)
             implements QueryMessage {}
 
     /** Stops a grant, or prevents its start. */

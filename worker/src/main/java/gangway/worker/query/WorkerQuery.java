@@ -81,7 +81,7 @@ final class WorkerQuery implements QueryContext {
         this.threads = threads;
         this.onExited = onExited;
         grant = start.grant();
-        silenceDetector = new SilenceDetector(start.peerAddresses().size());
+        silenceDetector = new SilenceDetector(start.workerCount());
         plan = Suppliers.memoize(() -> SharedPlan.CODEC.decode(start.encodedPlan()));
         cpuAccount = services.scheduler().openAccount(grant.team(), grant.teamWeight());
         memory = services.memoryPool().openQuery(grant.threadCount());
