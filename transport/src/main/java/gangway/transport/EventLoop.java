@@ -18,7 +18,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 /** One I/O thread, which reads from its connections, finishes their writes and checks their liveness. */
 final class EventLoop implements AutoCloseable {
     private static final int READ_BUFFER_BYTES = 128 << 10;
-    private static final int CONNECTIONS_PER_TICK_INTERVAL = 64;
+    private static final int CONNECTIONS_PER_TICK_INTERVAL = 24;
     private static final int MAX_TICK_INTERVAL_FACTOR = 6;
 
     /** Listeners decode nested messages recursively on this thread. */

@@ -1,5 +1,6 @@
 package gangway.planner.scheduling;
 
+import com.google.common.collect.Ordering;
 import com.google.common.primitives.Ints;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -157,8 +158,8 @@ final class WorkerAssigner {
     }
 
     /**
-     * Returns between 1 and {@code maxCount} workers. They are consecutive candidates, which keeps the vector short. Only
-     * the first candidates are used, because every producer keeps a connection to each worker that it has sent to.
+     * Returns between 1 and {@code maxCount} workers. They come from a fixed subset of the candidates, because every
+     * producer keeps a connection to each worker that it has sent to.
      */
     private int[] chooseWorkers(BitSet eligibleWorkers, int maxCount) {
         BitSet preferredWorkers = (BitSet) eligibleWorkers.clone();
@@ -168,9 +169,15 @@ final class WorkerAssigner {
         int[] candidates = removeAvoidedWorkers(preferredWorkers.stream().toArray());
         int receiverCount = Math.max(
                 RECEIVERS_PER_TASK * maxCount, MIN_RECEIVER_COUNT * candidates.length / layout.getLiveWorkers().length);
-        int[] receivers = Arrays.copyOf(candidates, Math.min(receiverCount, candidates.length));
+        int[] receivers = receiverCount < candidates.length ? selectReceivers(candidates, receiverCount) : candidates;
         Ints.rotate(receivers, random.nextInt(receivers.length));
         return Arrays.copyOf(receivers, Math.min(maxCount, receivers.length));
+    }
+
+    /** Selects by Fibonacci hash, because workers with adjacent indexes often share a host. */
+    private static int[] selectReceivers(int[] candidates, int count) {
+        Comparator<Integer> byHash = Comparator.comparingInt(worker -> worker * 0x9E3779B9);
+        return Ints.toArray(Ordering.from(byHash).leastOf(Ints.asList(candidates), count));
     }
 
     private int[] removeAvoidedWorkers(int[] workers) {
