@@ -103,8 +103,9 @@ class QueryLifecycleTest {
 
     @Test
     void repeatsUnreadQueryUnderNewTicketAfterLeaseExpiry() throws Exception {
+        // The sleep outlasts the lease, because the complete result of a finished attempt needs no new ticket.
         Future<List<String>> query =
-                cluster.startQuery(1, "expiring", "SELECT id, pg_sleep(5) FROM shipments WHERE id = 1");
+                cluster.startQuery(1, "expiring", "SELECT id, pg_sleep(12) FROM shipments WHERE id = 1");
         cluster.waitForBusyWorker("expiring");
         nodes.pauseNode("coordinator-1");
         try {
