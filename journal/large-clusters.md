@@ -1,0 +1,56 @@
+# Run 400 and 1,000 workers
+
+## Problem and evidence
+
+Month-end was correct on 64 workers. The first load on 128 local workers failed, and so did the first closes on 400 and
+1,000 workers across machines. No run with a complete load returned a wrong answer. Machines and final figures are in
+`docs/benchmarks.md`. Each row below is one run, and several fixes were deployed together, so the gain of a single fix is
+known only where it is stated.
+
+## One machine
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| 128 workers at load average 200: 8 marked dead in the first `COPY` | Cold JVMs wait seconds for a core, and heartbeats were left to the busy I/O thread | Timer threads write their frames themselves. Worker timeouts grow by one unit per 3 workers per core. |
+| 400 workers: a 112 MiB heap is exhausted in `COPY` | 2,048 buffered rows for each of 400 receivers | 65,536 rows for all receivers together |
+| A coordinator needs 7.4 s of CPU to start | Class loading and C2 | With a class cache and restricted C2: 3.2 s |
+| 200 workers exhaust 32 GiB in month-end | A relocated private copy of the class cache in each JVM, and C2's memory | No relocation, and C1 only: 34 instead of 50 MiB per worker at start, 27 GiB in all after the close |
+| Loading is slow | Each worker sees too few rows for C2, and the Vector API is slow without it | Scalar loops and C1 from 8 workers per core |
+
+Load time for 10 million rows, 200 workers on 8 cores, one machine per option:
+
+| C2 on the data path, Vector API | C2, scalar loops | C1, scalar loops |
+| --- | --- | --- |
+| 87 s | 63 s | 55 s |
+
+## Many machines
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| Found by reading: every pair of workers would connect | Lookups and gathers chose random receivers | The coordinator relays tiny exchanges, and receivers come from a fixed subset |
+| 362 attempts fail with "a stream message was lost" | A bug of that relay: a worker sent directly to a peer with which it shared another exchange | Relay all exchanges of a plan or none |
+| 400 workers: 1,129 aborted handshakes, 44 false deaths | Hundreds of TLS handshakes per cold JVM filled the carrier threads and exceeded 10 s | Limit concurrent handshake computation, one key share, a 90 s timeout. The next run had neither. |
+| 25,592 connections closed as silent | Congestion: one machine had dropped 151,273 packets and held 1 GB in socket buffers | Timeouts grow with the query's width and the connection count. The next run closed none. |
+| 107 tickets fail with "the plan changed while it was queued" | Each new suspicion cost a queued ticket an attempt | At most two new plans for suspicions |
+| Machines 33, 43 and 73 are busy while the median is at 47% | A 40-shard table had stride 10 on a ring of 50 hosts | A narrow table's shards are adjacent on the ring |
+| 1,000 workers: 146 errors in 223 s | Workers of a machine register together, so one machine had 8 of the first 32 indexes | Receivers are chosen by hash, and connection timeouts grow sooner: no error, 53 s cold |
+
+For a slow worker, restarting its running queries was rejected without a trial: skewed data or a saturated cluster would
+cause restarts that add load. Only new plans avoid it.
+
+## Open problems
+
+- **Shuffles have no bound on bytes in flight per machine.** With 333 million rows on 400 workers, 235 tickets were still
+  queued or running when the run was stopped after about two minutes. It was not repeated after the placement fix.
+- **Large shuffles still connect nearly all pairs of 400 workers**, most of them twice, because both ends connect at once.
+  The receiver subset bounds this only on larger clusters. A two-step shuffle would solve both.
+- **A dense local cluster still expires leases falsely**: six in one run, with no failed query.
+- **A change of the state machine makes an existing log unreplayable.** Managers crashed with "cannot apply the Raft log"
+  when they restarted on a build with another placement rule; a restart on the same build worked. After a release, such a change needs a version in the log
+  entry, or a snapshot before the upgrade.
+
+## Wrong guesses
+
+- Threads were expected to limit one machine. 453 JVMs had at most 11,600; memory and JIT warm-up were the limits.
+- Handshakes were taken for the whole cause of the closed connections. With them fixed, more connections closed than before.
+- A producer's timeout was first scaled by its own peer count. It has one peer in a gather, and that peer has 400.
