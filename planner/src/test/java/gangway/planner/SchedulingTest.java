@@ -77,6 +77,19 @@ class SchedulingTest {
         assertThat(plan.vector().runs()).hasSize(1);
     }
 
+    @Test
+    void givesATaskAnEqualShareOfTheLimitAmongConcurrentStatements() {
+        FakeCatalog catalog = FakeCatalog.createFreight(4);
+        BoundQuery query = catalog.bindQuery(planner, SHUFFLE_QUERY);
+
+        assertThat(query.planDistributed(new ExecutionTarget(catalog, 48)).tasks())
+                .anyMatch(task -> task.threadCount() > 2);
+        assertThat(query.planDistributed(new ExecutionTarget(catalog, 48, Set.of(), 24))
+                        .tasks())
+                .allMatch(task -> task.threadCount() <= 2)
+                .anyMatch(task -> task.threadCount() == 2);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 5})
     void lowersVectorToThreadLimit(int threadLimit) {
