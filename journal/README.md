@@ -4,6 +4,7 @@ One file per decision, with its options, measurements and wrong guesses. Unlike 
 
 - [Admit whole vectors by team order, current share, one earmark and aging](admission-policy.md)
 - [Detect any loss inside an attempt, and repeat the attempt](attempt-failures.md)
+- [The baseline](baseline.md)
 - [Serve PostgreSQL clients without slowing short queries](client-sessions.md)
 - [Hold all values in five vector classes, and lend batches](columnar-representation.md)
 - [Show the cluster during month-end close without slowing it](console.md)
