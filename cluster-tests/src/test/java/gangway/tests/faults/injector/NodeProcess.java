@@ -82,8 +82,7 @@ public final class NodeProcess {
                 "heap KiB", Long.parseLong(histogram.substring(histogram.lastIndexOf(' ') + 1)) >> 10,
                 "threads", countProcessEntries("task"),
                 "file handles", countProcessEntries("fd"),
-                "Raft log KiB", dataDirectory.resolve("log").toFile().length() >> 10,
-                "text log KiB", Files.size(logFile) >> 10);
+                "Raft log KiB", dataDirectory.resolve("log").toFile().length() >> 10);
     }
 
     boolean isAlive() {
