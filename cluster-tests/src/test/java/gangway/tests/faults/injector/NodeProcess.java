@@ -79,10 +79,14 @@ public final class NodeProcess {
                 .strip();
         Files.writeString(runDirectory.resolve(name + ".histogram"), histogram);
         return Map.of(
-                "heap KiB", Long.parseLong(histogram.substring(histogram.lastIndexOf(' ') + 1)) >> 10,
-                "threads", countProcessEntries("task"),
-                "file handles", countProcessEntries("fd"),
-                "Raft log KiB", dataDirectory.resolve("log").toFile().length() >> 10);
+                "heap KiB",
+                Long.parseLong(histogram.substring(histogram.lastIndexOf(' ') + 1)) >> 10,
+                "threads",
+                countProcessEntries("task"),
+                "file handles",
+                countProcessEntries("fd"),
+                "Raft log KiB",
+                dataDirectory.resolve("log").toFile().length() >> 10);
     }
 
     boolean isAlive() {
