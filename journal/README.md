@@ -14,6 +14,7 @@ One file per decision, with its options, measurements and wrong guesses. Unlike 
 - [Let any one driver complete a task, and pack all keys the same way](engine-design.md)
 - [Reduce the workers' CPU time on month-end](engine-speed.md)
 - [Evaluate expressions densely, and define each function once](expression-evaluation.md)
+- [Check the promises on real processes](fault-harness.md)
 - [Keep other teams fast during one team's flood](flood-fairness.md)
 - [Choose join order, distribution and early aggregation in one search](join-planning.md)
 - [Run 400 and 1,000 workers](large-clusters.md)

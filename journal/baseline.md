@@ -1,7 +1,11 @@
 # The baseline
 
-The tag `baseline` is `cc0b1162f6dae115d5587ce44857d598fc303ae2`. The figures below are from `22dc278`, which differs
-from it only in two tests and a line of documentation.
+The tag `baseline` is `22dc27860ccb1b0aed4fdbbb928cb3177e8fd437`. It already has the first Vector API work.
+
+In a fresh clone it passed `bin/test` and the demo on 32 cores, and the demo on 2 cores. It has two known defects, both
+fixed later. On 2 overloaded cores, two tests failed because of races in the tests (fixed in `ffe0c1c` and `e6aef9b`; the
+second test then failed on the baseline's product code). And on 64 workers, 50 month-end queries failed (a relay defect
+above 32 workers, fixed in `efeda53`).
 
 ## Figures
 

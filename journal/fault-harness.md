@@ -43,3 +43,10 @@ power losses on separate machines did. The workload does not change limits or sc
   end, so the heap check failed. The last histogram has exactly 100,000 tickets, but a level heap after that is unmeasured.
 - **A PID namespace is free cleanup.** Two soaks had equal process ids, and the second ended when `jcmd` could not
   connect, apparently because their sockets in `/tmp` collided.
+
+## The last run
+
+347 faults on earlier commits gave no violation. 508 faults on `a82d201` gave six P4 reports from three coordinator losses.
+The logs show that the tickets had been adopted, or released and granted again. `ReclaimCheck` identifies a grant by team
+and ticket id only, and probably needs the owner and attempt too. It is unchanged until someone else can check that
+change. The same logs show an adopted SQL read that was retried until `max_run_time` after its client had gone.

@@ -1,5 +1,6 @@
 package gangway.tests.backup;
 
+import gangway.cli.cluster.LocalNode;
 import gangway.tests.fixture.GangwayCommand;
 import gangway.tests.fixture.TestCluster;
 import java.io.IOException;
@@ -30,6 +31,16 @@ class ReleasedFormatTest {
                 cluster.deleteNodeData(node);
                 runTar(cluster, "-xzf", release, node);
             }
+            // The archived manager listened on another port.
+            LocalNode manager = cluster.getNode("manager-0");
+            GangwayCommand.runGangway(
+                            "recover",
+                            "--data-directory",
+                            manager.dataDirectory(),
+                            "--managers",
+                            manager.host() + ":" + manager.port(),
+                            "--accept-data-loss")
+                    .requireSuccess();
             cluster.startCluster();
             SampleDatabase.assertComplete(cluster);
         }
