@@ -60,5 +60,21 @@ One cold run took 13.7 s, after a load at 3.4 million rows/s. By mistake, all cl
 client keeps only the last of several `--url` options.
 
 The ratios here are 15x and 1.5x, against the baseline's 23x and 2.7x above. The commit, coordinator count, machine,
-generator and client all differ, and their effects were not separated. The commit is unlikely to explain all of it: later
-builds took 7.6 to 9.4 s in the [flood experiments](flood-fairness.md), on a third guest.
+generator and client all differ, and their effects were not separated.
+
+## A later measurement
+
+`9e306d1` ran on a third guest (EPYC family 25), where the baseline and DuckDB were both slower than in the first table.
+Trino did not run. All answers were right.
+
+| Harness | System | Time to finish (s) | p99 (s) |
+|---|---|---|---|
+| `bin/benchmark`, seed 90417 | `9e306d1` | 6.11 / 5.59 / 5.67 | 4.15 / 3.54 / 3.67 |
+| | Baseline | 7.69 / 7.23 / 6.39 | 5.34 / 4.69 / 4.17 |
+| | DuckDB | 16.9 / 17.9 / 17.0 | 8.19 / 8.55 / 8.28 |
+| The brief's, seed 270108, two coordinators | `9e306d1` | 5.16 / 6.31 / 5.68 | 3.35 / 4.12 / 3.69 |
+| | DuckDB, a new process for each run | 15.3 / 15.6 / 15.8 | 7.34 / 7.61 / 7.54 |
+
+We suspected that our port of the generator and client favoured Gangway. It explains little: the ratio to DuckDB is 3.0x
+with ours and 2.7x with the brief's. Other teams' p99 during a flood was 2.2 / 2.1 / 2.1 times that without it; see
+[flood fairness](flood-fairness.md).
