@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
 import gangway.rpc.node.StartupException;
 import gangway.storage.SegmentStore;
 import java.io.IOException;
@@ -43,6 +44,22 @@ final class MembershipFile {
     /** Returns 0 if the directory has never joined a cluster, or has lost both copies. */
     long getClusterId() {
         return clusterId;
+    }
+
+    /**
+     * Renames {@code segmentDirectory} if it has files but the cluster id is lost, so that the worker starts empty. It
+     * could otherwise join a cluster that deletes those files, or reads them as its own.
+     */
+    void quarantineUnownedSegments(Path segmentDirectory) throws IOException {
+        if (clusterId != 0
+                || Files.notExists(segmentDirectory)
+                || MoreFiles.listFiles(segmentDirectory).isEmpty()) {
+            return;
+        }
+        Path target = Files.createTempDirectory(segmentDirectory.resolveSibling("."), "quarantine-")
+                .normalize();
+        Files.move(segmentDirectory, target, StandardCopyOption.ATOMIC_MOVE);
+        LOG.warn("Moved the segments to {}, because no valid membership file names their cluster", target);
     }
 
     void storeClusterId(long newClusterId) throws IOException {

@@ -46,7 +46,9 @@ public final class WorkerNode implements AutoCloseable {
         MembershipFile membership = new MembershipFile(directory.resolve("membership"), config.name());
         SpoolSpace spoolSpace =
                 SpoolSpace.create(directory.resolve("spill"), MemoryPool.getExchangeBytes(options.memoryBytes()));
-        store = new SegmentStore(directory.resolve("segments"));
+        Path segmentDirectory = directory.resolve("segments");
+        membership.quarantineUnownedSegments(segmentDirectory);
+        store = new SegmentStore(segmentDirectory);
         threads = new ThreadAccounting(
                 options.writesAuditLog() ? new AuditLog(directory.resolve("reservations.jsonl")) : null);
         endpoint = RpcEndpoint.bind(config);

@@ -1,10 +1,12 @@
 package gangway.worker;
 
+import static com.google.common.collect.Iterables.getOnlyElement;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -53,5 +55,23 @@ class MembershipFileTest {
                 directory.resolve("membership"), Hashing.crc32c().hashString(body, UTF_8) + "\n" + body);
 
         assertThatThrownBy(() -> new MembershipFile(path, "worker-0")).hasMessageContaining("format version 1");
+    }
+
+    @Test
+    void quarantinesSegmentsOnlyAfterBothCopiesAreLost() throws IOException {
+        Path path = directory.resolve("membership");
+        new MembershipFile(path, "w").storeClusterId(42);
+        Path segmentDirectory = Files.createDirectory(directory.resolve("segments"));
+        Path segment = Files.writeString(segmentDirectory.resolve("1_0_7.segment"), "rows");
+
+        Files.delete(path);
+        new MembershipFile(path, "w").quarantineUnownedSegments(segmentDirectory);
+        assertThat(segment).exists();
+
+        Files.delete(directory.resolve("membership.copy"));
+        new MembershipFile(path, "w").quarantineUnownedSegments(segmentDirectory);
+        assertThat(segment).doesNotExist();
+        assertThat(getOnlyElement(MoreFiles.listFiles(directory)).resolve("1_0_7.segment"))
+                .hasContent("rows");
     }
 }
