@@ -2,6 +2,8 @@ package gangway.benchmark;
 
 import java.io.IOException;
 import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 
 /**
  * A table whose rows are generated in independent parts.
@@ -15,5 +17,11 @@ public record GeneratedTable(
     public interface PartGenerator {
         /** Writes one part as CSV without a header. An empty unquoted field is NULL. */
         void writePart(int partIndex, Writer output) throws IOException;
+    }
+
+    public void writePartFile(int partIndex, Path file) throws IOException {
+        try (Writer writer = Files.newBufferedWriter(file)) {
+            generator.writePart(partIndex, writer);
+        }
     }
 }

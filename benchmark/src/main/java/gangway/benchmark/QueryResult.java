@@ -22,18 +22,22 @@ public record QueryResult(List<List<@Nullable Object>> rows) {
     public static QueryResult executeQuery(Connection connection, String sql) throws SQLException {
         try (Statement statement = connection.createStatement();
                 ResultSet resultSet = statement.executeQuery(sql)) {
-            ResultSetMetaData metadata = resultSet.getMetaData();
-            List<List<@Nullable Object>> rows = new ArrayList<>();
-            while (resultSet.next()) {
-                List<@Nullable Object> row = new ArrayList<>();
-                for (int column = 1; column <= metadata.getColumnCount(); column++) {
-                    Object value = readValue(resultSet, column, metadata.getColumnType(column));
-                    row.add(resultSet.wasNull() ? null : value);
-                }
-                rows.add(row);
-            }
-            return new QueryResult(rows);
+            return readRows(resultSet);
         }
+    }
+
+    public static QueryResult readRows(ResultSet resultSet) throws SQLException {
+        ResultSetMetaData metadata = resultSet.getMetaData();
+        List<List<@Nullable Object>> rows = new ArrayList<>();
+        while (resultSet.next()) {
+            List<@Nullable Object> row = new ArrayList<>();
+            for (int column = 1; column <= metadata.getColumnCount(); column++) {
+                Object value = readValue(resultSet, column, metadata.getColumnType(column));
+                row.add(resultSet.wasNull() ? null : value);
+            }
+            rows.add(row);
+        }
+        return new QueryResult(rows);
     }
 
     /** Describes the first difference from {@code expected}. Unless {@code isOrdered}, rows are compared as multisets. */

@@ -64,13 +64,12 @@ public enum TableLoader {
         return stream.endCopy();
     }
 
-    private static long copyFromFile(Connection connection, GeneratedTable table, int partIndex)
+    /** Loads one part into DuckDB through a temporary file. */
+    public static long copyFromFile(Connection connection, GeneratedTable table, int partIndex)
             throws SQLException, IOException {
         Path file = Files.createTempFile(table.name(), ".csv");
         try (Statement statement = connection.createStatement()) {
-            try (Writer writer = Files.newBufferedWriter(file)) {
-                table.generator().writePart(partIndex, writer);
-            }
+            table.writePartFile(partIndex, file);
             return statement.executeLargeUpdate("COPY %s FROM '%s' (FORMAT csv, HEADER false, AUTO_DETECT false)"
                     .formatted(table.name(), file.toString().replace("'", "''")));
         } finally {

@@ -3,7 +3,6 @@ package gangway.benchmark.comparison;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -24,7 +23,8 @@ public final class BenchmarkCommand implements Callable<Integer> {
         FLOOD,
         COLD_START,
         LARGE_RESULT,
-        TPCH
+        TPCH,
+        FEATURES
     }
 
     @Parameters(paramLabel = "MEASUREMENT", description = "Any of: ${COMPLETION-CANDIDATES}.")
@@ -58,6 +58,7 @@ public final class BenchmarkCommand implements Callable<Integer> {
                     case COLD_START -> getMonthEnd(results).measureColdStart();
                     case LARGE_RESULT -> LargeResultMeasurement.measureTransfer(options, results);
                     case TPCH -> TpchMeasurement.measureStreams(options, results);
+                    case FEATURES -> FeatureMeasurement.measureFeatures(options, results);
                 }
             }
         }
@@ -67,7 +68,7 @@ public final class BenchmarkCommand implements Callable<Integer> {
         return results.hasGangwayFailure() ? 1 : 0;
     }
 
-    private MonthEndMeasurements getMonthEnd(Results results) throws ExecutionException, InterruptedException {
+    private MonthEndMeasurements getMonthEnd(Results results) {
         if (monthEnd == null) {
             monthEnd = new MonthEndMeasurements(options, results);
         }

@@ -1,11 +1,13 @@
 package gangway.benchmark.comparison;
 
 import gangway.benchmark.monthend.MonthEndClose;
+import gangway.benchmark.monthend.TraceQuery;
 import gangway.benchmark.monthend.WorkloadSize;
 import java.nio.file.Path;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
-import java.util.concurrent.ExecutionException;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -27,6 +29,18 @@ final class BenchmarkOptions {
 
     @Option(names = "--clients", description = "The number of month-end clients, each of which runs two queries.")
     int clientCount = 3000;
+
+    @Option(names = "--warm-up-clients", description = "The most clients of the month-end warm-up.")
+    int warmUpClientCount = 3000;
+
+    @Option(names = "--feature-rows", split = ",", description = "The row counts of the features' largest table.")
+    List<Long> featureRowCounts = List.of(10_000L, 4_000_000L);
+
+    @Option(names = "--features", description = "A regular expression for the names of the features to time.")
+    Pattern featureNames = Pattern.compile(".*");
+
+    @Option(names = "--feature-clients", split = ",", description = "Gangway's clients, of: ${COMPLETION-CANDIDATES}.")
+    Set<FeatureClient> featureClients = EnumSet.allOf(FeatureClient.class);
 
     @Option(names = "--tpch-scale", description = "The TPC-H scale factor.")
     double tpchScaleFactor = 10;
@@ -64,14 +78,20 @@ final class BenchmarkOptions {
     @Option(names = "--trino-installation", hidden = true, required = true)
     Path trinoInstallation = Path.of("");
 
-    MonthEndClose generateMonthEnd(long workloadSeed) {
-        return MonthEndClose.generate(new WorkloadSize(scale, workerCount), workloadSeed, clientCount);
+    MonthEndClose generateMonthEnd() {
+        return MonthEndClose.generate(new WorkloadSize(scale, workerCount), seed, clientCount);
     }
 
-    Dataset createMonthEndDataset() throws ExecutionException, InterruptedException {
+    List<TraceQuery> generateWarmUpTrace() {
+        return MonthEndClose.generate(
+                        new WorkloadSize(scale, workerCount), seed + 1, Math.min(clientCount, warmUpClientCount))
+                .trace();
+    }
+
+    Dataset createMonthEndDataset() {
         return new Dataset(
                 cacheDirectory.resolve("month-end-%s-%s".formatted(scale, seed)),
-                generateMonthEnd(seed).tables());
+                generateMonthEnd().tables());
     }
 
     String formatMonthEndTitle(String subject) {

@@ -4,9 +4,9 @@ import com.google.common.io.MoreFiles;
 import gangway.benchmark.GeneratedTable;
 import gangway.benchmark.ParallelTasks;
 import gangway.benchmark.ProgressListener;
+import gangway.benchmark.TableLoader;
 import java.io.IOException;
 import java.io.Reader;
-import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -19,44 +19,46 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.IntStream;
 
-/** Generated tables, cached as files so that every system loads the same bytes and no load time includes generation. */
+/** Generated tables, and the files that are derived from them on request. Every system loads the same bytes. */
 final class Dataset {
     private final Path directory;
-    private final List<GeneratedTable> generatedTables;
+    private final List<GeneratedTable> tables;
 
     private interface PartWriter {
         void writePart(GeneratedTable table, int partIndex, Path file) throws IOException, SQLException;
     }
 
-    /** Writes the CSV files that {@code directory} lacks. */
-    Dataset(Path directory, List<GeneratedTable> generatedTables) throws ExecutionException, InterruptedException {
+    Dataset(Path directory, List<GeneratedTable> tables) {
         this.directory = directory;
-        this.generatedTables = generatedTables;
-        writeMissingParts("csv", (table, partIndex, file) -> {
-            try (Writer writer = Files.newBufferedWriter(file)) {
-                table.generator().writePart(partIndex, writer);
-            }
-        });
+        this.tables = tables;
     }
 
     Path getDirectory() {
         return directory;
     }
 
-    /** Returns tables whose parts are read from the CSV files. */
     List<GeneratedTable> getTables() {
-        return generatedTables.stream()
-                .map(table -> new GeneratedTable(
-                        table.name(),
-                        table.columnDefinitions(),
-                        table.distributionClause(),
-                        table.partCount(),
-                        (partIndex, output) -> {
-                            try (Reader reader = Files.newBufferedReader(getPartFile("csv", table, partIndex))) {
-                                reader.transferTo(output);
-                            }
-                        }))
-                .toList();
+        return tables;
+    }
+
+    /** Returns the same tables, with parts that are read from CSV files, so that a load's time excludes generation. */
+    Dataset writeCsvFiles() throws ExecutionException, InterruptedException {
+        writeMissingParts("csv", GeneratedTable::writePartFile);
+        return new Dataset(
+                directory,
+                tables.stream()
+                        .map(table -> new GeneratedTable(
+                                table.name(),
+                                table.columnDefinitions(),
+                                table.distributionClause(),
+                                table.partCount(),
+                                (partIndex, output) -> {
+                                    try (Reader reader =
+                                            Files.newBufferedReader(getPartFile("csv", table, partIndex))) {
+                                        reader.transferTo(output);
+                                    }
+                                }))
+                        .toList());
     }
 
     Path getPartFile(String format, GeneratedTable table, int partIndex) {
@@ -67,19 +69,17 @@ final class Dataset {
         writeMissingParts("parquet", (table, partIndex, file) -> {
             try (Connection connection = DriverManager.getConnection("jdbc:duckdb:;threads=1");
                     Statement statement = connection.createStatement()) {
-                statement.execute("CREATE TABLE part (%s)".formatted(table.columnDefinitions()));
-                statement.execute("COPY part FROM %s (FORMAT csv, HEADER false, AUTO_DETECT false)"
-                        .formatted(statement.enquoteLiteral(
-                                getPartFile("csv", table, partIndex).toString())));
-                statement.execute(
-                        "COPY part TO %s (FORMAT parquet)".formatted(statement.enquoteLiteral(file.toString())));
+                statement.execute("CREATE TABLE %s (%s)".formatted(table.name(), table.columnDefinitions()));
+                TableLoader.copyFromFile(connection, table, partIndex);
+                statement.execute("COPY %s TO %s (FORMAT parquet)"
+                        .formatted(table.name(), statement.enquoteLiteral(file.toString())));
             }
         });
     }
 
     private void writeMissingParts(String format, PartWriter writer) throws ExecutionException, InterruptedException {
         List<Callable<Path>> tasks = new ArrayList<>();
-        for (GeneratedTable table : generatedTables) {
+        for (GeneratedTable table : tables) {
             IntStream.range(0, table.partCount())
                     .forEach(partIndex -> tasks.add(() -> {
                         Path file = getPartFile(format, table, partIndex);

@@ -6,6 +6,7 @@ import gangway.benchmark.ParallelTasks;
 import gangway.benchmark.ProgressListener;
 import gangway.benchmark.TableLoader;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -99,7 +100,17 @@ final class GangwayCluster implements Database {
         return mebibytesByRole;
     }
 
-    private String formatAddress(int client) {
+    URI getHttpAddress() {
+        int port = nodes.valueStream()
+                .filter(node -> node.hasNonNull("sql_port"))
+                .findFirst()
+                .orElseThrow()
+                .path("http_port")
+                .asInt();
+        return URI.create("http://127.0.0.1:" + port);
+    }
+
+    String formatAddress(int client) {
         return "127.0.0.1:%s/gangway".formatted(sqlPorts.get(client % sqlPorts.size()));
     }
 

@@ -23,9 +23,9 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The measurements on the month-end data. Each draws its queries from one trace, whose answers DuckDB computes once. */
 final class MonthEndMeasurements {
@@ -42,24 +42,26 @@ final class MonthEndMeasurements {
     private final Results results;
     private final Dataset dataset;
     private final List<TraceQuery> trace;
-    private final FutureTask<AnswerChecker> answers;
+    private @Nullable AnswerChecker answers;
 
-    MonthEndMeasurements(BenchmarkOptions options, Results results) throws ExecutionException, InterruptedException {
+    MonthEndMeasurements(BenchmarkOptions options, Results results) {
         this.options = options;
         this.results = results;
         dataset = options.createMonthEndDataset();
-        trace = options.generateMonthEnd(options.seed).trace();
-        // This overlaps the preparation of the systems. Every timed run starts after it.
-        answers = new FutureTask<>(
-                () -> AnswerChecker.computeAnswers(dataset.getTables(), trace, ProgressListener.SILENT));
-        Thread.ofPlatform().daemon().start(answers);
+        trace = options.generateMonthEnd().trace();
     }
 
     void measureClose() throws Exception {
         runWarmRounds(EnumSet.complementOf(EnumSet.of(SystemName.POSTGRESQL)), (system, database) -> {
             Results.Recorder recorder = results.createRecorder(options.formatMonthEndTitle("Month-end"), system);
             try (UtilizationMonitor monitor = new UtilizationMonitor()) {
-                ReplayReport report = checkOutcomes(database.replayTrace(trace), recorder);
+                List<QueryOutcome> outcomes = database.replayTrace(trace);
+                if (system == SystemName.DUCKDB && answers == null) {
+                    answers = AnswerChecker.collectAnswers(outcomes);
+                } else if (database instanceof GangwayCluster cluster) {
+                    monitor.recordUtilization(cluster, recorder);
+                }
+                ReplayReport report = checkOutcomes(outcomes, recorder);
                 recorder.recordValue("time to finish (s)", report.getElapsedSeconds());
                 recorder.recordValue("p50 (ms)", report.getLatencyMillis(50, _ -> true));
                 recorder.recordValue("p99 (ms)", report.getLatencyMillis(99, _ -> true));
@@ -68,9 +70,6 @@ final class MonthEndMeasurements {
                             widthClass.name().toLowerCase(Locale.ROOT) + " p99 (ms)",
                             report.getLatencyMillis(
                                     99, query -> query.template().getWidthClass() == widthClass));
-                }
-                if (database instanceof GangwayCluster cluster) {
-                    monitor.recordUtilization(cluster, recorder);
                 }
             }
         });
@@ -126,7 +125,7 @@ final class MonthEndMeasurements {
     /** Each run starts a new cluster, loads CSV, replays the trace without a warm-up, and loads Parquet. */
     void measureColdStart() throws Exception {
         dataset.writeParquetFiles();
-        answers.get();
+        Dataset csvFiles = dataset.writeCsvFiles();
         for (int round = 0; round < options.runCount; round++) {
             for (SystemName system : Sets.intersection(GANGWAY_VERSIONS, options.systems)) {
                 Results.Recorder recorder = results.createRecorder(options.formatMonthEndTitle("Cold start"), system);
@@ -136,7 +135,7 @@ final class MonthEndMeasurements {
                     recorder.recordValue("cluster start (s)", (System.nanoTime() - startNanos) / 1e9);
 
                     LinuxProcesses.CpuTimes csvStart = LinuxProcesses.readCpuTimes();
-                    cluster.loadDataset(dataset);
+                    cluster.loadDataset(csvFiles);
                     recordLoadRate("CSV", csvStart, cluster, recorder);
 
                     ReplayReport report = checkOutcomes(cluster.replayTrace(trace), recorder);
@@ -178,11 +177,9 @@ final class MonthEndMeasurements {
     }
 
     private void runWarmRounds(Set<SystemName> systems, Testbed.SystemTask task) throws Exception {
-        List<TraceQuery> warmUpTrace =
-                options.generateMonthEnd(options.seed + 1).trace();
+        List<TraceQuery> warmUpTrace = options.generateWarmUpTrace();
         try (Testbed testbed = new Testbed(options, dataset, TrinoTuning.CONCURRENT)) {
             testbed.prepareSystems(systems, (_, database) -> database.replayTrace(warmUpTrace));
-            answers.get();
             testbed.runRounds(task);
         }
     }
@@ -194,8 +191,11 @@ final class MonthEndMeasurements {
     }
 
     private ReplayReport checkOutcomes(List<QueryOutcome> outcomes, Results.Recorder recorder)
-            throws IOException, ExecutionException, InterruptedException {
-        ReplayReport report = ReplayReport.checkOutcomes(outcomes, answers.get());
+            throws IOException, SQLException, ExecutionException, InterruptedException {
+        if (answers == null) {
+            answers = AnswerChecker.computeAnswers(dataset.getTables(), trace, ProgressListener.SILENT);
+        }
+        ReplayReport report = ReplayReport.checkOutcomes(outcomes, answers);
         List<String> failures = Stream.concat(report.wrongAnswers().stream(), report.errors().stream())
                 .toList();
         recorder.recordValue(Results.FAILURE_METRIC, failures.size());

@@ -17,12 +17,12 @@ import java.util.concurrent.ExecutionException;
 
 /** A PostgreSQL server in a temporary directory, with enough shared buffers to hold the tables. */
 final class PostgresServer implements Database {
-    private final Path programDirectory;
+
     private final Path dataDirectory = Path.of(System.getProperty("java.io.tmpdir"), "postgres-" + UUID.randomUUID());
     private final int port;
 
-    PostgresServer(Path programDirectory, int port) throws IOException {
-        this.programDirectory = programDirectory;
+    PostgresServer(int port) throws IOException {
+
         this.port = port;
         runProgram("initdb", "--username=admin", "--auth=trust", "--encoding=UTF8", "--no-locale", "--no-sync");
         runProgram(
@@ -57,7 +57,7 @@ final class PostgresServer implements Database {
             // PostgreSQL refuses to run as root.
             command.addAll(List.of("runuser", "--user", "nobody", "--"));
         }
-        command.addAll(List.of(programDirectory.resolve(name), "--pgdata=" + dataDirectory));
+        command.addAll(List.of(name, "--pgdata=" + dataDirectory));
         command.addAll(List.of(arguments));
         Commands.runCommand(command);
     }

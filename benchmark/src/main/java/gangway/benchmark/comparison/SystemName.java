@@ -1,10 +1,11 @@
 package gangway.benchmark.comparison;
 
-/** The systems that a measurement can compare, in the order of each round. */
+/** The systems that a measurement can compare, in the order of each round. DuckDB is first because its answers check the others. */
 enum SystemName {
+    DUCKDB("DuckDB"),
     GANGWAY("Gangway"),
     BASELINE("Gangway baseline"),
-    DUCKDB("DuckDB"),
+
     POSTGRESQL("PostgreSQL"),
     TRINO("Trino");
 

@@ -76,7 +76,7 @@ final class Testbed implements Closeable {
             case BASELINE ->
                 new GangwayCluster(options.baselineCheckout, createStateDirectory(), options.workerCount, port);
             case DUCKDB -> new DuckDbPool();
-            case POSTGRESQL -> new PostgresServer(findPostgresPrograms(), port);
+            case POSTGRESQL -> new PostgresServer(port);
             case TRINO ->
                 new TrinoCluster(new TrinoCluster.Settings(
                         options.trinoInstallation,
@@ -89,13 +89,6 @@ final class Testbed implements Closeable {
         };
         databases.put(system, database);
         return database;
-    }
-
-    private Path findPostgresPrograms() throws IOException {
-        return Path.of(Commands.runCommand(List.of(options.checkout.resolve("bin/find-test-tools")))
-                .lines()
-                .toList()
-                .getLast());
     }
 
     private Path createStateDirectory() throws IOException {

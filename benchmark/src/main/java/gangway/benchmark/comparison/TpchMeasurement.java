@@ -50,6 +50,7 @@ final class TpchMeasurement {
                 double millis = outcome.durations().isEmpty()
                         ? Double.POSITIVE_INFINITY
                         : outcome.durations().getFirst().toNanos() / 1e6;
+                recorder.recordValue(query.name() + " (ms)", millis);
                 totalMillis += millis;
                 logarithmSum += Math.log(millis);
                 if (outcome.problem() != null) {

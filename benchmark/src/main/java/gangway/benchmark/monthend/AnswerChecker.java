@@ -47,6 +47,18 @@ public final class AnswerChecker {
         }
     }
 
+    /** Takes the answers from a replay on DuckDB. */
+    public static AnswerChecker collectAnswers(List<QueryOutcome> outcomes) throws SQLException {
+        ImmutableMap.Builder<String, QueryResult> resultsBySql = ImmutableMap.builder();
+        for (QueryOutcome outcome : outcomes) {
+            if (outcome.error() != null) {
+                throw outcome.error();
+            }
+            resultsBySql.put(outcome.query().sql(), requireNonNull(outcome.result()));
+        }
+        return new AnswerChecker(resultsBySql.buildKeepingLast());
+    }
+
     /** Describes how {@code result} differs from the expected answer to {@code query}, if it does. */
     public Optional<String> findDifference(TraceQuery query, QueryResult result) {
         return result.findDifference(requireNonNull(expectedResultsBySql.get(query.sql())), query.isOrdered());

@@ -1,5 +1,6 @@
 package gangway.benchmark.monthend;
 
+import static gangway.benchmark.RowGenerator.formatRow;
 import static gangway.benchmark.monthend.WorkloadSize.CARRIER_COUNT;
 import static gangway.benchmark.monthend.WorkloadSize.COST_CENTER_COUNT;
 import static gangway.benchmark.monthend.WorkloadSize.DEPOT_COUNT;
@@ -7,15 +8,13 @@ import static gangway.benchmark.monthend.WorkloadSize.EVENTS_PER_TRIP;
 import static gangway.benchmark.monthend.WorkloadSize.LANE_COUNT;
 import static gangway.benchmark.monthend.WorkloadSize.NARROW_WIDTH;
 
-import com.google.common.base.Joiner;
 import com.google.common.base.Strings;
 import gangway.benchmark.GeneratedTable;
+import gangway.benchmark.RowGenerator;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.util.List;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The freight warehouse. Customers and lanes follow a Zipf distribution, and fact rows are roughly in time and key order,
@@ -25,13 +24,7 @@ public final class FreightTables {
     static final LocalDate FIRST_DATE = LocalDate.of(2024, 1, 1);
     static final int DAY_COUNT = 730;
 
-    private static final long ROWS_PER_PART = 1_000_000;
     private static final String REPLICATED = "DISTRIBUTED REPLICATED";
-    private static final Joiner CSV_JOINER = Joiner.on(',').useForNull("");
-
-    private interface RowGenerator {
-        String generateRow(long rowIndex, RandomValues random);
-    }
 
     private final WorkloadSize size;
     private final long seed;
@@ -61,9 +54,9 @@ public final class FreightTables {
                 transport_mode varchar(8) NOT NULL, distance_km integer NOT NULL""";
         RowGenerator generator = (rowIndex, random) -> formatRow(
                 rowIndex + 1,
-                random.drawValue(Category.REGION),
-                random.drawValue(Category.REGION),
-                random.drawValue(Category.TRANSPORT_MODE),
+                random.drawValue(Category.REGION.getValues()),
+                random.drawValue(Category.REGION.getValues()),
+                random.drawValue(Category.TRANSPORT_MODE.getValues()),
                 random.drawInteger(40, 3200));
         return defineTable("lanes", columns, REPLICATED, LANE_COUNT, generator);
     }
@@ -75,7 +68,7 @@ public final class FreightTables {
         RowGenerator generator = (rowIndex, random) -> formatRow(
                 rowIndex + 1,
                 formatCode("Carrier ", rowIndex + 1, 3),
-                random.drawValue(Category.COUNTRY_CODE),
+                random.drawValue(Category.COUNTRY_CODE.getValues()),
                 random.drawBoolean(60));
         return defineTable("carriers", columns, REPLICATED, CARRIER_COUNT, generator);
     }
@@ -87,8 +80,8 @@ public final class FreightTables {
         RowGenerator generator = (rowIndex, random) -> formatRow(
                 rowIndex + 1,
                 formatCode("Customer ", random.drawInteger(0, 99_999_999), 8),
-                random.drawValue(Category.SEGMENT),
-                random.drawValue(Category.COUNTRY_CODE),
+                random.drawValue(Category.SEGMENT.getValues()),
+                random.drawValue(Category.COUNTRY_CODE.getValues()),
                 random.drawNullable(random.drawAmount(500_000), 10));
         String distribution = formatDistribution("customer_id", size.getMediumWidth());
         return defineTable("customers", columns, distribution, size.getCustomerCount(), generator);
@@ -107,7 +100,7 @@ public final class FreightTables {
                     issueDate,
                     issueDate.plusDays(random.drawInteger(14, 60)),
                     random.drawNullable(issueDate.plusDays(random.drawInteger(1, 90)), 12),
-                    random.drawValue(Category.CURRENCY),
+                    random.drawValue(Category.CURRENCY.getValues()),
                     random.drawAmount(40_000));
         };
         String distribution = formatDistribution("customer_id", size.getMediumWidth());
@@ -124,7 +117,7 @@ public final class FreightTables {
                     rowIndex + 1,
                     random.drawZipf(CARRIER_COUNT),
                     interpolateDate(rowIndex, size.getClaimCount()),
-                    random.drawValue(Category.CLAIM_REASON),
+                    random.drawValue(Category.CLAIM_REASON.getValues()),
                     claimedAmount,
                     random.drawNullable(claimedAmount.min(random.drawAmount(20_000)), 35));
         };
@@ -166,7 +159,7 @@ public final class FreightTables {
                     random.drawZipf(LANE_COUNT),
                     random.drawNullable(random.drawInteger(1, CARRIER_COUNT), 2),
                     formatCode("WF", random.drawInteger(0, 1L << 32), 10),
-                    random.drawValue(Category.SERVICE_LEVEL),
+                    random.drawValue(Category.SERVICE_LEVEL.getValues()),
                     shipDate,
                     shipDate.plusDays(random.drawInteger(3, 9)),
                     random.drawNullable(formatTimestamp(shipDate, random.drawInteger(40_000, 600_000)), 6),
@@ -188,12 +181,12 @@ public final class FreightTables {
             return formatRow(
                     rowIndex + 1,
                     Math.min(size.getShipmentCount(), 1 + (rowIndex + random.drawInteger(0, 3)) / 2),
-                    random.drawValue(Category.CHARGE_TYPE),
-                    random.drawValue(Category.CURRENCY),
+                    random.drawValue(Category.CHARGE_TYPE.getValues()),
+                    random.drawValue(Category.CURRENCY.getValues()),
                     interpolateDate(rowIndex, size.getDetailCount()).plusDays(random.drawInteger(3, 20)),
                     amount,
                     random.drawNullable(amount.min(random.drawAmount(200)), 80),
-                    random.drawValue(Category.TAX_RATE),
+                    random.drawValue(Category.TAX_RATE.getValues()),
                     random.drawBoolean(3));
         };
         String distribution = formatDistribution("shipment_id", size.getFactShardCount());
@@ -211,7 +204,7 @@ public final class FreightTables {
                 rowIndex + 1,
                 1 + rowIndex / EVENTS_PER_TRIP,
                 1 + Math.abs(rowIndex / 2 - random.drawInteger(0, shipmentsPerWeek)),
-                random.drawValue(Category.EVENT_TYPE),
+                random.drawValue(Category.EVENT_TYPE.getValues()),
                 formatTimestamp(interpolateDate(rowIndex, size.getDetailCount()), random.drawInteger(259_200, 432_000)),
                 formatCode("D", random.drawInteger(1, DEPOT_COUNT), 3),
                 formatCode("SC", random.drawInteger(1, scannerCount), 8),
@@ -223,14 +216,7 @@ public final class FreightTables {
 
     private GeneratedTable defineTable(
             String name, String columns, String distribution, long rowCount, RowGenerator generator) {
-        int partCount = Math.toIntExact(Math.ceilDiv(rowCount, ROWS_PER_PART));
-        return new GeneratedTable(name, columns, distribution, partCount, (partIndex, output) -> {
-            RandomValues random = new RandomValues(Objects.hash(name, partIndex) + (seed << Integer.SIZE));
-            long endRow = Math.min(rowCount, (partIndex + 1) * ROWS_PER_PART);
-            for (long rowIndex = partIndex * ROWS_PER_PART; rowIndex < endRow; rowIndex++) {
-                output.append(generator.generateRow(rowIndex, random)).append('\n');
-            }
-        });
+        return generator.defineTable(name, columns, distribution, rowCount, seed);
     }
 
     private static LocalDate interpolateDate(long rowIndex, long rowCount) {
@@ -239,10 +225,6 @@ public final class FreightTables {
 
     private static String formatDistribution(String column, int shardCount) {
         return "WITH (shards = %s) DISTRIBUTED BY (%s)".formatted(shardCount, column);
-    }
-
-    private static String formatRow(@Nullable Object... values) {
-        return CSV_JOINER.join(values);
     }
 
     private static String formatCode(String prefix, long number, int digitCount) {

@@ -2,6 +2,7 @@ package gangway.benchmark.monthend;
 
 import static java.util.stream.Collectors.joining;
 
+import gangway.benchmark.RandomValues;
 import java.time.LocalDate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;

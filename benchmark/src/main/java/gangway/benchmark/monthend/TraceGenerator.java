@@ -1,5 +1,6 @@
 package gangway.benchmark.monthend;
 
+import gangway.benchmark.RandomValues;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
