@@ -4,7 +4,7 @@
 
   <groupId>gangway</groupId>
   <artifactId>gangway</artifactId>
-  <version>0.1.0</version>
+  <version>0.2.0</version>
   <packaging>pom</packaging>
   <description>A distributed SQL executor with all-or-nothing thread reservation.</description>
 
@@ -122,6 +122,34 @@
 
   <build>
     <plugins>
+      <!-- The scripts in bin find jars by wildcard, so a build deletes the jars of other versions. -->
+      <plugin>
+        <artifactId>maven-clean-plugin</artifactId>
+        <version>3.5.0</version>
+        <executions>
+          <execution>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>clean</goal>
+            </goals>
+            <configuration>
+              <excludeDefaultDirectories>true</excludeDefaultDirectories>
+              <filesets>
+                <fileset>
+                  <directory>${project.build.directory}</directory>
+                  <includes>
+                    <include>gangway-*.jar</include>
+                    <include>lib/gangway-*.jar</include>
+                  </includes>
+                  <excludes>
+                    <exclude>**/*-${project.version}*.jar</exclude>
+                  </excludes>
+                </fileset>
+              </filesets>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
       <plugin>
         <artifactId>maven-compiler-plugin</artifactId>
         <version>3.16.0</version>

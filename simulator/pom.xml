@@ -4,7 +4,7 @@
   <parent>
     <groupId>gangway</groupId>
     <artifactId>gangway</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
 
   <artifactId>gangway-simulator</artifactId>
@@ -19,6 +19,12 @@
     <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>gangway</groupId>
+      <artifactId>gangway-rpc</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 

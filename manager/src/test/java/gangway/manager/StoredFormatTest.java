@@ -19,6 +19,8 @@ import org.junit.jupiter.api.Test;
 
 /** Compares the types in the Raft log and snapshot with {@code stored-format.txt}, which may gain lines but lose none. */
 final class StoredFormatTest {
+    private static final Path RELEASED_LINES_FILE = Path.of("src/test/resources/stored-format.txt");
+
     private final Set<Type> visitedTypes = new HashSet<>();
     private final Set<String> lines = new TreeSet<>();
 
@@ -30,11 +32,14 @@ final class StoredFormatTest {
         describeType(ClusterSnapshot.class);
         Files.write(Path.of("target/stored-format.txt"), lines);
 
-        assertThat(Files.readAllLines(Path.of("src/test/resources/stored-format.txt")))
+        assertThat(Files.readAllLines(RELEASED_LINES_FILE))
                 .isNotEmpty()
                 .filteredOn(line -> !lines.contains(line))
                 .as("released lines that are missing from target/stored-format.txt")
                 .isEmpty();
+        if (System.getProperty("gangway.release") != null) {
+            Files.write(RELEASED_LINES_FILE, lines);
+        }
     }
 
     private void describeType(Type type) {

@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.json.JsonMapper;
@@ -34,18 +35,18 @@ public record ClusterFile(int formatVersion, ClusterSettings settings, List<Loca
             throw new StartupException(
                     "%s does not exist; create a cluster with \"gangway cluster start\"".formatted(file));
         }
-        ClusterFile contents;
         try {
-            contents = MAPPER.readValue(Files.readAllBytes(file), ClusterFile.class);
+            JsonNode contents = MAPPER.readTree(Files.readAllBytes(file));
+            int formatVersion = contents.required("format_version").intValue();
+            if (formatVersion != FORMAT_VERSION) {
+                throw new StartupException("%s has format_version %s, but this release reads only version %s"
+                        .formatted(file, formatVersion, FORMAT_VERSION));
+            }
+            return MAPPER.treeToValue(contents, ClusterFile.class);
         } catch (JacksonException exception) {
             throw new StartupException(
                     "cannot parse %s: %s".formatted(file, exception.getOriginalMessage()), exception);
         }
-        if (contents.formatVersion != FORMAT_VERSION) {
-            throw new StartupException("%s has format_version %s, but this release reads only version %s"
-                    .formatted(file, contents.formatVersion, FORMAT_VERSION));
-        }
-        return contents;
     }
 
     /** Lays out the nodes of {@code settings} in {@code directory}. Existing nodes keep their ports. */

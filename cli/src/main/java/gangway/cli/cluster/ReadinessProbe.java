@@ -44,7 +44,7 @@ final class ReadinessProbe {
                 node, () -> new Socket(node.host(), node.sqlPort() == null ? node.port() : node.sqlPort()).close());
     }
 
-    /** Waits until {@code coordinator} answers a query, and reports all of {@code workers} as live. */
+    /** Waits until {@code coordinator} answers a query, and reports all of {@code workers} as running. */
     void awaitWorkers(LocalNode coordinator, List<LocalNode> workers) throws IOException, InterruptedException {
         awaitSuccess(coordinator, () -> {
             Set<String> missingNames =
@@ -52,7 +52,7 @@ final class ReadinessProbe {
             String url = coordinator.formatJdbcUrl() + "?user=admin&socketTimeout=15&preferQueryMode=simple";
             try (Connection connection = DriverManager.getConnection(url);
                     Statement statement = connection.createStatement();
-                    ResultSet rows = statement.executeQuery("SELECT name FROM gangway.nodes WHERE state = 'live'")) {
+                    ResultSet rows = statement.executeQuery("SELECT name FROM gangway.nodes WHERE state <> 'dead'")) {
                 while (rows.next()) {
                     missingNames.remove(rows.getString(1));
                 }

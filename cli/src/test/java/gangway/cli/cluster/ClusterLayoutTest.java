@@ -1,9 +1,11 @@
 package gangway.cli.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gangway.cli.cluster.NodeResources.Machine;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -31,6 +33,14 @@ final class ClusterLayoutTest {
                         "\"sql_port\":5430,\"http_port\":5431",
                         "\"data_directory\"",
                         "\"log_file\"");
+    }
+
+    @Test
+    void refusesUnknownFormatVersionWhateverItsFields() throws IOException {
+        Files.writeString(directory.resolve("cluster.json"), "{\"format_version\": 99, \"settings\": []}");
+
+        assertThatThrownBy(() -> ClusterFile.read(directory))
+                .hasMessageEndingWith("has format_version 99, but this release reads only version 1");
     }
 
     @Test

@@ -4,23 +4,25 @@ import gangway.cli.cluster.LocalNode;
 import gangway.tests.fixture.GangwayCommand;
 import gangway.tests.fixture.TestCluster;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Opens the data directories and the backup that each release wrote. An archive must never be written again. */
 class ReleasedFormatTest {
-    private static final Path ARCHIVE_DIRECTORY = GangwayCommand.HOME.resolve("cluster-tests/src/test/releases");
     private static final List<String> STATEFUL_NODES = List.of("manager-0", "worker-0");
 
+    static List<ReleaseArchive> listArchives() throws IOException {
+        return ReleaseArchive.listArchives("*[0-9].tar.gz");
+    }
+
     @ParameterizedTest
-    @ValueSource(strings = "0.1.0")
-    void opensTheClusterAndBackupOfARelease(String release) throws Exception {
+    @MethodSource("listArchives")
+    void opensTheClusterAndBackupOfARelease(ReleaseArchive archive) throws Exception {
         try (TestCluster cluster = startCluster()) {
-            runTar(cluster, "-xzf", release, "backup");
+            archive.extractMembers(cluster, List.of("backup"));
             SampleDatabase.runCommand(
                             "restore", cluster, "admin", cluster.getDirectory().resolve("backup"))
                     .requireSuccess();
@@ -29,8 +31,8 @@ class ReleasedFormatTest {
             cluster.stopCluster();
             for (String node : STATEFUL_NODES) {
                 cluster.deleteNodeData(node);
-                runTar(cluster, "-xzf", release, node);
             }
+            archive.extractMembers(cluster, STATEFUL_NODES);
             // The archived manager listened on another port.
             LocalNode manager = cluster.getNode("manager-0");
             GangwayCommand.runGangway(
@@ -57,19 +59,12 @@ class ReleasedFormatTest {
                             "backup", cluster, "admin", cluster.getDirectory().resolve("backup"))
                     .requireSuccess();
             cluster.stopCluster();
-            runTar(cluster, "-czf", System.getProperty("gangway.release"), "backup", "manager-0", "worker-0");
+            new ReleaseArchive(System.getProperty("gangway.release") + ".tar.gz")
+                    .writeMembers(cluster, List.of("backup", "manager-0", "worker-0"));
         }
     }
 
     private static TestCluster startCluster() throws IOException {
         return TestCluster.start("--managers", 1, "--coordinators", 1, "--workers", 1);
-    }
-
-    private static void runTar(TestCluster cluster, String mode, String release, String... members) {
-        ProcessBuilder tar = new ProcessBuilder(
-                "tar", mode, ARCHIVE_DIRECTORY.resolve(release + ".tar.gz").toString());
-        tar.command().addAll(List.of(members));
-        GangwayCommand.runProcess(tar.directory(cluster.getDirectory().toFile()))
-                .requireSuccess();
     }
 }

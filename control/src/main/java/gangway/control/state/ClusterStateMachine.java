@@ -82,6 +82,7 @@ public final class ClusterStateMachine {
         }
         position.clusterTimeMillis = Math.max(position.clusterTimeMillis, entry.clusterTimeMillis());
         position.wallTimeMillis = entry.wallTimeMillis();
+        position.formatVersion = entry.formatVersion();
         coordinators.removeObsoleteCoordinators(position.clusterTimeMillis);
         for (LogRecord logRecord : entry.records()) {
             position.stateIndex++;
@@ -275,13 +276,19 @@ public final class ClusterStateMachine {
                 identity,
                 position.stateIndex,
                 true,
-                previous != null && previous.membership() == Worker.Membership.DRAINING
-                        ? Worker.Membership.DRAINING
-                        : Worker.Membership.ACTIVE);
+                previous == null ? Worker.Membership.ACTIVE : getMembershipAfterRestart(previous));
         // The fence keeps a superseded boot, which gets no more lists, from starting any later grant.
         addToLedger(worker, position.stateIndex);
         List<CatalogChange> changes = List.of(new CatalogChange.RegisterWorker(worker));
         publishCatalog(catalog.applyChanges(changes), changes);
+    }
+
+    private Worker.Membership getMembershipAfterRestart(Worker worker) {
+        return switch (worker.membership()) {
+            case ACTIVE, DROPPED -> Worker.Membership.ACTIVE;
+            case DRAINING -> Worker.Membership.DRAINING;
+            case DRAINED -> position.formatVersion >= 2 ? Worker.Membership.DRAINED : Worker.Membership.ACTIVE;
+        };
     }
 
     private void addToLedger(Worker worker, long fence) {

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import gangway.control.protocol.LogEntry;
 import gangway.rpc.node.StartupException;
 import java.io.Closeable;
 import java.io.IOException;
@@ -20,21 +21,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A file of checksummed blocks, followed by preallocated zeros. A block is synchronized before the next is written, so
- * a crash can tear only the last one. An empty <em>end marker</em> block is then written after it, and is overwritten
- * by the next. An invalid block before a marker was therefore complete once, and is damaged instead of torn.
+ * a crash can tear only the last one. Empty blocks, which only format version 1 has, are skipped.
  *
  * <pre>
  * int32 "GWMB" | int32 CRC-32C of the rest | int32 format version | int32 payload length | payload
  * </pre>
  */
 final class BlockFile implements Closeable {
-    static final int FORMAT_VERSION = 1;
     private static final int MAGIC = 0x47574D42;
     private static final int CHECKSUM_OFFSET = 4;
     private static final int VERSION_OFFSET = 8;
     private static final int LENGTH_OFFSET = 12;
     private static final int HEADER_BYTES = 16;
-    private static final byte[] END_MARKER = {};
 
     /** Also the largest single write, which bounds the direct buffer that the JDK caches for the thread. */
     private static final int PREALLOCATION_BYTES = 1 << 20;
@@ -42,9 +40,10 @@ final class BlockFile implements Closeable {
     /**
      * The readable part of a file.
      *
+     * @param length the bytes up to the first invalid block
      * @param isDamaged whether an invalid block is the first one or precedes a valid one, which no crash explains
      */
-    record Contents(List<byte[]> payloads, boolean isDamaged) {}
+    record Contents(List<byte[]> payloads, int length, boolean isDamaged) {}
 
     private final FileChannel channel;
     private long endOffset;
@@ -70,6 +69,10 @@ final class BlockFile implements Closeable {
         }
     }
 
+    long getLength() {
+        return endOffset;
+    }
+
     /** Appends a block durably. */
     void appendBlock(byte[] payload) throws IOException {
         writeBlock(payload);
@@ -80,7 +83,6 @@ final class BlockFile implements Closeable {
             allocatedBytes = endOffset + PREALLOCATION_BYTES;
         }
         channel.force(false);
-        writeBlock(END_MARKER);
     }
 
     private void writeBlock(byte[] payload) throws IOException {
@@ -88,7 +90,7 @@ final class BlockFile implements Closeable {
         ByteBuffer fields = ByteBuffer.wrap(header)
                 .putInt(MAGIC)
                 .putInt(0)
-                .putInt(FORMAT_VERSION)
+                .putInt(LogEntry.CURRENT_FORMAT_VERSION)
                 .putInt(payload.length);
         fields.putInt(CHECKSUM_OFFSET, computeChecksum(header, 0, payload));
         writeBytes(header, endOffset);
@@ -104,6 +106,9 @@ final class BlockFile implements Closeable {
     }
 
     static Contents readFile(Path file) throws IOException {
+        if (Files.notExists(file)) {
+            return new Contents(List.of(), 0, false);
+        }
         byte[] bytes = Files.readAllBytes(file);
         List<byte[]> payloads = new ArrayList<>();
         int offset = 0;
@@ -113,11 +118,12 @@ final class BlockFile implements Closeable {
             }
             offset += HEADER_BYTES + payload.length;
         }
+        int length = offset;
         boolean isDamaged = payloads.isEmpty();
         for (; offset < bytes.length && !isDamaged; offset++) {
             isDamaged = bytes[offset] != 0 && parseBlock(file, bytes, offset) != null;
         }
-        return new Contents(payloads, isDamaged);
+        return new Contents(payloads, length, isDamaged);
     }
 
     private static byte @Nullable [] parseBlock(Path file, byte[] bytes, int offset) {
@@ -134,9 +140,9 @@ final class BlockFile implements Closeable {
             return null;
         }
         int version = block.getInt(VERSION_OFFSET);
-        if (version != FORMAT_VERSION) {
-            throw new StartupException("%s has format version %s, but this release reads only version %s"
-                    .formatted(file, version, FORMAT_VERSION));
+        if (version > LogEntry.CURRENT_FORMAT_VERSION) {
+            throw new StartupException("%s has format version %s, but this release reads versions up to %s"
+                    .formatted(file, version, LogEntry.CURRENT_FORMAT_VERSION));
         }
         return payload;
     }

@@ -10,8 +10,8 @@ sealed interface LogRecord {
     /** The records that one fsync made durable. */
     record Block(List<LogRecord> records) {}
 
-    /** The first record: the group's addresses, and the position that the first entry follows. */
-    record Header(List<String> members, LogPosition base) implements LogRecord {}
+    /** The first record: the group's addresses, the position that the first entry follows, and a random id of this file. */
+    record Header(List<String> members, LogPosition base, long logId) implements LogRecord {}
 
     record StateChange(HardState hardState) implements LogRecord {}
 

@@ -21,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,29 +40,32 @@ public final class RaftFiles implements RaftStorage, Closeable {
     public record Contents(List<String> members, StoredState state) {}
 
     private final Path logFile;
+    private final Path lengthFile;
     private final Path snapshotFile;
     private final List<String> members;
     private final List<LogRecord> unflushedRecords = new ArrayList<>();
     private LogPosition snapshotPosition = LogPosition.START;
     private @Nullable BlockFile openLog;
+    private @Nullable LengthFile openLength;
 
     /** Creates an accessor that records {@code members} in the logs it writes. */
     public RaftFiles(Path directory, List<String> members) {
         logFile = directory.resolve("log");
+        lengthFile = directory.resolve("log.length");
         snapshotFile = directory.resolve("snapshot");
         this.members = members;
     }
 
     /** Reads the files. If they are damaged, it returns the usable part with {@link DiskStatus#DAMAGED}. */
     public Contents readContents() throws IOException {
-        BlockFile.Contents snapshotBlocks = readBlocks(snapshotFile);
-        BlockFile.Contents logBlocks = readBlocks(logFile);
+        BlockFile.Contents snapshotBlocks = BlockFile.readFile(snapshotFile);
+        BlockFile.Contents logBlocks = BlockFile.readFile(logFile);
         Snapshot snapshot = snapshotBlocks.payloads().isEmpty()
                 ? Snapshot.NONE
                 : SNAPSHOT_CODEC.decode(snapshotBlocks.payloads().getFirst());
         snapshotPosition = snapshot.position();
 
-        Header header = new Header(List.of(), LogPosition.START);
+        Header header = new Header(List.of(), LogPosition.START, 0);
         HardState hardState = HardState.INITIAL;
         List<RaftEntry> entries = new ArrayList<>();
         for (byte[] payload : logBlocks.payloads()) {
@@ -80,8 +84,11 @@ public final class RaftFiles implements RaftStorage, Closeable {
         }
 
         boolean isSnapshotMissing = header.base().index() > snapshotPosition.index();
-        boolean isLogMissing = logBlocks.payloads().isEmpty() && Files.exists(snapshotFile);
-        if (logBlocks.isDamaged() || isSnapshotMissing || isLogMissing) {
+        boolean isLogMissing =
+                logBlocks.payloads().isEmpty() && (Files.exists(snapshotFile) || Files.exists(lengthFile));
+        boolean isTailMissing = logBlocks.length() < LengthFile.readLength(lengthFile, header.logId());
+        if (logBlocks.isDamaged() || isSnapshotMissing || isLogMissing || isTailMissing) {
+            copyDamagedFiles();
             LOG.warn("{} or {} is damaged or missing; continuing with the usable part", logFile, snapshotFile);
             int term = Math.max(hardState.term(), snapshotPosition.term());
             hardState = hardState.withVote(term, HardState.NO_MEMBER).withDiskStatus(DiskStatus.DAMAGED);
@@ -103,16 +110,13 @@ public final class RaftFiles implements RaftStorage, Closeable {
         return term == snapshotPosition.term() ? entries.subList((int) coveredCount, entries.size()) : List.of();
     }
 
-    /** Keeps a copy of a damaged file, because its later blocks may be the only copy of some entries. */
-    private static BlockFile.Contents readBlocks(Path file) throws IOException {
-        if (Files.notExists(file)) {
-            return new BlockFile.Contents(List.of(), false);
+    /** Copies both files before they are replaced, because they may hold the only copy of some entries. */
+    private void copyDamagedFiles() throws IOException {
+        for (Path file : List.of(logFile, snapshotFile)) {
+            if (Files.exists(file)) {
+                Files.copy(file, file.resolveSibling(file.getFileName() + ".damaged"), REPLACE_EXISTING);
+            }
         }
-        BlockFile.Contents contents = BlockFile.readFile(file);
-        if (contents.isDamaged()) {
-            Files.copy(file, file.resolveSibling(file.getFileName() + ".damaged"), REPLACE_EXISTING);
-        }
-        return contents;
     }
 
     @Override
@@ -129,6 +133,7 @@ public final class RaftFiles implements RaftStorage, Closeable {
     public void flush() throws IOException {
         if (!unflushedRecords.isEmpty()) {
             requireNonNull(openLog).appendBlock(BLOCK_CODEC.encode(new Block(unflushedRecords)));
+            requireNonNull(openLength).writeLength(openLog.getLength());
             unflushedRecords.clear();
         }
     }
@@ -143,10 +148,12 @@ public final class RaftFiles implements RaftStorage, Closeable {
 
     @Override
     public void replaceLog(HardState hardState, LogPosition base, List<RaftEntry> entries) throws IOException {
-        Block block = new Block(
-                List.of(new Header(members, base), new StateChange(hardState), new Entries(base.index() + 1, entries)));
+        long logId = ThreadLocalRandom.current().nextLong();
+        Block block = new Block(List.of(
+                new Header(members, base, logId), new StateChange(hardState), new Entries(base.index() + 1, entries)));
         close();
         openLog = BlockFile.replaceFile(logFile, BLOCK_CODEC.encode(block));
+        openLength = new LengthFile(lengthFile, logId);
         unflushedRecords.clear();
     }
 
@@ -154,6 +161,9 @@ public final class RaftFiles implements RaftStorage, Closeable {
     public void close() throws IOException {
         if (openLog != null) {
             openLog.close();
+        }
+        if (openLength != null) {
+            openLength.close();
         }
     }
 }

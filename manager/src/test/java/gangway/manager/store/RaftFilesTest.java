@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Bytes;
+import gangway.control.protocol.LogEntry;
 import gangway.manager.raft.DiskStatus;
 import gangway.manager.raft.HardState;
 import gangway.manager.raft.LogPosition;
@@ -12,7 +13,6 @@ import gangway.manager.raft.Snapshot;
 import gangway.manager.raft.StoredState;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -22,6 +22,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class RaftFilesTest {
     private static final List<String> MEMBERS = List.of("a:1", "b:1", "c:1");
@@ -60,12 +62,34 @@ final class RaftFilesTest {
     }
 
     @Test
-    void treatsInvalidLastBlockWithoutEndMarkerAsTornWrite() throws IOException {
-        corruptPayload("log", 3);
+    void treatsInvalidLastBlockAsTornWriteIfItWasNotSynchronized() throws IOException {
+        byte[] lengthBeforeWrite = Files.readAllBytes(directory.resolve("log.length"));
+        files.writeEntries(4, List.of(new RaftEntry(4, createPayload(4))));
+        files.flush();
+        corruptPayload("log", 4);
+        Files.write(directory.resolve("log.length"), lengthBeforeWrite);
+        assertState(DiskStatus.INTACT, 1, 2, 3);
+    }
+
+    @ParameterizedTest(name = "zeroCount={0}")
+    @ValueSource(ints = {0, 4096})
+    void reportsTruncatedOrZeroedTailAsDamage(int zeroCount) throws IOException {
         byte[] bytes = Files.readAllBytes(directory.resolve("log"));
-        Arrays.fill(bytes, new String(bytes, StandardCharsets.ISO_8859_1).lastIndexOf("GWMB"), bytes.length, (byte) 0);
-        Files.write(directory.resolve("log"), bytes);
-        assertState(DiskStatus.INTACT, 1, 2);
+        byte[] prefix = Arrays.copyOf(bytes, Bytes.indexOf(bytes, createPayload(2)));
+        Files.write(directory.resolve("log"), Bytes.concat(prefix, new byte[zeroCount]));
+        assertState(DiskStatus.DAMAGED, 1);
+    }
+
+    @Test
+    void reportsDeletedLogAsDamage() throws IOException {
+        Files.delete(directory.resolve("log"));
+        assertState(DiskStatus.DAMAGED);
+    }
+
+    @Test
+    void ignoresLengthOfReplacedLog() throws IOException {
+        files.replaceLog(HARD_STATE, LogPosition.START, List.of(new RaftEntry(1, createPayload(1))));
+        assertState(DiskStatus.INTACT, 1);
     }
 
     @Test
@@ -100,20 +124,22 @@ final class RaftFilesTest {
         files.replaceLog(HARD_STATE, position, List.of(new RaftEntry(3, createPayload(3))));
         corruptPayload("snapshot", 8);
         assertState(DiskStatus.DAMAGED);
+        assertThat(directory.resolve("log.damaged")).hasSameBinaryContentAs(directory.resolve("log"));
     }
 
     @Test
     void refusesUnknownFormatVersion() throws IOException {
         files.writeSnapshot(new Snapshot(new LogPosition(2, 2), createPayload(8)));
         byte[] bytes = Files.readAllBytes(directory.resolve("snapshot"));
-        ByteBuffer.wrap(bytes).putInt(8, 2);
+        ByteBuffer.wrap(bytes).putInt(8, 99);
         CRC32C checksum = new CRC32C();
         checksum.update(bytes, 8, 8 + ByteBuffer.wrap(bytes).getInt(12));
         ByteBuffer.wrap(bytes).putInt(4, (int) checksum.getValue());
         Files.write(directory.resolve("snapshot"), bytes);
 
         assertThatThrownBy(this::readState)
-                .hasMessageEndingWith("has format version 2, but this release reads only version 1");
+                .hasMessageEndingWith("has format version 99, but this release reads versions up to "
+                        + LogEntry.CURRENT_FORMAT_VERSION);
     }
 
     private static byte[] createPayload(int value) {

@@ -1,0 +1,170 @@
+package gangway.tests.backup;
+
+import static gangway.tests.fixture.TestCluster.waitUntilAsserted;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gangway.cli.cluster.LocalNode;
+import gangway.cli.cluster.NodeRole;
+import gangway.manager.raft.StoredState;
+import gangway.manager.store.RaftFiles;
+import gangway.tests.fixture.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Upgrades a stopped cluster of each release. It has three managers with a snapshot and a log tail, five workers of
+ * which one is drained, and queued tickets.
+ */
+class ReleasedClusterTest {
+    private static final String DRAINED_WORKER = "worker-1";
+    private static final String PLACEMENT_FILE = "placement.txt";
+    private static final String PLACEMENT_QUERY =
+            "SELECT table_name, shard, worker, state, row_count FROM gangway.shards WHERE worker <> '%s' ORDER BY 1, 2, 3"
+                    .formatted(DRAINED_WORKER);
+
+    static List<ReleaseArchive> listArchives() throws IOException {
+        return ReleaseArchive.listArchives("*-cluster.tar.gz");
+    }
+
+    @ParameterizedTest
+    @MethodSource("listArchives")
+    void opensTheClusterOfARelease(ReleaseArchive archive) throws Exception {
+        try (TestCluster cluster = startCluster()) {
+            cluster.stopCluster();
+            for (LocalNode node : cluster.readClusterFile().nodes()) {
+                cluster.deleteNodeData(node.name());
+            }
+            archive.extractMembers(cluster, listArchivedNames(cluster));
+            replaceManagerAddresses(cluster);
+            cluster.startCluster();
+            waitUntilAsserted(
+                    () -> assertThat(cluster.queryRows("SELECT address FROM gangway.nodes WHERE state <> 'dead'"))
+                            .containsExactlyInAnyOrderElementsOf(
+                                    listAddresses(cluster.readClusterFile().nodes())));
+
+            assertThat(cluster.queryRows(PLACEMENT_QUERY))
+                    .isEqualTo(Files.readAllLines(cluster.getDirectory().resolve(PLACEMENT_FILE)));
+            assertComplete(cluster);
+            cluster.executeSql("ALTER TEAM audit RESUME");
+            waitUntilAsserted(() -> assertThat(listTickets(cluster, "admission_index"))
+                    .containsExactly("1|succeeded", "2|succeeded", "3|succeeded"));
+            assertThat(cluster.queryRows("SELECT id FROM findings ORDER BY id")).containsExactly("1", "2", "3");
+        }
+    }
+
+    @Test
+    @EnabledIfSystemProperty(named = "gangway.release", matches = ".+")
+    void writesTheArchiveOfANewRelease() throws Exception {
+        try (TestCluster cluster = startCluster()) {
+            SampleDatabase.createObjects(cluster);
+            createNumbers(cluster, "before_snapshot", 7);
+            cluster.executeSql(
+                    "CREATE TEAM audit",
+                    "CREATE TABLE findings (id integer)",
+                    "GRANT INSERT ON findings TO audit",
+                    "ALTER TEAM audit PAUSE");
+            submitFinding(cluster, 1);
+            submitFinding(cluster, 2);
+            appendUntilSnapshot(cluster);
+
+            submitFinding(cluster, 3);
+            createNumbers(cluster, "before_drain", 3);
+            cluster.executeSql("ALTER NODE \"" + DRAINED_WORKER + "\" DRAIN");
+            waitUntilAsserted(() -> assertDrained(cluster));
+            createNumbers(cluster, "after_drain", 4);
+            assertComplete(cluster);
+            Files.write(cluster.getDirectory().resolve(PLACEMENT_FILE), cluster.queryRows(PLACEMENT_QUERY));
+            cluster.stopCluster();
+            new ReleaseArchive(System.getProperty("gangway.release") + "-cluster.tar.gz")
+                    .writeMembers(cluster, listArchivedNames(cluster));
+        }
+    }
+
+    private static TestCluster startCluster() throws IOException {
+        return TestCluster.start("--managers", 3, "--coordinators", 1, "--workers", 5);
+    }
+
+    private static void createNumbers(TestCluster cluster, String table, int shardCount) throws SQLException {
+        cluster.executeSql(
+                "CREATE TABLE %s (id integer, amount bigint) WITH (shards = %s) DISTRIBUTED BY (id)"
+                        .formatted(table, shardCount),
+                "INSERT INTO " + table + " SELECT n, n FROM generate_series(1, 200) AS n",
+                "DELETE FROM " + table + " WHERE id > 100",
+                "UPDATE " + table + " SET amount = 0 WHERE id <= 10");
+    }
+
+    private static void submitFinding(TestCluster cluster, int id) throws Exception {
+        String body = "{\"sql\": \"INSERT INTO findings VALUES (%s)\", \"request_id\": \"%s\"}".formatted(id, id);
+        assertThat(cluster.sendHttp(0, "audit", "POST", "/v1/queries", body).statusCode())
+                .isEqualTo(202);
+    }
+
+    /** Each linearizable read appends a log entry. */
+    private static void appendUntilSnapshot(TestCluster cluster) throws SQLException {
+        try (Connection connection = cluster.openConnection(0, "admin")) {
+            for (LocalNode manager : cluster.readClusterFile().listNodes(NodeRole.MANAGER)) {
+                while (Files.notExists(Path.of(manager.dataDirectory(), "snapshot"))) {
+                    TestCluster.queryRows(connection, "SELECT team FROM gangway.teams");
+                }
+            }
+        }
+    }
+
+    private static void assertComplete(TestCluster cluster) throws SQLException {
+        SampleDatabase.assertComplete(cluster);
+        assertDrained(cluster);
+        for (String table : List.of("before_snapshot", "before_drain", "after_drain")) {
+            assertThat(cluster.queryRows("SELECT count(*), sum(amount) FROM " + table))
+                    .containsExactly("100|4995");
+            // Shard pruning finds a row only if the hash function of the distribution column is unchanged.
+            for (int id = 11; id <= 20; id++) {
+                assertThat(cluster.queryRows("SELECT amount FROM " + table + " WHERE id = " + id))
+                        .containsExactly(Integer.toString(id));
+            }
+        }
+        assertThat(listTickets(cluster, "sequence")).containsExactly("1|queued", "2|queued", "3|queued");
+    }
+
+    private static void assertDrained(TestCluster cluster) throws SQLException {
+        assertThat(cluster.queryRows("SELECT name FROM gangway.nodes WHERE state = 'drained'"))
+                .containsExactly(DRAINED_WORKER);
+    }
+
+    private static List<String> listTickets(TestCluster cluster, String orderColumn) throws SQLException {
+        return cluster.queryRows(
+                "SELECT request_id, state FROM gangway.tickets WHERE team = 'audit' ORDER BY " + orderColumn);
+    }
+
+    /** The archived managers listened on other ports. Unlike forced recovery, this keeps their snapshots and entries. */
+    private static void replaceManagerAddresses(TestCluster cluster) throws IOException {
+        List<LocalNode> managers = cluster.readClusterFile().listNodes(NodeRole.MANAGER);
+        for (LocalNode manager : managers) {
+            try (RaftFiles files = new RaftFiles(Path.of(manager.dataDirectory()), listAddresses(managers))) {
+                StoredState state = files.readContents().state();
+                assertThat(state.snapshot().position().index()).isPositive();
+                assertThat(state.entries()).isNotEmpty();
+                files.replaceLog(state.hardState(), state.snapshot().position(), state.entries());
+            }
+        }
+    }
+
+    private static List<String> listAddresses(List<LocalNode> nodes) {
+        return nodes.stream().map(node -> node.host() + ":" + node.port()).toList();
+    }
+
+    private static List<String> listArchivedNames(TestCluster cluster) {
+        Stream<String> nodeNames = cluster.readClusterFile().nodes().stream()
+                .filter(node -> node.role() != NodeRole.COORDINATOR)
+                .map(LocalNode::name);
+        return Stream.concat(nodeNames, Stream.of(PLACEMENT_FILE)).toList();
+    }
+}
