@@ -174,7 +174,7 @@ final class QueryGenerator {
         if (usesPositions && choices.drawBoolean(50)) {
             if (over.contains("ROWS") && (over.contains("BETWEEN 1 FOLLOWING") || over.contains("AND 1 PRECEDING"))) {
                 // The two are equivalent in a frame without the current row, where PostgreSQL 18 misplaces the
-                // value functions' rows under EXCLUDE TIES. WindowFrameTest covers that case.
+                // value functions' rows under EXCLUDE TIES. Gangway refuses that case.
                 over = over.replace("EXCLUDE TIES", "EXCLUDE GROUP");
             }
             return expressions.expandTemplate(

@@ -96,10 +96,7 @@ public enum Setting {
                 input.parseIdentifiers();
                 yield value;
             }
-            case TIME_ZONE -> {
-                String zoneId = TimeZones.parseSetting(value).getId();
-                yield Ascii.equalsIgnoreCase(zoneId, value) ? zoneId : value;
-            }
+            case TIME_ZONE -> TimeZones.normalizeSetting(value);
             // SQL_ASCII requests no conversion.
             case CLIENT_ENCODING ->
                 Ascii.equalsIgnoreCase(value, "SQL_ASCII")

@@ -28,6 +28,7 @@ import gangway.expression.Expressions;
 import gangway.expression.Volatility;
 import gangway.expression.kernel.BooleanKernels;
 import gangway.expression.kernel.CastKernels;
+import gangway.expression.kernel.Casts;
 import gangway.expression.kernel.ComparisonKernel;
 import gangway.expression.kernel.InSetKernel;
 import gangway.expression.kernel.Kernel;
@@ -217,7 +218,8 @@ final class NodeCompiler {
     /** Returns the index of the only column of a non-volatile expression if that column is text, else a negative. */
     private static int findSoleTextColumn(Expression expression) {
         if (expression instanceof ColumnReference column) {
-            return column.type().getRepresentation() == Representation.TEXT ? column.index() : INELIGIBLE;
+            // A dictionary may hold the empty string in place of NULL, which is not a valid json or bytea value.
+            return Casts.isString(column.type().kind()) ? column.index() : INELIGIBLE;
         }
         if (expression instanceof Call call
                 && FunctionCatalog.getDefinition(call.signature()).getVolatility() == Volatility.VOLATILE) {

@@ -5,7 +5,6 @@ import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import gangway.columnar.DataType;
-import gangway.columnar.SqlException;
 import gangway.columnar.TypeKind;
 import gangway.expression.AggregateFunction;
 import gangway.expression.ComparisonOperator;
@@ -23,7 +22,6 @@ import gangway.expression.library.FunctionSignature;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 
 /** Resolves calls by name. Errors are 42883 (no such overload) and 42725 (ambiguous), without a position. */
 public final class FunctionRegistry {
@@ -82,9 +80,7 @@ public final class FunctionRegistry {
             return resolveCall(symbol, true, List.of(left, right));
         }
         DataType type = ComparisonTypes.getComparisonType(operator.isStrict() ? symbol : "=", left, right);
-        if (type.kind() == TypeKind.JSONB && Set.of("<", "<=", ">", ">=").contains(symbol)) {
-            throw SqlException.createUnsupported("ordering jsonb values");
-        }
+
         return new Comparison(
                 operator, ComparisonTypes.coerceToFamily(left, type), ComparisonTypes.coerceToFamily(right, type));
     }

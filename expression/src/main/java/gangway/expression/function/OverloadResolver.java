@@ -177,7 +177,11 @@ final class OverloadResolver {
             }
         }
         try {
-            return TypeCoercion.getCommonType(signature.name(), elementTypes);
+            DataType commonType = TypeCoercion.getCommonType(signature.name(), elementTypes);
+            // The elements of an array are boxed, so a common scale would gain nothing.
+            boolean dropsScale = signature.result() == DeclaredType.Pseudo.ANYARRAY
+                    && commonType.precision() == DataType.UNSPECIFIED;
+            return dropsScale ? TypeCoercion.removeModifiers(commonType) : commonType;
         } catch (SqlException _) {
             return null;
         }

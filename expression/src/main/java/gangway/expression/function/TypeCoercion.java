@@ -68,6 +68,7 @@ public final class TypeCoercion {
             // Any other cast may fail, which it must not do in a branch that is never taken.
             if (Integers.isInteger(type.kind())
                     && target.precision() == DataType.UNSPECIFIED
+                    && target.scale() <= 0
                     && NUMBER_KINDS.indexOf(target.kind()) > NUMBER_KINDS.indexOf(type.kind())) {
                 return new Constant(
                         Casts.createConverter(type, target, isExplicit, SessionValues.DEFAULT)

@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import gangway.columnar.DataType;
 import gangway.columnar.Interval;
+import gangway.columnar.Values;
 import gangway.expression.EvaluationContext;
 import gangway.expression.Expression;
 import gangway.expression.SessionValues;
+import gangway.expression.text.JsonbSortKeys;
 import gangway.expression.text.TextCodec;
 import gangway.expression.value.TimeZones;
 import java.math.BigDecimal;
@@ -110,6 +112,13 @@ public final class Row {
             codecs[index] = codec;
         }
         return codec.formatValue(requireNonNull(values[index]));
+    }
+
+    /** Compares two values that have the type of the first argument, or of its elements, with NULL last. */
+    public int compareValues(@Nullable Object left, @Nullable Object right) {
+        return JsonbSortKeys.isRequiredFor(getType(0))
+                ? Values.compareValues(JsonbSortKeys.encodeValue(left), JsonbSortKeys.encodeValue(right))
+                : Values.compareValues(left, right);
     }
 
     public EvaluationContext getContext() {

@@ -4,7 +4,6 @@ import com.google.common.base.Splitter;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.columnar.TypeKind;
-import gangway.columnar.Values;
 import gangway.expression.Volatility;
 import gangway.expression.kernel.Row;
 import gangway.expression.text.TextCodec;
@@ -90,8 +89,8 @@ final class ArrayFunctions {
                         "array_remove(anyarray,anyelement) anyarray",
                         row -> modifyCopy(
                                 row,
-                                elements -> elements.removeIf(
-                                        element -> Values.compareValues(element, row.getValue(1)) == 0)))
+                                elements ->
+                                        elements.removeIf(element -> row.compareValues(element, row.getValue(1)) == 0)))
                 .acceptNulls();
         library.define(
                         "array_replace(anyarray,anyelement,anyelement) anyarray",
@@ -102,8 +101,7 @@ final class ArrayFunctions {
                 .acceptNulls();
         library.define("array_reverse(anyarray) anyarray", row -> modifyCopy(row, Collections::reverse));
         library.define(
-                "array_sort(anyarray) anyarray",
-                row -> modifyCopy(row, elements -> elements.sort(Values::compareValues)));
+                "array_sort(anyarray) anyarray", row -> modifyCopy(row, elements -> elements.sort(row::compareValues)));
     }
 
     private static void defineSearches(FunctionLibrary library) {
@@ -156,7 +154,7 @@ final class ArrayFunctions {
     private static List<Long> findPositions(Row row) {
         List<@Nullable Object> elements = row.getArray(0);
         return IntStream.range(0, elements.size())
-                .filter(index -> Values.compareValues(elements.get(index), row.getValue(1)) == 0)
+                .filter(index -> row.compareValues(elements.get(index), row.getValue(1)) == 0)
                 .mapToObj(index -> index + 1L)
                 .toList();
     }
@@ -164,11 +162,11 @@ final class ArrayFunctions {
     /** Counts the non-null elements of the second array that occur in the first. */
     private static int countContained(Row row) {
         List<@Nullable Object> sorted = new ArrayList<>(row.getArray(0));
-        sorted.sort(Values::compareValues);
+        sorted.sort(row::compareValues);
         int count = 0;
         for (Object element : row.getArray(1)) {
             count += element != null
-                            && Collections.<@Nullable Object>binarySearch(sorted, element, Values::compareValues) >= 0
+                            && Collections.<@Nullable Object>binarySearch(sorted, element, row::compareValues) >= 0
                     ? 1
                     : 0;
         }

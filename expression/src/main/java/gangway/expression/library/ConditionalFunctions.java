@@ -2,7 +2,6 @@ package gangway.expression.library;
 
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
-import gangway.columnar.Values;
 import gangway.expression.Volatility;
 import gangway.expression.kernel.Row;
 import java.util.concurrent.ThreadLocalRandom;
@@ -21,7 +20,7 @@ final class ConditionalFunctions {
         // SpecialForms coerces the operands and gives the call the type of the first.
         library.define(
                         "nullif(any,any) any",
-                        row -> Values.compareValues(row.getValue(0), row.getValue(1)) == 0 ? null : row.getValue(0))
+                        row -> row.compareValues(row.getValue(0), row.getValue(1)) == 0 ? null : row.getValue(0))
                 .acceptNulls();
         library.define("num_nulls(any...) int4", ConditionalFunctions::countNulls)
                 .acceptNulls();
@@ -68,8 +67,7 @@ final class ConditionalFunctions {
         Object extreme = null;
         for (int index = 0; index < row.getCount(); index++) {
             Object value = row.getValue(index);
-            if (value != null
-                    && (extreme == null || Integer.signum(Values.compareValues(value, extreme)) == direction)) {
+            if (value != null && (extreme == null || Integer.signum(row.compareValues(value, extreme)) == direction)) {
                 extreme = value;
             }
         }

@@ -72,7 +72,10 @@ final class FormattingFunctions {
     private static @Nullable String formatFields(Row row, CalendarFields fields) {
         return row.getText(1).isEmpty()
                 ? null
-                : DateTimeWriter.formatFields(row.getCompiled(row.getText(1), DateTimeTemplate::parse), fields);
+                : DateTimeWriter.formatFields(
+                        row.getCompiled(row.getText(1), DateTimeTemplate::parse),
+                        fields,
+                        row.getSession().timeZone());
     }
 
     private static DateTimeReader readFields(Row row) {

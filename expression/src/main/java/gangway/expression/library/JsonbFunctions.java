@@ -6,6 +6,7 @@ import com.google.common.collect.Multimaps;
 import gangway.expression.kernel.Row;
 import gangway.expression.text.JsonText;
 import gangway.expression.text.JsonText.Member;
+import gangway.expression.text.JsonbSortKeys;
 import gangway.expression.text.JsonbText;
 import gangway.expression.value.ValueErrors;
 import java.math.BigDecimal;
@@ -37,6 +38,7 @@ final class JsonbFunctions {
         library.define("||(jsonb,jsonb) jsonb", row -> concatenateValues(row.getText(0), row.getText(1)));
         library.define("-(jsonb,text) jsonb", row -> removeKeys(row.getText(0), Set.of(row.getText(1))));
         library.define("-(jsonb,text[]) jsonb", row -> removeKeys(row.getText(0), getKeyArguments(row)));
+        library.define("jsonb_sort_key(any) any", row -> JsonbSortKeys.encodeValue(row.getValue(0)));
         library.define("jsonb_strip_nulls(jsonb) jsonb", row -> stripNulls(row.getText(0)));
         library.define("jsonb_numeric(jsonb) numeric", row -> convertScalar(row.getText(0), "number", BigDecimal::new));
         library.define("jsonb_bool(jsonb) bool", row -> convertScalar(row.getText(0), "boolean", Boolean::valueOf));

@@ -1,20 +1,22 @@
 package gangway.expression.pattern;
 
-import com.google.common.base.CharMatcher;
-import com.google.re2j.Matcher;
-import com.google.re2j.Pattern;
-import com.google.re2j.PatternSyntaxException;
-import gangway.columnar.SqlException;
-import gangway.expression.value.ValueErrors;
+import gangway.expression.pattern.Automaton.Direction;
+import gangway.expression.pattern.RegexNode.Sequence;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A PostgreSQL regular expression, run by RE2/J, which never backtracks. */
+/** A compiled PostgreSQL regular expression. It is confined to one thread. */
 public final class Regex {
-    private static final int CHECKPOINT_READ_COUNT = 4096;
+    private static final int MAX_SOURCE_LENGTH = 100_000;
+    private static final Pattern EMBEDDED_OPTIONS = Pattern.compile("\\(\\?(\\p{L}+)\\)");
 
     /** One match. {@code groups} holds the whole match and then each group, or null if the group did not take part. */
     public record Match(int[] starts, List<@Nullable String> groups) {
@@ -30,122 +32,78 @@ public final class Regex {
         }
     }
 
-    private final RegexTranslator translation;
-    private final Pattern pattern;
-    private final Runnable checkpoint;
+    private final int groupCount;
+    private final CaptureCompiler.Part root;
+    private final Supplier<Automaton> searchAutomaton;
+    private final Supplier<Automaton> startAutomaton;
+    private final Supplier<Automaton> endAutomaton;
 
     /** Compiles {@code source} with PostgreSQL's option letters. A long search calls {@code checkpoint} periodically. */
-    public Regex(String source, String options, Runnable checkpoint) {
-        this.checkpoint = checkpoint;
-        int bodyStart = source.length() > 2 && source.startsWith("(?") && Character.isLetter(source.charAt(2))
-                ? source.indexOf(')') + 1
-                : 0;
-        String letters = bodyStart == 0 ? options : options + source.substring(2, bodyStart - 1);
-        String invalidLetters = CharMatcher.anyOf("icnmpwsqtx").removeFrom(letters);
-        if (!invalidLetters.isEmpty()) {
-            throw ValueErrors.createInvalidParameter(
-                    "invalid regular expression option: \"%s\"".formatted(invalidLetters));
+    public Regex(String source, String optionLetters, Runnable checkpoint) {
+        if (source.length() > MAX_SOURCE_LENGTH) {
+            throw RegexCursor.createLimitError(MAX_SOURCE_LENGTH, "characters");
         }
-        char newlineMode = findLastOption(letters, "snmpw");
-        boolean excludesNewline = newlineMode != 's' && newlineMode != 'w';
-        String body = source.substring(bodyStart);
-        translation = new RegexTranslator(
-                letters.contains("q") ? Pattern.quote(body) : body,
-                excludesNewline,
-                findLastOption(letters, "tx") == 'x');
-        int flags = (findLastOption(letters, "ci") == 'i' ? Pattern.CASE_INSENSITIVE : 0)
-                | (excludesNewline ? 0 : Pattern.DOTALL)
-                | (newlineMode == 's' || newlineMode == 'p' ? 0 : Pattern.MULTILINE)
-                | (translation.prefersShortest ? 0 : Pattern.LONGEST_MATCH);
-        try {
-            pattern = Pattern.compile(translation.output.toString(), flags);
-        } catch (PatternSyntaxException exception) {
-            throw RegexTranslator.createError(exception.getDescription());
-        }
+        AutomatonCache automata = new AutomatonCache(checkpoint);
+        RegexParser parser = createParser(source, optionLetters, automata);
+        RegexNode pattern = parser.parsePattern();
+        groupCount = parser.getGroupCount();
+        root = new CaptureCompiler(automata).compileNode(new RegexNode.Group(pattern, 0));
+        searchAutomaton = automata.compileLazily(new Sequence(List.of(RegexNode.ANY_TEXT, pattern)), Direction.FORWARD);
+        startAutomaton = automata.compileLazily(new Sequence(List.of(pattern, RegexNode.ANY_TEXT)), Direction.BACKWARD);
+        endAutomaton = automata.compileLazily(pattern, Direction.FORWARD);
     }
 
     public boolean hasMatch(String text) {
-        return createMatcher(text).find();
+        return searchAutomaton.get().matchesFrom(text, 0);
     }
 
     /** Returns, lazily, the non-overlapping matches from the {@code char} index {@code start} on. */
     public Stream<Match> findMatches(String text, int start) {
-        if (translation.prefersShortest && translation.hasGreedyPart) {
-            throw SqlException.createUnsupported(
-                    "extracting a match with a greedy quantifier or alternation after a non-greedy quantifier");
-        }
-        Matcher matcher = createMatcher(text);
-        return Stream.iterate(findNext(matcher, text, start), Optional::isPresent, previous -> {
+        IntPredicate matchStarts = startAutomaton.get().findAllEnds(text, text.length(), start);
+        return Stream.iterate(findMatch(text, matchStarts, start), Optional::isPresent, previous -> {
                     Match match = previous.orElseThrow();
-                    int end = match.getEnd(0);
-                    boolean isEmpty = end == match.starts()[0];
-                    return isEmpty && end == text.length()
-                            ? Optional.empty()
-                            : findNext(matcher, text, isEmpty ? text.offsetByCodePoints(end, 1) : end);
+                    return findMatch(text, matchStarts, Math.max(match.getEnd(0), match.starts()[0] + 1));
                 })
                 .map(Optional::orElseThrow);
     }
 
-    private static Optional<Match> findNext(Matcher matcher, String text, int start) {
-        if (!matcher.find(start)) {
+    private Optional<Match> findMatch(String text, IntPredicate matchStarts, int minStart) {
+        int start = minStart;
+        while (start <= text.length() && !matchStarts.test(start)) {
+            start++;
+        }
+        if (start > text.length()) {
             return Optional.empty();
         }
-        int[] starts = new int[matcher.groupCount() + 1];
-        List<@Nullable String> groups = new ArrayList<>();
-        for (int index = 0; index < starts.length; index++) {
-            starts[index] = matcher.start(index);
-            groups.add(starts[index] < 0 ? null : text.substring(starts[index], matcher.end(index)));
-        }
+        int end = endAutomaton.get().findEnd(text, start, text.length(), root.preference(), _ -> true);
+        int[] starts = new int[groupCount + 1];
+        Arrays.fill(starts, -1);
+        List<@Nullable String> groups = Arrays.<@Nullable String>asList(new String[starts.length]);
+        root.findCaptures(text, start, end, (groupIndex, groupStart, groupEnd) -> {
+            starts[groupIndex] = groupStart;
+            groups.set(groupIndex, text.substring(groupStart, groupEnd));
+        });
         return Optional.of(new Match(starts, groups));
     }
 
-    private Matcher createMatcher(String text) {
-        if (translation.hasWordBoundary
-                && text.codePoints().anyMatch(codePoint -> codePoint > 127 && Character.isLetter(codePoint))) {
-            throw SqlException.createUnsupported(
-                    "a word boundary in a regular expression on text with non-ASCII letters");
+    /** Applies the prefixes of {@code source} that set options. */
+    private static RegexParser createParser(String source, String optionLetters, AutomatonCache automata) {
+        RegexOptions options = RegexOptions.parseLetters(optionLetters);
+        if (options.isLiteral()) {
+            return new RegexParser(source, options, automata);
         }
-        return pattern.matcher(text.length() < CHECKPOINT_READ_COUNT ? text : new CancelableText(text, checkpoint));
-    }
-
-    /** Returns the last of {@code letters} that is among {@code choices}, or else the first choice. */
-    private static char findLastOption(String letters, String choices) {
-        int index = CharMatcher.anyOf(choices).lastIndexIn(letters);
-        return index < 0 ? choices.charAt(0) : letters.charAt(index);
-    }
-
-    /** Text that calls a checkpoint as the matcher reads it. */
-    private static final class CancelableText implements CharSequence {
-        private final String text;
-        private final Runnable checkpoint;
-        private int readCount;
-
-        CancelableText(String text, Runnable checkpoint) {
-            this.text = text;
-            this.checkpoint = checkpoint;
+        if (source.startsWith("***=")) {
+            return createParser(source.substring(4), optionLetters + "q", automata);
         }
-
-        @Override
-        public char charAt(int index) {
-            if (++readCount % CHECKPOINT_READ_COUNT == 0) {
-                checkpoint.run();
-            }
-            return text.charAt(index);
+        String body = source.startsWith("***:") ? source.substring(4) : source;
+        Matcher embedded = EMBEDDED_OPTIONS.matcher(body);
+        if (!embedded.lookingAt()) {
+            return new RegexParser(body, options, automata);
         }
-
-        @Override
-        public int length() {
-            return text.length();
+        if (!RegexOptions.LETTERS.matchesAllOf(embedded.group(1))) {
+            throw RegexCursor.createError("invalid embedded option");
         }
-
-        @Override
-        public CharSequence subSequence(int start, int end) {
-            return text.substring(start, end);
-        }
-
-        @Override
-        public String toString() {
-            return text;
-        }
+        return new RegexParser(
+                body.substring(embedded.end()), RegexOptions.parseLetters(optionLetters + embedded.group(1)), automata);
     }
 }

@@ -26,17 +26,14 @@ public final class SimilarPatterns {
             isEscaped = !isEscaped && codePoint == escapeCodePoint;
         }
         if (parts.size() > 3) {
-            throw RegexTranslator.createError("a SQL pattern may contain at most two escape-double-quote separators");
+            throw RegexCursor.createError("a SQL pattern may contain at most two escape-double-quote separators");
         }
         if (parts.size() == 1) {
             return "^(?:" + parts.getFirst() + ")$";
         }
-        // The first part matches as little as possible; the empty greedy atom keeps the whole expression greedy.
-        return "^(?:)?(?:%s)(%s)(?:%s)$"
-                .formatted(
-                        parts.get(0).toString().replace(".*", ".*?"),
-                        parts.get(1),
-                        parts.size() > 2 ? parts.get(2) : "");
+        // The quantifiers make the first part match as little as possible, and the second as much as possible.
+        return "^(?:%s){1,1}?(%s){1,1}(?:%s)$"
+                .formatted(parts.get(0), parts.get(1), parts.size() > 2 ? parts.get(2) : "");
     }
 
     private static String translateCharacter(int codePoint) {

@@ -1,7 +1,10 @@
 /**
  * Pattern matching: {@code LIKE}, {@code SIMILAR TO} and regular expressions.
  *
- * <p>Invariant: one match takes time at most proportional to the product of the pattern and text lengths.
+ * <p>{@link Regex} parses a pattern to a tree, finds the bounds of a match with lazily built deterministic automata, and
+ * then divides the match among the groups.
+ *
+ * <p>Invariants: matching never backtracks, and a long match calls its checkpoint periodically.
  */
 @NullMarked
 package gangway.expression.pattern;

@@ -10,23 +10,19 @@ import gangway.expression.value.DateTimeField;
 import gangway.expression.value.DateTimes;
 import gangway.expression.value.FieldExtraction;
 import gangway.expression.value.Numerics;
-import java.time.Instant;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
-import java.util.Locale;
+import gangway.expression.value.TimeZones;
 
 /** {@code to_char} for timestamps and intervals. */
 public final class DateTimeWriter {
     private DateTimeWriter() {}
 
-    public static String formatFields(DateTimeTemplate template, CalendarFields fields) {
+    public static String formatFields(DateTimeTemplate template, CalendarFields fields, String zoneSetting) {
         StringBuilder output = new StringBuilder();
         for (DateTimeTemplate.Item item : template.items) {
             String keyword = item.keyword();
             int digitCount = DateTimeTemplate.getDigitCount(keyword);
             if (digitCount == 0) {
-                output.append(formatText(item, fields));
+                output.append(formatText(item, fields, zoneSetting));
                 continue;
             }
             long number = getNumber(keyword, digitCount, fields);
@@ -76,7 +72,7 @@ public final class DateTimeWriter {
         };
     }
 
-    private static String formatText(DateTimeTemplate.Item item, CalendarFields fields) {
+    private static String formatText(DateTimeTemplate.Item item, CalendarFields fields, String zoneSetting) {
         TemplateToken token = item.token();
         int monthIndex = Math.floorMod(fields.month() - (fields.month() > 0 ? 1 : 0), 12);
         return switch (item.keyword()) {
@@ -95,7 +91,7 @@ public final class DateTimeWriter {
                                 item.isUnpadded() ? 0 : 4,
                                 ' ');
             case "Y,YYY" -> getYear(fields) / 1000 + "," + padDigits(getYear(fields) % 1000, 3);
-            case "TZ" -> token.applyCase(getZoneName(fields));
+            case "TZ" -> token.applyCase(getZoneName(fields, zoneSetting));
             case "TZH" -> formatOffset(fields.getOffsetSeconds(), 2, "").substring(0, 3);
             case "TZM" -> padDigits(fields.getOffsetSeconds() / 60 % 60, 2);
             case "OF" -> formatOffset(fields.getOffsetSeconds(), item.isUnpadded() ? 0 : 2, ":");
@@ -119,14 +115,9 @@ public final class DateTimeWriter {
                 .applyCase(isAbbreviated ? name.substring(0, 3) : Strings.padEnd(name, item.isUnpadded() ? 0 : 9, ' '));
     }
 
-    private static String getZoneName(CalendarFields fields) {
-        Instant instant = Instant.ofEpochSecond(Math.floorDiv(fields.requireTimestamp(), MICROS_PER_SECOND));
-        return switch (fields.zone()) {
-            case null -> "";
-            case ZoneOffset offset ->
-                offset.getTotalSeconds() == 0 ? "UTC" : formatOffset(offset.getTotalSeconds(), 2, ":");
-            case ZoneId region -> DateTimeFormatter.ofPattern("zzz", Locale.US).format(instant.atZone(region));
-        };
+    private static String getZoneName(CalendarFields fields, String zoneSetting) {
+        long timestamp = fields.requireTimestamp();
+        return fields.zone() == null ? "" : TimeZones.getAbbreviation(zoneSetting, timestamp);
     }
 
     private static String formatOffset(int seconds, int hourWidth, String separator) {

@@ -5,12 +5,15 @@ import static gangway.expression.value.DateTimes.MICROS_PER_SECOND;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
+import gangway.columnar.SqlException;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.time.zone.ZoneOffsetTransition;
 import java.time.zone.ZoneRules;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -20,6 +23,11 @@ public final class TimeZones {
     private static final Pattern POSIX_ZONE =
             Pattern.compile("(?:[a-z]{3,}|<[^>]+>)?([+-]?)(\\d{1,2})(?::(\\d\\d))?(?::(\\d\\d))?");
     private static final Pattern HOUR_COUNT = Pattern.compile("[+-]?\\d{1,2}(\\.\\d+)?");
+    /** Matches the zones and CLDR names for which the tz database has, or had, a number or another name. */
+    private static final Pattern ZONES_WITHOUT_ABBREVIATION = Pattern.compile(
+            "Antarctica|Astrakhan|Casablanca|Colombo|El_Aaiun|Gaza|Hebron|Minsk|Saratov|Ulyanovsk|Yakutat"
+                    + "| (BRT|ICT|MYT|PHT|SGT)");
+
     private static final int MAX_OFFSET_SECONDS = 18 * 3600;
 
     /** Loaded on first use, because reading the zone database takes tens of milliseconds. */
@@ -42,6 +50,42 @@ public final class TimeZones {
                         : findPosixZone(name));
         return zone.orElseThrow(() -> ValueErrors.createInvalidParameter(
                 "invalid value for parameter \"TimeZone\": \"%s\"".formatted(value)));
+    }
+
+    /** Returns the form in which {@code SHOW} prints a valid {@code TimeZone} setting. */
+    public static String normalizeSetting(String value) {
+        if (parseSetting(value) instanceof ZoneOffset offset
+                && HOUR_COUNT.matcher(value).matches()) {
+            String text = offset.getTotalSeconds() == 0 ? "+00" : offset.getId().replaceFirst(":00$", "");
+            return "<%s>%s%s".formatted(text, text.startsWith("+") ? "-" : "+", text.substring(1));
+        }
+        return Regions.IDS_BY_LOWER_CASE.getOrDefault(Ascii.toLowerCase(value), Ascii.toUpperCase(value));
+    }
+
+    /**
+     * Returns the abbreviation of a {@code TimeZone} setting at {@code utcTimestamp}. The JDK's names come from CLDR and not
+     * from the tz database, so this throws 0A000 unless the name is a common one that has the zone's offset.
+     */
+    public static String getAbbreviation(String setting, long utcTimestamp) {
+        String zoneName = normalizeSetting(setting);
+        String lowerCaseName = Ascii.toLowerCase(zoneName);
+        if (!Regions.IDS_BY_LOWER_CASE.containsKey(lowerCaseName)) {
+            return zoneName.replaceFirst("<(.*)>.*|[-+\\d].*", "$1");
+        }
+        ZoneId zone = ZoneId.of(zoneName);
+        Instant instant = Instant.ofEpochSecond(Math.floorDiv(utcTimestamp, MICROS_PER_SECOND));
+        String abbreviation = DateTimeFormatter.ofPattern("zzz", Locale.US).format(instant.atZone(zone));
+        ZoneOffset offset = zone.getRules().getOffset(instant);
+        boolean hasOffset = findAbbreviation(Ascii.toLowerCase(abbreviation)).equals(Optional.of(offset))
+                || (abbreviation.equals("IST") && offset.equals(ZoneOffset.ofHoursMinutes(5, 30)));
+        if (!hasOffset
+                || ZONES_WITHOUT_ABBREVIATION
+                        .matcher(zoneName + " " + abbreviation)
+                        .find()) {
+            throw SqlException.createUnsupported(
+                    "the abbreviation of time zone \"%s\" at %s".formatted(zoneName, instant));
+        }
+        return abbreviation;
     }
 
     /** Resolves the zone of {@code AT TIME ZONE}: an abbreviation, a region, or a POSIX offset, positive to the west. */

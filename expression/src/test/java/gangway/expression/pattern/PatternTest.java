@@ -53,7 +53,7 @@ class PatternTest {
 
     @Test
     void refusesBoundsThatExpandToHugeAutomaton() {
-        assertThatThrownBy(() -> new Regex("((a{255}){255}){255}", "", () -> {}))
+        assertThatThrownBy(() -> new Regex("((a{255}){255}){255}", "", () -> {}).hasMatch("a"))
                 .hasMessageContaining("too complex");
     }
 

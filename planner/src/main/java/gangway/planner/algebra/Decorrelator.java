@@ -3,6 +3,7 @@ package gangway.planner.algebra;
 import static gangway.planner.algebra.QueryNodes.concatenate;
 
 import com.google.common.collect.Maps;
+import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.expression.ComparisonOperator;
 import gangway.expression.Expression;
@@ -81,11 +82,27 @@ final class Decorrelator {
         ids.and(QueryNodes.getOutputIds(outer));
         this.allocator = allocator;
         this.joins = new DependentJoins(allocator);
-        this.outer = outer;
-        this.outerIds = ids;
-        this.outerColumns = QueryNodes.getOutputColumns(outer).stream()
+        List<ColumnReference> usedColumns = QueryNodes.getOutputColumns(outer).stream()
                 .filter(column -> ids.get(column.index()))
                 .toList();
+        // The query can tell equal values such as '1 month' and '30 days' apart, so a domain must keep both.
+        List<Definition<Expression>> texts = usedColumns.stream()
+                .filter(column -> hasDistinguishableEquals(column.type()))
+                .map(column -> allocator.defineColumn(new Expression.Cast(column, DataType.TEXT, true)))
+                .toList();
+        texts.forEach(text -> ids.set(text.column().index()));
+        this.outer = QueryNodes.addColumns(outer, texts);
+        this.outerIds = ids;
+        this.outerColumns = concatenate(usedColumns, Definition.getColumns(texts));
+    }
+
+    private static boolean hasDistinguishableEquals(DataType type) {
+        return switch (type.kind()) {
+            case REAL, DOUBLE, INTERVAL, JSONB -> true;
+            case NUMERIC -> type.precision() == DataType.UNSPECIFIED;
+            case ARRAY -> hasDistinguishableEquals(type.requireElementType());
+            default -> false;
+        };
     }
 
     /** Returns the outer query to join with. Call it after rewriting, which may have made it repeatable. */

@@ -29,9 +29,16 @@ public final class RankFilters {
     public static QueryNode keepFirstRows(
             ColumnAllocator allocator, QueryNode input, List<Expression> partitionBy, List<OrderKey> orderBy) {
         ColumnReference rank = allocator.createColumn(DataType.BIGINT);
-        return new Filter(
-                new Window(input, partitionBy, orderBy, defineRank(rank, WindowFunction.ROW_NUMBER)),
-                new Comparison(ComparisonOperator.EQUAL, rank, new Constant(1L, DataType.BIGINT)));
+        return new Filter(numberRows(input, partitionBy, orderBy, rank), createFirstRowTest(rank));
+    }
+
+    static QueryNode numberRows(
+            QueryNode input, List<Expression> partitionBy, List<OrderKey> orderBy, ColumnReference rowNumber) {
+        return new Window(input, partitionBy, orderBy, defineRank(rowNumber, WindowFunction.ROW_NUMBER));
+    }
+
+    static Expression createFirstRowTest(ColumnReference rowNumber) {
+        return new Comparison(ComparisonOperator.EQUAL, rowNumber, new Constant(1L, DataType.BIGINT));
     }
 
     /** Applies {@code sort}, and also keeps the rows that tie with its last: {@code FETCH ... WITH TIES}. */
@@ -49,8 +56,7 @@ public final class RankFilters {
     /** Returns the rows of {@code sort} in a form that can be partitioned. */
     public static QueryNode convertLimit(ColumnAllocator allocator, Sort sort) {
         ColumnReference rank = allocator.createColumn(DataType.BIGINT);
-        QueryNode ranked =
-                new Window(sort.input(), List.of(), sort.keys(), defineRank(rank, WindowFunction.ROW_NUMBER));
+        QueryNode ranked = numberRows(sort.input(), List.of(), sort.keys(), rank);
         return QueryNodes.addFilter(
                 ranked,
                 List.of(

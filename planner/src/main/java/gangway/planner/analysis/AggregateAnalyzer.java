@@ -16,6 +16,7 @@ import gangway.expression.function.ResolvedCall;
 import gangway.expression.function.SpecialForms;
 import gangway.expression.function.TypeCoercion;
 import gangway.planner.algebra.Aggregation;
+import gangway.planner.algebra.JsonbComparisons;
 import gangway.planner.algebra.OrderKey;
 import gangway.planner.algebra.QueryNodes;
 import gangway.planner.syntax.SqlExpression.FunctionCall;
@@ -81,7 +82,7 @@ final class AggregateAnalyzer {
                 FunctionRegistry.resolveOperator("+", value, Literals.createInteger(0)); // -0 + 0 is 0.
             case INTERVAL, ARRAY, JSON ->
                 throw SqlException.createUnsupported("count of a row with a field of type " + value.type());
-            default -> value;
+            default -> JsonbComparisons.convertValue(value);
         };
         return TypeCoercion.coerce(canonical, DataType.TEXT, CoercionContext.EXPLICIT);
     }

@@ -101,6 +101,12 @@ final class AnalysisContext {
         return ids;
     }
 
+    void rejectCompositeValues(Expression expression) {
+        if (!compositeFields.isEmpty() && Expressions.containsNode(expression, compositeFields::containsKey)) {
+            throw SqlException.createUnsupported("a function's composite result without a field selection");
+        }
+    }
+
     boolean containsSubquery(Expression expression) {
         return !subqueries.isEmpty()
                 && Expressions.getColumnIndexes(expression).stream().anyMatch(subqueries::containsKey);

@@ -1,10 +1,14 @@
 package gangway.planner.analysis;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import gangway.columnar.DataType;
 import gangway.expression.Expression;
 import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.catalog.RelationResolver;
 import gangway.planner.OutputColumn;
+import gangway.planner.algebra.JsonbComparisons;
+import gangway.planner.algebra.NumericScales;
 import gangway.planner.algebra.QueryNode;
 import gangway.planner.algebra.QueryNodes;
 import gangway.planner.syntax.DataStatement.Delete;
@@ -14,6 +18,7 @@ import gangway.planner.syntax.NormalizedStatement;
 import gangway.planner.syntax.Query;
 import gangway.planner.syntax.QueryBody;
 import gangway.planner.syntax.Statement;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -40,10 +45,12 @@ public final class Analyzer {
         Scope root = Scope.createRoot(searchPath, false);
         if (statement instanceof Query query) {
             QueryResult result = new QueryAnalyzer(context).analyzeTypedQuery(query, root);
-            List<OutputColumn> columns = result.fields().stream()
-                    .map(field -> describeColumn(context, field))
-                    .toList();
-            return completeAnalysis(context, result.node(), Field.getValues(result.fields()), columns, null);
+            return completeAnalysis(
+                    context,
+                    result.node(),
+                    Field.getValues(result.fields()),
+                    Lists.transform(result.fields(), Field::name),
+                    null);
         }
         CommonTables tables = context.commonTables;
         WriteAnalyzer.Result result = switch (statement) {
@@ -75,32 +82,39 @@ public final class Analyzer {
                 new AnalysisContext(null, _ -> null, new ParameterCollector(List.of(), null)), column);
     }
 
-    private static OutputColumn describeColumn(AnalysisContext context, Field field) {
-        OutputColumn stored = context.storedColumns.get(field.value());
+    private static OutputColumn describeColumn(AnalysisContext context, String name, Expression value) {
+        OutputColumn stored = context.storedColumns.get(value);
         return new OutputColumn(
-                field.name(),
-                field.value().type(),
-                stored == null ? 0 : stored.tableId(),
-                stored == null ? 0 : stored.columnId());
+                name, value.type(), stored == null ? 0 : stored.tableId(), stored == null ? 0 : stored.columnId());
     }
 
     private static AnalyzedStatement completeAnalysis(
             AnalysisContext context,
             QueryNode tree,
             List<Expression> outputs,
-            List<OutputColumn> columns,
+            List<String> columnNames,
             AnalyzedStatement.@Nullable Write write) {
         ParameterCollector parameters = context.parameters;
-        outputs.forEach(parameters::recordInferredTypes);
-        QueryNodes.listNodes(tree)
-                .forEach(node -> QueryNodes.getExpressions(node).forEach(parameters::recordInferredTypes));
-        QueryNode finalTree = QueryNodes.mapAllExpressions(tree, parameters::renumberParameters);
-        List<Expression> finalOutputs =
-                outputs.stream().map(parameters::renumberParameters).toList();
+        List<Expression> expressions = new ArrayList<>(outputs);
+        QueryNodes.listNodes(tree).forEach(node -> expressions.addAll(QueryNodes.getExpressions(node)));
+        expressions.forEach(parameters::recordInferredTypes);
+        expressions.forEach(context::rejectCompositeValues);
+        NumericScales scales = new NumericScales(context.allocator);
+        QueryNode finalTree = new JsonbComparisons(context.allocator)
+                .rewriteNode(scales.rewriteNode(QueryNodes.mapAllExpressions(tree, parameters::renumberParameters)));
+        List<Expression> finalOutputs = outputs.stream()
+                .map(parameters::renumberParameters)
+                .map(scales::rewriteOutput)
+                .map(JsonbComparisons::rewriteExpression)
+                .toList();
         return new AnalyzedStatement(
                 finalTree,
                 finalOutputs,
-                columns,
+                Streams.zip(
+                                columnNames.stream(),
+                                finalOutputs.stream(),
+                                (name, value) -> describeColumn(context, name, value))
+                        .toList(),
                 parameters.getClientTypes(),
                 parameters.getLiteralBindings(),
                 List.copyOf(context.readRelations),

@@ -1,5 +1,6 @@
 package gangway.planner.analysis;
 
+import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.expression.Expression;
@@ -124,6 +125,10 @@ final class CallAnalyzer {
                 checkArgumentCount(name, arguments.size() == 1);
                 yield expandArray(arguments.getFirst());
             }
+            case "pg_typeof" ->
+                arguments.size() == 1 && Literals.isUnknown(arguments.getFirst())
+                        ? new Expression.Constant("unknown", DataType.TEXT)
+                        : FunctionRegistry.resolveFunction(name, arguments);
             default -> FunctionRegistry.resolveFunction(name, arguments);
         };
     }
@@ -177,8 +182,10 @@ final class CallAnalyzer {
     private Expression expandArray(Expression array) {
         Expression element = deferSetReturningCall(FunctionRegistry.resolveFunction("unnest", List.of(array)));
         Expression subscript = deferSetReturningCall(createSubscripts(array));
-        context.compositeFields.put(element, List.of(new Field("x", element), new Field("n", subscript)));
-        return element;
+        // Any third column with the same rows can represent the record, because no expression may read it.
+        Expression record = deferSetReturningCall(FunctionRegistry.resolveOrdinality("unnest", List.of(array)));
+        context.compositeFields.put(record, List.of(new Field("x", element), new Field("n", subscript)));
+        return record;
     }
 
     static Expression createSubscripts(Expression array) {

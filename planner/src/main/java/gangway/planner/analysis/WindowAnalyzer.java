@@ -60,6 +60,16 @@ final class WindowAnalyzer {
                 .toList();
         List<OrderKey> orderBy = expressions.analyzeSortItems(window.orderBy());
         WindowFrame frame = window.frame() == null ? WindowFrame.DEFAULT : analyzeFrame(window.frame(), orderBy);
+        if (name.endsWith("_value")
+                && kind == FunctionKind.WINDOW
+                && frame.exclusion() == WindowFrame.Exclusion.TIES
+                && (frame.start().kind() == WindowFrame.BoundKind.FOLLOWING
+                        || frame.end().kind() == WindowFrame.BoundKind.PRECEDING)
+                && frame.mode() == WindowFrame.Mode.ROWS) {
+            // PostgreSQL 18 adds the current row to this frame for these functions only, against the standard.
+            throw SqlException.createUnsupported(
+                    name + " with EXCLUDE TIES in a ROWS frame that lacks the current row");
+        }
         WindowComputation computation = new WindowComputation(
                 resolved.function(),
                 resolved.arguments(),

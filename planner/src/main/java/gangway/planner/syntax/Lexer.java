@@ -47,7 +47,9 @@ final class Lexer {
     String decodeValue() {
         String text = sql.substring(start, end);
         return switch (kind) {
-            case WORD -> truncateIdentifier(Ascii.toLowerCase(text));
+            // N'text' is a literal of type nchar.
+            case WORD ->
+                sql.regionMatches(true, start, "n'", 0, 2) ? "nchar" : truncateIdentifier(Ascii.toLowerCase(text));
             case QUOTED_IDENTIFIER ->
                 truncateIdentifier(text.substring(1, text.length() - 1).replace("\"\"", "\""));
             case STRING -> StringLiterals.decodeLiteral(text, position);
@@ -66,9 +68,9 @@ final class Lexer {
     private Kind scanNonEmptyToken(char first) {
         char second = getCharacter(end + 1);
         if (isIdentifierStart(first)) {
-            if (second == '\'' && "eEnN".indexOf(first) >= 0) {
+            if (second == '\'' && Ascii.toLowerCase(first) == 'e') {
                 end++;
-                return scanString(Ascii.toLowerCase(first) == 'e');
+                return scanString(true);
             }
             if (second == '&' && Ascii.toLowerCase(first) == 'u' && "'\"".indexOf(getCharacter(end + 2)) >= 0) {
                 throw SqlText.createUnsupported("U& quoting", position);
