@@ -1,5 +1,10 @@
 package gangway.tests.manager;
 
+import gangway.columnar.SqlState;
+import gangway.columnar.SqlError;
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.function.Supplier;
+import java.util.function.Function;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gangway.control.catalog.CatalogChange;
@@ -28,9 +33,12 @@ import org.junit.jupiter.params.provider.ValueSource;
  * {@code ./mvnw package -pl cluster-tests -am -Dtest=ManagerBenchmark}.
  */
 final class ManagerBenchmark {
+    private static final int WORKER_COUNT = 1000;
+    private static final int QUEUED_COUNT = 30_000;
     private static final int TEAM_COUNT = 500;
     private static final int COORDINATOR_COUNT = 8;
-    private static final int FAILOVER_COUNT = 10;
+    private static final int FAILOVER_COUNT = 5;
+    private static final int REFUSAL_COUNT = 1000;
     private static final Duration WARMUP = Duration.ofSeconds(8);
     private static final Duration MEASUREMENT = Duration.ofSeconds(10);
 
@@ -42,20 +50,18 @@ final class ManagerBenchmark {
     private final Queue<Throwable> failures = new ConcurrentLinkedQueue<>();
     private ManagerProcesses managers;
     private SyntheticNodes nodes;
-    private int workerCount;
 
     private void startNodes(int workerCount) throws IOException {
-        this.workerCount = workerCount;
         managers = new ManagerProcesses(directory, 3);
         nodes = new SyntheticNodes(managers.listAddresses(), workerCount);
         for (int index = 0; index < COORDINATOR_COUNT; index++) {
             coordinators.add(nodes.addCoordinator());
         }
-        coordinators
-                .getFirst()
-                .commitChanges(IntStream.range(0, TEAM_COUNT)
-                        .mapToObj(index -> new CatalogChange.CreateTeam("team-" + index, TeamOptions.NONE, false))
-                        .toArray(CatalogChange[]::new));
+        changeTeams(team -> new CatalogChange.CreateTeam(team, TeamOptions.NONE, false));
+    }
+
+    private void changeTeams(Function<String, CatalogChange> change) {
+        coordinators.getFirst().commitChanges(IntStream.range(0, TEAM_COUNT).mapToObj(ManagerBenchmark::getTeam).map(change).toArray(CatalogChange[]::new));
     }
 
     @AfterEach
@@ -66,19 +72,21 @@ final class ManagerBenchmark {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 300, 30_000})
-    void measureGrants(int clientCount) throws Exception {
-        startNodes(1000);
+    @CsvSource({"1, false", "300, false", "33000, false", "30200, true"})
+    void measureGrants(int clientCount, boolean isFullWidth) throws Exception {
+        startNodes(WORKER_COUNT);
+        ResourceVector fullWidth = new ResourceVector(List.of(new Run(0, WORKER_COUNT, 2)));
         for (int client = 0; client < clientCount; client++) {
-            submitContinuously(coordinators.get(client % COORDINATOR_COUNT), "team-" + client % TEAM_COUNT);
+            submitContinuously(getCoordinator(client), getTeam(client), isFullWidth ? () -> fullWidth : ManagerBenchmark::generateVector);
         }
         Thread.sleep(WARMUP);
         latencyMicros.reset();
         double coreCount = measureLeaderCores();
         Histogram latencies = latencyMicros.getIntervalHistogram();
         System.out.printf(
-                "%s in flight: %s grants/s; submit to grant p50 %s, p99 %s, max %s microseconds; leader uses %.2f cores%n",
+                "%s in flight, %s: %s grants/s; submit to grant p50 %s, p99 %s, max %s microseconds; leader uses %.2f cores%n",
                 clientCount,
+ isFullWidth ? "full width" : "month-end widths",
                 latencies.getTotalCount() / MEASUREMENT.toSeconds(),
                 latencies.getValueAtPercentile(50),
                 latencies.getValueAtPercentile(99),
@@ -96,26 +104,54 @@ final class ManagerBenchmark {
     @ParameterizedTest
     @ValueSource(strings = {"KILL", "STOP"})
     void measureFailover(String signal) throws Exception {
-        startNodes(400);
+        fillQueues();
         SyntheticCoordinator coordinator = coordinators.getFirst();
-        coordinator.commitChanges(new CatalogChange.SetTeamPaused("team-0", true));
-        for (int count = 0; count < 3000; count++) {
-            coordinator.submitQuery("team-0", generateVector());
-        }
+        coordinator.commitChanges(new CatalogChange.CreateTeam("active", TeamOptions.NONE, false));
         List<Long> outageMillis = new ArrayList<>();
         for (int count = 0; count < FAILOVER_COUNT; count++) {
             Thread.sleep(Duration.ofSeconds(3));
             int leader = coordinator.findLeaderIndex();
             long startNanos = System.nanoTime();
             managers.sendSignal(leader, signal);
-            coordinator.submitQuery("team-1", generateVector()).grant().join();
+            coordinator.submitQuery("active", generateVector()).grant().join();
             outageMillis.add((System.nanoTime() - startNanos) / 1_000_000);
             managers.killManager(leader);
             managers.startAndAwaitRejoin(leader);
         }
         System.out.printf(
-                "SIG%s to next grant, 3000 queued: %s ms%n",
-                signal, outageMillis.stream().sorted().toList());
+                "SIG%s to next grant, %s queued: %s ms%n", signal, QUEUED_COUNT, outageMillis.stream().sorted().toList());
+    }
+
+    @Test
+    void measureRefusal() throws Exception {
+        fillQueues();
+        for (int index = 0; index < REFUSAL_COUNT; index++) {
+            long startNanos = System.nanoTime();
+            Throwable failure = getCoordinator(index).submitQuery(getTeam(index), generateVector()).grant().handle((_, cause) -> cause).join();
+            latencyMicros.recordValue((System.nanoTime() - startNanos) / 1000);
+            assertThat(SqlError.fromThrowable(failure).state()).isEqualTo(SqlState.INSUFFICIENT_RESOURCES);
+        }
+        Histogram latencies = latencyMicros.getIntervalHistogram();
+        System.out.printf("submit to 53000, %s queued: p50 %s, p99 %s, max %s microseconds%n", QUEUED_COUNT, latencies.getValueAtPercentile(50), latencies.getValueAtPercentile(99), latencies.getMaxValue());
+    }
+
+    /** Pauses every team, and fills its queue to {@code max_queued_count}. */
+    private void fillQueues() throws IOException {
+        startNodes(WORKER_COUNT);
+        changeTeams(team -> new CatalogChange.SetTeamPaused(team, true));
+        changeTeams(team -> new CatalogChange.AlterTeam(team, new TeamOptions(null, null, null, QUEUED_COUNT / TEAM_COUNT, null)));
+        IntStream.range(0, QUEUED_COUNT)
+                .mapToObj(index -> getCoordinator(index).submitQuery(getTeam(index), generateVector()))
+                .toList()
+                .forEach(query -> query.ticketId().join());
+    }
+
+    private SyntheticCoordinator getCoordinator(int client) {
+        return coordinators.get(client % COORDINATOR_COUNT);
+    }
+
+    private static String getTeam(int client) {
+        return "team-" + client % TEAM_COUNT;
     }
 
     private double measureLeaderCores() throws InterruptedException {
@@ -125,23 +161,23 @@ final class ManagerBenchmark {
         return (double) managers.getCpuTime(leader).minus(initialCpuTime).toMillis() / MEASUREMENT.toMillis();
     }
 
-    private void submitContinuously(SyntheticCoordinator coordinator, String team) {
+    private void submitContinuously(SyntheticCoordinator coordinator, String team, Supplier<ResourceVector> vectors) {
         long startNanos = System.nanoTime();
-        var _ = coordinator.submitQuery(team, generateVector()).grant().whenComplete((_, failure) -> {
+        var _ = coordinator.submitQuery(team, vectors.get()).grant().whenComplete((_, failure) -> {
             if (failure == null) {
                 latencyMicros.recordValue((System.nanoTime() - startNanos) / 1000);
-                submitContinuously(coordinator, team);
+                submitContinuously(coordinator, team, vectors);
             } else {
                 failures.add(failure);
             }
         });
     }
 
-    /** Returns a vector of 4 workers with probability 0.8, of 64 with 0.15, and otherwise of all. */
-    private ResourceVector generateVector() {
+    /** Draws a width of month-end close: 4 workers for 70%, a tenth of them for 18%, and otherwise all. */
+    private static ResourceVector generateVector() {
         ThreadLocalRandom random = ThreadLocalRandom.current();
         int percentile = random.nextInt(100);
-        int width = percentile < 80 ? 4 : percentile < 95 ? 64 : workerCount;
-        return new ResourceVector(List.of(new Run(random.nextInt(workerCount - width + 1), width, 2)));
+        int width = percentile < 70 ? 4 : percentile < 88 ? WORKER_COUNT / 10 : WORKER_COUNT;
+        return new ResourceVector(List.of(new Run(random.nextInt(WORKER_COUNT - width + 1), width, 2)));
     }
 }
