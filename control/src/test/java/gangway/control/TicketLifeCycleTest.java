@@ -1,5 +1,9 @@
 package gangway.control;
 
+import gangway.control.ticket.TicketState;
+import gangway.control.state.ClusterStateMachine;
+import gangway.control.state.ClusterSnapshot;
+import java.util.Map;
 import static gangway.control.ControlFixture.createLimit;
 import static gangway.control.ControlFixture.createRequest;
 import static gangway.control.ticket.TicketState.CANCELLED;
@@ -54,6 +58,60 @@ final class TicketLifeCycleTest {
         assertThat(first.listEffects(CoordinatorEffect.TicketGranted.class)).hasSize(1);
         assertThat(((ReadResult.Tickets) first.readState(new ReadRequest.ListUnfinishedTickets())).tickets())
                 .hasSize(1);
+    }
+
+    @Test
+    void givesNewCoordinatorAWholeLease() {
+        ControlFixture.Coordinator starting = cluster.startCoordinator("starting");
+        starting.canSend = false;
+
+        cluster.advanceTime(Timeouts.LEASE_DURATION_MILLIS - 500);
+        assertThat(listCoordinators()).allMatch(ReadResult.CoordinatorStatus::hasLease);
+        cluster.advanceTime(1_000);
+        assertThat(listCoordinators().getLast().hasLease()).isFalse();
+    }
+
+    private List<ReadResult.CoordinatorStatus> listCoordinators() {
+        return ((ReadResult.Coordinators) first.readState(new ReadRequest.ListCoordinators())).coordinators();
+    }
+
+    @Test
+    void registersRunningCoordinatorAgainAfterForcedRecovery() {
+        ClusterStateMachine survivor = new ClusterStateMachine(cluster.manager.createSnapshot());
+        first.createTeam("lost", createLimit(4));
+
+        cluster.manager.restoreSnapshot(survivor.createRecoverySnapshot());
+        cluster.advanceTime(1_000);
+
+        assertThat(first.controller.getCatalog().teams()).containsOnlyKeys("a");
+        assertThat(cluster.getState(first.submitRead("a", 1))).isEqualTo(TicketState.RUNNING);
+    }
+
+    @Test
+    void ignoresCommandsThatAcknowledgeEventsOfLostState() {
+        ClusterSnapshot oldState = cluster.manager.createSnapshot();
+        first.createTeam("lost", createLimit(4));
+
+        cluster.manager.restoreSnapshot(oldState);
+        second.createTeam("ignored", createLimit(4));
+
+        assertThat(cluster.manager.getState().getCatalog().teams()).containsOnlyKeys("a");
+    }
+
+    @Test
+    void refusesOnlyTheTeamWhoseStatementsFillTheirShareOfMemory() {
+        first.createTeam("b", createLimit(4));
+        QueryRequest largeRequest = new QueryRequest("a", "ana", "", 1, null, "x".repeat(1 << 20), List.of(), List.of(), Map.of(), false, true);
+        for (int count = 0; count < 70; count++) {
+            first.submitQuery(largeRequest, 1);
+            cluster.manager.restoreSnapshot(cluster.manager.createSnapshot());
+        }
+
+        assertThat(first.listEffects(CoordinatorEffect.TicketAccepted.class)).hasSize(63);
+        assertThat(first.getLast(CoordinatorEffect.QueryEnded.class).error().state()).isEqualTo(SqlState.INSUFFICIENT_RESOURCES);
+        assertThat(cluster.getState(first.submitRead("b", 1))).isEqualTo(TicketState.RUNNING);
+        first.releaseTicket(1);
+        assertThat(first.submitTicket(largeRequest, 1)).isEqualTo(65);
     }
 
     @Test

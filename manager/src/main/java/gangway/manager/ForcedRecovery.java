@@ -60,7 +60,7 @@ public final class ForcedRecovery {
         long intervalCount = contents.state().getLastPosition().index() / ManagerReplica.SNAPSHOT_INTERVAL + 1;
         LogPosition position = new LogPosition(hardState.term(), intervalCount * ManagerReplica.SNAPSHOT_INTERVAL);
         byte[] state = ControllerHost.SNAPSHOT_CODEC.encode(
-                stateMachine.createSnapshot().skipLostIdentifiers());
+                stateMachine.createRecoverySnapshot());
         try (RaftFiles files = new RaftFiles(directory, ManagerGroup.formatMembers(managers))) {
             files.writeSnapshot(new Snapshot(position, state));
             files.replaceLog(hardState, position, List.of());

@@ -65,6 +65,8 @@ final class ManagerChannel {
         unacknowledgedCommands.clear();
         appliedCommandNumber = 0;
         receivedEventNumber = 0;
+        // Forced recovery may continue from a lower term.
+        leaderTerm = -1;
     }
 
     /** Returns the events of {@code batch} that are next in order. */

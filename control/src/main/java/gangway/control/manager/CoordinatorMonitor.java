@@ -18,13 +18,14 @@ final class CoordinatorMonitor {
     private static final int MAX_EVENTS_PER_MESSAGE = 256;
 
     /**
-     * How long a lease that is new to this manager lasts without a renewal. It is shorter than a lease, because this
+     * How long a lease lasts if this manager has not heard from its holder. It is shorter than a lease, because this
      * manager may have restarted long after the coordinator died.
      */
     private static final long FIRST_RENEWAL_TIMEOUT_MILLIS = 3 * Timeouts.RENEWAL_INTERVAL_MILLIS;
 
     /** One coordinator's progress. Times are on the {@link SilenceClock}. */
     private static final class Progress {
+        int coordinatorId;
         long leaseIndex;
         long heardAtMillis = -Timeouts.LEASE_DURATION_MILLIS;
         long sentEventNumber;
@@ -35,7 +36,8 @@ final class CoordinatorMonitor {
     }
 
     private final ManagerContext context;
-    private final Map<Integer, Progress> progressById = new HashMap<>();
+    /** It includes the boots that are not registered yet, so that their first lease starts at their latest renewal. */
+    private final Map<Long, Progress> progressByBootId = new HashMap<>();
 
     CoordinatorMonitor(ManagerContext context) {
         this.context = context;
@@ -57,8 +59,8 @@ final class CoordinatorMonitor {
         if (context.isForeign(renewal.clusterId())) {
             return;
         }
-        CoordinatorRecord coordinator =
-                context.state.getCoordinators().findByBootId(renewal.identity().bootId());
+                getProgress(renewal.identity()).heardAtMillis = timeMillis;
+        CoordinatorRecord coordinator = context.state.getCoordinators().findByBootId(renewal.identity().bootId());
         if (coordinator == null) {
             if (context.isLeader()) {
                 context.proposals.add(new LogRecord.RegisterCoordinator(renewal.identity()));
@@ -66,7 +68,6 @@ final class CoordinatorMonitor {
             return;
         }
         Progress progress = getProgress(coordinator, timeMillis);
-        progress.heardAtMillis = timeMillis;
         if (!context.isLeader()) {
             return;
         }
@@ -113,9 +114,8 @@ final class CoordinatorMonitor {
 
     void checkLeases(long timeMillis) {
         CoordinatorRegistry coordinators = context.state.getCoordinators();
-        if (progressById.size() > coordinators.listCoordinators().size()) {
-            progressById.keySet().removeIf(coordinatorId -> coordinators.findById(coordinatorId) == null);
-        }
+        progressByBootId.entrySet().removeIf(entry -> coordinators.findByBootId(entry.getKey()) == null
+                && timeMillis - entry.getValue().heardAtMillis >= Timeouts.LEASE_DURATION_MILLIS);
         for (CoordinatorRecord coordinator : coordinators.listCoordinators()) {
             Progress progress = getProgress(coordinator, timeMillis);
             long silenceMillis = timeMillis - Math.min(progress.heardAtMillis, progress.awaitedSinceMillis);
@@ -132,8 +132,18 @@ final class CoordinatorMonitor {
         }
     }
 
+    private Progress getProgress(CoordinatorIdentity identity) {
+        return progressByBootId.computeIfAbsent(identity.bootId(), _ -> new Progress());
+    }
+
     private Progress getProgress(CoordinatorRecord coordinator, long timeMillis) {
-        Progress progress = progressById.computeIfAbsent(coordinator.getCoordinatorId(), _ -> new Progress());
+        Progress progress = getProgress(coordinator.getIdentity());
+        if (progress.coordinatorId != coordinator.getCoordinatorId()) {
+            // A boot that registers again gets a new channel.
+            progress.coordinatorId = coordinator.getCoordinatorId();
+            progress.sentEventNumber = 0;
+            progress.awaitedEventNumber = 0;
+        }
         if (progress.leaseIndex != coordinator.getLeaseIndex()) {
             progress.leaseIndex = coordinator.getLeaseIndex();
             progress.awaitedSinceMillis = timeMillis;

@@ -18,7 +18,6 @@ public record CommandBatch(
 
     private static final int COMMAND_BYTES = 128;
     private static final int CHANGE_BYTES = 16 << 10;
-    private static final int VALUE_BYTES = 16;
 
     public long estimateBytes() {
         long byteCount = 0;
@@ -33,20 +32,10 @@ public record CommandBatch(
         return COMMAND_BYTES
                 + switch (command) {
                     case Command.SubmitTicket submit ->
-                        submit.request().sql().length()
-                                + estimateValueBytes(submit.request().parameterValues());
+                        submit.request().estimateBytes();
                     case Command.CommitTransaction commit ->
                         (long) CHANGE_BYTES * commit.changes().size();
                     default -> 0;
                 };
-    }
-
-    private static long estimateValueBytes(@Nullable Object value) {
-        return switch (value) {
-            case String text -> text.length();
-            case List<?> elements ->
-                elements.stream().mapToLong(CommandBatch::estimateValueBytes).sum();
-            case null, default -> VALUE_BYTES;
-        };
     }
 }

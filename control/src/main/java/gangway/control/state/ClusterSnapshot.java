@@ -18,8 +18,8 @@ public record ClusterSnapshot(
     private static final long SKIPPED_INDEX_COUNT = 1_000_000_000_000L;
     private static final int SKIPPED_COORDINATOR_COUNT = 1_000_000;
 
-    /** Advances all counters, so that after a forced recovery no ticket, write or table gets the id of a lost one. */
-    public ClusterSnapshot skipLostIdentifiers() {
+    /** Removes the coordinators, and advances all counters so that no ticket, write or table gets the id of a lost one. */
+    ClusterSnapshot skipLostHistory() {
         return new ClusterSnapshot(
                 clusterId,
                 stateIndex + SKIPPED_INDEX_COUNT,
@@ -27,7 +27,7 @@ public record ClusterSnapshot(
                 catalog,
                 fences,
                 new CoordinatorRegistry.Snapshot(
-                        coordinators.lastCoordinatorId() + SKIPPED_COORDINATOR_COUNT, coordinators.coordinators()),
+                        coordinators.lastCoordinatorId() + SKIPPED_COORDINATOR_COUNT, List.of()),
                 scheduler,
                 new TicketRegistry.Snapshot(
                         tickets.lastTicketId() + SKIPPED_INDEX_COUNT,

@@ -47,7 +47,7 @@ public final class ClusterStateMachine {
     /** While a deadline is pending, cluster time is logged this often, so that a restart loses little of it. */
     private static final long TIME_CHECKPOINT_INTERVAL_MILLIS = 10_000;
 
-    private final LogPosition position = new LogPosition();
+    private final ApplyContext context = new ApplyContext();
     private final AdmissionScheduler scheduler = new AdmissionScheduler();
     private final Map<String, Worker> workersByName = new HashMap<>();
     private final CoordinatorRegistry coordinators;
@@ -63,15 +63,15 @@ public final class ClusterStateMachine {
 
     public ClusterStateMachine(ClusterSnapshot snapshot) {
         clusterId = snapshot.clusterId();
-        position.stateIndex = snapshot.stateIndex();
-        position.clusterTimeMillis = snapshot.clusterTimeMillis();
+        context.stateIndex = snapshot.stateIndex();
+        context.clusterTimeMillis = snapshot.clusterTimeMillis();
         catalog = snapshot.catalog();
         deferredReplies = new ArrayList<>(snapshot.deferredReplies());
         coordinators = new CoordinatorRegistry(snapshot.coordinators());
         scheduler.setTeams(catalog.teams());
         catalog.workers()
                 .forEach(worker -> addToLedger(worker, snapshot.fences().get(worker.index())));
-        tickets = new TicketRegistry(position, scheduler, coordinators, snapshot);
+        tickets = new TicketRegistry(context, scheduler, coordinators, snapshot);
         tickets.revalidatePlans(catalog.workers());
     }
 
@@ -80,15 +80,15 @@ public final class ClusterStateMachine {
         if (clusterId == 0) {
             clusterId = entry.wallTimeMillis();
         }
-        position.clusterTimeMillis = Math.max(position.clusterTimeMillis, entry.clusterTimeMillis());
-        position.wallTimeMillis = entry.wallTimeMillis();
-        position.formatVersion = entry.formatVersion();
-        coordinators.removeObsoleteCoordinators(position.clusterTimeMillis);
+        context.clusterTimeMillis = Math.max(context.clusterTimeMillis, entry.clusterTimeMillis());
+        context.wallTimeMillis = entry.wallTimeMillis();
+        context.formatVersion = entry.formatVersion();
+        coordinators.removeObsoleteCoordinators(context.clusterTimeMillis);
         for (LogRecord logRecord : entry.records()) {
-            position.stateIndex++;
+            context.stateIndex++;
             applyRecord(logRecord);
         }
-        position.stateIndex++;
+        context.stateIndex++;
         tickets.enforceDeadlines();
         sendDeferredReplies();
         tickets.admitTickets(catalog);
@@ -101,11 +101,11 @@ public final class ClusterStateMachine {
     }
 
     public long getStateIndex() {
-        return position.stateIndex;
+        return context.stateIndex;
     }
 
     public long getClusterTimeMillis() {
-        return position.clusterTimeMillis;
+        return context.clusterTimeMillis;
     }
 
     /** Returns the cluster time at which an entry without records is due, or {@code Long.MAX_VALUE}. */
@@ -113,7 +113,7 @@ public final class ClusterStateMachine {
         long dueMillis = Math.min(tickets.getNextDeadlineMillis(), scheduler.getNextPassAtMillis());
         return dueMillis == Long.MAX_VALUE
                 ? dueMillis
-                : Math.min(dueMillis, position.clusterTimeMillis + TIME_CHECKPOINT_INTERVAL_MILLIS);
+                : Math.min(dueMillis, context.clusterTimeMillis + TIME_CHECKPOINT_INTERVAL_MILLIS);
     }
 
     /** Returns whether a release could admit a ticket or complete a request. */
@@ -139,7 +139,7 @@ public final class ClusterStateMachine {
     }
 
     public LiveGrants listLiveGrants(int workerIndex) {
-        return new LiveGrants(position.stateIndex, scheduler.getLedger().listGrantIndexes(workerIndex));
+        return new LiveGrants(context.stateIndex, scheduler.getLedger().listGrantIndexes(workerIndex));
     }
 
     public List<Long> listOpenWriteIds() {
@@ -147,38 +147,7 @@ public final class ClusterStateMachine {
     }
 
     public ReadResult readState(ReadRequest request) {
-        return switch (request) {
-            case ReadRequest.GetTicket(long ticketId) -> readTicket(ticketId);
-            case ReadRequest.GetTicketOfRequest(String userName, String requestId) ->
-                readTicket(tickets.findTicketId(userName, requestId));
-            case ReadRequest.ListUnfinishedTickets() -> tickets.listUnfinished(catalog);
-            case ReadRequest.ListFinishedTickets(long cursor) -> tickets.listFinished(cursor);
-            case ReadRequest.SearchTickets search -> new ReadResult.Tickets(tickets.searchTickets(search, catalog), 0);
-            case ReadRequest.ListQueueHeads() -> new ReadResult.Tickets(tickets.listQueueHeads(catalog), 0);
-            case ReadRequest.ListTeamActivities() ->
-                new ReadResult.TeamActivities(catalog.teams().keySet().stream()
-                        .map(tickets::getTeamActivity)
-                        .toList());
-            case ReadRequest.ListReservations() ->
-                new ReadResult.Reservations(scheduler.getLedger().listReservations());
-            case ReadRequest.ListTeamReservations() -> scheduler.listTeamReservations();
-            case ReadRequest.ListTeams() ->
-                new ReadResult.Teams(catalog.teams().keySet().stream()
-                        .map(scheduler::getTeamStatus)
-                        .toList());
-            case ReadRequest.ListCoordinators() -> {
-                Map<String, ReadResult.CoordinatorStatus> latestBoots = new TreeMap<>();
-                for (CoordinatorRecord boot : coordinators.listCoordinators()) {
-                    var status = new ReadResult.CoordinatorStatus(
-                            boot.getCoordinatorId(), boot.getIdentity(), boot.hasLease());
-                    latestBoots.merge(
-                            boot.getIdentity().name(),
-                            status,
-                            (older, newer) -> older.hasLease() && !newer.hasLease() ? older : newer);
-                }
-                yield new ReadResult.Coordinators(List.copyOf(latestBoots.values()));
-            }
-        };
+        return new StateReader(catalog, scheduler, tickets, coordinators).readState(request);
     }
 
     public ClusterSnapshot createSnapshot() {
@@ -187,8 +156,8 @@ public final class ClusterStateMachine {
                 .toList();
         return new ClusterSnapshot(
                 clusterId,
-                position.stateIndex,
-                position.clusterTimeMillis,
+                context.stateIndex,
+                context.clusterTimeMillis,
                 catalog,
                 fences,
                 coordinators.createSnapshot(),
@@ -197,9 +166,13 @@ public final class ClusterStateMachine {
                 List.copyOf(deferredReplies));
     }
 
-    private ReadResult readTicket(@Nullable Long ticketId) {
-        Ticket ticket = ticketId == null ? null : tickets.findStatus(ticketId, catalog);
-        return new ReadResult.Tickets(ticket == null ? List.of() : List.of(ticket), 0);
+    /**
+     * Returns the state from which forced recovery starts. It has no coordinators, because one that is still running may
+     * have received events that this state lacks. It registers again.
+     */
+    public ClusterSnapshot createRecoverySnapshot() {
+        coordinators.listLeaseHolders().forEach(this::expireLease);
+        return createSnapshot().skipLostHistory();
     }
 
     private void applyRecord(LogRecord logRecord) {
@@ -255,12 +228,12 @@ public final class ClusterStateMachine {
     }
 
     private void startLease(CoordinatorRecord coordinator) {
-        coordinator.startLease(position.stateIndex);
+        coordinator.startLease(context.stateIndex);
         tickets.startLease(coordinator, catalog);
     }
 
     private void expireLease(CoordinatorRecord coordinator) {
-        coordinator.expireLease(position.clusterTimeMillis);
+        coordinator.expireLease(context.clusterTimeMillis);
         coordinators.sendEvent(coordinator.getCoordinatorId(), new Event.LeaseExpired());
         tickets.revokeLease(coordinator.getCoordinatorId());
     }
@@ -274,11 +247,11 @@ public final class ClusterStateMachine {
         Worker worker = new Worker(
                 previous == null ? catalog.workers().size() : previous.index(),
                 identity,
-                position.stateIndex,
+                context.stateIndex,
                 true,
                 previous == null ? Worker.Membership.ACTIVE : getMembershipAfterRestart(previous));
         // The fence keeps a superseded boot, which gets no more lists, from starting any later grant.
-        addToLedger(worker, position.stateIndex);
+        addToLedger(worker, context.stateIndex);
         List<CatalogChange> changes = List.of(new CatalogChange.RegisterWorker(worker));
         publishCatalog(catalog.applyChanges(changes), changes);
     }
@@ -287,7 +260,7 @@ public final class ClusterStateMachine {
         return switch (worker.membership()) {
             case ACTIVE, DROPPED -> Worker.Membership.ACTIVE;
             case DRAINING -> Worker.Membership.DRAINING;
-            case DRAINED -> position.formatVersion >= 2 ? Worker.Membership.DRAINED : Worker.Membership.ACTIVE;
+            case DRAINED -> context.formatVersion >= 2 ? Worker.Membership.DRAINED : Worker.Membership.ACTIVE;
         };
     }
 
@@ -364,7 +337,7 @@ public final class ClusterStateMachine {
         Event event = new Event.CatalogChanged(changes);
         coordinators.listLeaseHolders().forEach(holder -> coordinators.sendEvent(holder.getCoordinatorId(), event));
         if (hasNewTeams) {
-            tickets.retainUsage(catalog.teams().keySet());
+            tickets.usage.retainTeams(catalog.teams().keySet());
             scheduler.setTeams(catalog.teams());
         }
         if (hasNewTeams || hasNewWorkers) {
@@ -383,6 +356,6 @@ public final class ClusterStateMachine {
     }
 
     private void sendReply(int coordinatorId, long requestId, @Nullable SqlError error) {
-        coordinators.sendEvent(coordinatorId, new Event.RequestCompleted(requestId, position.stateIndex, error));
+        coordinators.sendEvent(coordinatorId, new Event.RequestCompleted(requestId, context.stateIndex, error));
     }
 }

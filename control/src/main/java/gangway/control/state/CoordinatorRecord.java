@@ -93,6 +93,10 @@ public final class CoordinatorRecord {
 
     /** Takes the batch's acknowledgement, and returns its commands that are next in order, which count as applied. */
     List<Command> receiveBatch(CommandBatch batch) {
+        if (batch.receivedEventNumber() > getLastEventNumber()) {
+            // The managers were restored from old copies. An exception would recur at every replay of this entry.
+            return List.of();
+        }
         if (batch.receivedEventNumber() > acknowledgedEventNumber) {
             outbox.subList(0, (int) (batch.receivedEventNumber() - acknowledgedEventNumber))
                     .clear();

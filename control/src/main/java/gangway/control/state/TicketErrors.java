@@ -34,6 +34,13 @@ final class TicketErrors {
                 .withHint("Retry later, or increase max_queued_count with ALTER TEAM.");
     }
 
+    static SqlError createMemoryFull(Team team) {
+        return new SqlError(SqlState.INSUFFICIENT_RESOURCES,
+                        "the queue of team \"%s\" is full: its statements exceed its share of the %s MiB for unfinished tickets"
+                                .formatted(team.name(), TicketMemory.MAX_BYTES >> 20))
+                .withHint("Retry later, or submit shorter statements.");
+    }
+
     static SqlError createRunTimeout(String teamName) {
         return new SqlError(
                         SqlState.QUERY_CANCELED,

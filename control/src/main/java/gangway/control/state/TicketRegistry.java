@@ -53,11 +53,13 @@ public final class TicketRegistry {
             TicketHistory.Snapshot history,
             Map<String, TeamUsage> usageByTeam) {}
 
-    private final LogPosition position;
+    final TicketHistory history;
+    final UsageLedger usage;
+
+    private final ApplyContext context;
     private final AdmissionScheduler scheduler;
     private final CoordinatorRegistry coordinators;
-    private final TicketHistory history;
-    private final UsageLedger usage;
+    private final TicketMemory memory = new TicketMemory();
 
     /** In ticket order. */
     private final Map<Long, LiveTicket> ticketsById = new LinkedHashMap<>();
@@ -73,11 +75,11 @@ public final class TicketRegistry {
     private long lastAdmissionIndex;
 
     TicketRegistry(
-            LogPosition position,
+            ApplyContext context,
             AdmissionScheduler scheduler,
             CoordinatorRegistry coordinators,
             ClusterSnapshot snapshot) {
-        this.position = position;
+        this.context = context;
         this.scheduler = scheduler;
         this.coordinators = coordinators;
         Snapshot saved = snapshot.tickets();
@@ -105,17 +107,13 @@ public final class TicketRegistry {
             coordinators.sendEvent(coordinatorId, new Event.TicketJoined(submit.queryId(), existingTicketId));
             return;
         }
-        Team team = catalog.teams().get(request.team());
-        if (team == null
-                || scheduler.getTeamStatus(team.name()).queuedCount()
-                        >= team.settings().maxQueuedCount()) {
-            SqlError error =
-                    team == null ? TicketErrors.createUnknownTeam(request.team()) : TicketErrors.createQueueFull(team);
+        SqlError error = findRefusal(request, catalog);
+        if (error != null) {
             coordinators.sendEvent(coordinatorId, new Event.TicketRefused(submit.queryId(), error));
             return;
         }
         LiveTicket ticket =
-                new LiveTicket(request, scheduler.enqueueTicket(++lastTicketId, team.name()), position.wallTimeMillis);
+                new LiveTicket(request, scheduler.enqueueTicket(++lastTicketId, request.team()), context.wallTimeMillis);
         ticket.setOwner(coordinator);
         addTicket(ticket);
         if (!request.isDetached()) {
@@ -234,7 +232,7 @@ public final class TicketRegistry {
     }
 
     void enforceDeadlines() {
-        while (getNextDeadlineMillis() <= position.clusterTimeMillis) {
+        while (getNextDeadlineMillis() <= context.clusterTimeMillis) {
             LiveTicket ticket = ticketsByDeadline.first();
             revokeTicket(
                     ticket,
@@ -251,8 +249,8 @@ public final class TicketRegistry {
 
     /** Runs the admission pass that ends a log entry. */
     void admitTickets(Catalog catalog) {
-        for (AdmissionRequest request : scheduler.admitRequests(position.clusterTimeMillis, position.stateIndex)) {
-            position.stateIndex = request.getGrantIndex();
+        for (AdmissionRequest request : scheduler.admitRequests(context.clusterTimeMillis, context.stateIndex)) {
+            context.stateIndex = request.getGrantIndex();
             issueGrant(getTicket(request));
         }
         QueueExplainer explainer = scheduler.createExplainer(catalog);
@@ -264,11 +262,6 @@ public final class TicketRegistry {
             }
         }
         ticketsOfCurrentEntry.clear();
-    }
-
-    @Nullable
-    Long findTicketId(String userName, String requestId) {
-        return history.findTicketId(userName, requestId);
     }
 
     boolean hasTickets(String teamName) {
@@ -283,65 +276,18 @@ public final class TicketRegistry {
         return List.copyOf(ticketsByWriteId.keySet());
     }
 
+    /** Returns a view of the unfinished tickets, in ticket order. */
+    Collection<LiveTicket> listTickets() {
+        return ticketsById.values();
+    }
+
     @Nullable
-    Ticket findStatus(long ticketId, Catalog catalog) {
-        LiveTicket ticket = ticketsById.get(ticketId);
-        if (ticket == null) {
-            return history.findTicket(ticketId);
-        }
-        return ticket.describeUnfinished(
-                ticket.admission.isQueued()
-                        ? scheduler.createExplainer(catalog).explainRequest(ticket.admission)
-                        : null);
+    LiveTicket findTicket(long ticketId) {
+        return ticketsById.get(ticketId);
     }
 
-    ReadResult.Tickets listUnfinished(Catalog catalog) {
-        return new ReadResult.Tickets(describeUnfinished(ticketsById.values(), catalog), history.getCursor());
-    }
-
-    List<Ticket> searchTickets(ReadRequest.SearchTickets search, Catalog catalog) {
-        Predicate<String> matchesTeam = team -> search.team() == null || team.equals(search.team());
-        if (search.state().isFinished()) {
-            return history.streamNewestFirst()
-                    .filter(ticket -> ticket.state() == search.state() && matchesTeam.test(ticket.team()))
-                    .limit(search.maxCount())
-                    .toList();
-        }
-        boolean isQueued = search.state() == TicketState.QUEUED;
-        return describeUnfinished(
-                ticketsById.values().stream()
-                        .filter(ticket ->
-                                ticket.admission.isQueued() == isQueued && matchesTeam.test(ticket.request.team()))
-                        .limit(search.maxCount())
-                        .toList(),
-                catalog);
-    }
-
-    List<Ticket> listQueueHeads(Catalog catalog) {
-        return describeUnfinished(
-                catalog.teams().keySet().stream()
-                        .flatMap(team -> Stream.ofNullable(scheduler.findHead(team)))
-                        .map(this::getTicket)
-                        .toList(),
-                catalog);
-    }
-
-    ReadResult.TeamActivity getTeamActivity(String team) {
-        AdmissionRequest head = scheduler.findHead(team);
-        return new ReadResult.TeamActivity(
-                scheduler.getTeamStatus(team),
-                scheduler.getReservedThreads(team),
-                head == null ? 0 : getTicket(head).submittedAtMillis,
-                usage.getUsage(team));
-    }
-
-    /** Removes the usage of dropped teams, so that a new team of the same name starts from zero. */
-    void retainUsage(Set<String> teams) {
-        usage.retainTeams(teams);
-    }
-
-    ReadResult.Tickets listFinished(long cursor) {
-        return history.listPage(cursor);
+    LiveTicket getTicket(AdmissionRequest request) {
+        return requireNonNull(ticketsById.get(request.getTicketId()));
     }
 
     Snapshot createSnapshot() {
@@ -353,19 +299,18 @@ public final class TicketRegistry {
                 usage.createSnapshot());
     }
 
-    /** The queued ones among {@code tickets} must be a prefix of each team's queue, in order. */
-    private List<Ticket> describeUnfinished(Collection<LiveTicket> tickets, Catalog catalog) {
-        QueueExplainer explainer = scheduler.createExplainer(catalog);
-        Map<String, Integer> queuedCounts = new HashMap<>();
-        List<Ticket> statuses = new ArrayList<>(tickets.size());
-        for (LiveTicket ticket : tickets) {
-            statuses.add(ticket.describeUnfinished(
-                    ticket.admission.isQueued()
-                            ? explainer.explainRequest(
-                                    ticket.admission, queuedCounts.merge(ticket.request.team(), 1, Integer::sum))
-                            : null));
+    private @Nullable SqlError findRefusal(QueryRequest request, Catalog catalog) {
+        Team team = catalog.teams().get(request.team());
+        if (team == null) {
+            return TicketErrors.createUnknownTeam(request.team());
         }
-        return statuses;
+        if (scheduler.getTeamStatus(team.name()).queuedCount() >= team.settings().maxQueuedCount()) {
+            return TicketErrors.createQueueFull(team);
+        }
+        if (context.formatVersion >= 2 && !memory.canAddRequest(request)) {
+            return TicketErrors.createMemoryFull(team);
+        }
+        return null;
     }
 
     private void issueGrant(LiveTicket ticket) {
@@ -374,13 +319,13 @@ public final class TicketRegistry {
         TeamSettings settings = ticket.admission.getTeamSettings();
         if (ticket.attempt++ == 0) {
             ticket.admissionIndex = ++lastAdmissionIndex;
-            ticket.admittedAtMillis = position.wallTimeMillis;
+            ticket.admittedAtMillis = context.wallTimeMillis;
             // The clock of a new leader can be behind that of the last one.
             usage.recordAdmission(
                     ticket.request.team(), Math.max(0, ticket.admittedAtMillis - ticket.submittedAtMillis));
         }
-        ticket.grantedAtClusterMillis = position.clusterTimeMillis;
-        setDeadline(ticket, position.clusterTimeMillis + settings.maxRunTimeMillis());
+        ticket.grantedAtClusterMillis = context.clusterTimeMillis;
+        setDeadline(ticket, context.clusterTimeMillis + settings.maxRunTimeMillis());
         if (ticket.request.isWrite()) {
             setWriteId(ticket, grantIndex);
         }
@@ -460,7 +405,7 @@ public final class TicketRegistry {
     }
 
     private void recordGrantEnd(LiveTicket ticket, long cpuMillis) {
-        long durationMillis = position.clusterTimeMillis - ticket.grantedAtClusterMillis;
+        long durationMillis = context.clusterTimeMillis - ticket.grantedAtClusterMillis;
         usage.recordGrantEnd(
                 ticket.request.team(),
                 cpuMillis,
@@ -480,21 +425,23 @@ public final class TicketRegistry {
         setDeadline(ticket, 0);
         setWriteId(ticket, 0);
         ticketsById.remove(ticket.getTicketId());
+        memory.removeRequest(ticket.request);
         usage.recordFinish(ticket.request.team(), state);
-        history.addTicket(ticket.describeFinished(state, position.wallTimeMillis, error));
+        history.addTicket(ticket.describeFinished(state, context.wallTimeMillis, error));
     }
 
     private void addTicket(LiveTicket ticket) {
         ticketsById.put(ticket.getTicketId(), ticket);
+        memory.addRequest(ticket.request);
         history.recordRequestId(ticket.request.userName(), ticket.request.requestId(), ticket.getTicketId());
     }
 
     private void raiseFence(int workerIndex) {
-        scheduler.getLedger().raiseFence(workerIndex, position.stateIndex);
+        scheduler.getLedger().raiseFence(workerIndex, context.stateIndex);
     }
 
     private void startPlanTimeout(LiveTicket ticket) {
-        setDeadline(ticket, position.clusterTimeMillis + Timeouts.PLAN_TIMEOUT_MILLIS);
+        setDeadline(ticket, context.clusterTimeMillis + Timeouts.PLAN_TIMEOUT_MILLIS);
     }
 
     private void setDeadline(LiveTicket ticket, long deadlineMillis) {
@@ -513,10 +460,6 @@ public final class TicketRegistry {
         if (writeId != 0) {
             ticketsByWriteId.put(writeId, ticket);
         }
-    }
-
-    private LiveTicket getTicket(AdmissionRequest request) {
-        return requireNonNull(ticketsById.get(request.getTicketId()));
     }
 
     private List<LiveTicket> listTickets(Predicate<LiveTicket> filter) {

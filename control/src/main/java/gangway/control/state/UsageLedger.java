@@ -75,6 +75,7 @@ final class UsageLedger {
         }
     }
 
+    /** Removes the usage of dropped teams, so that a new team of the same name starts from zero. */
     void retainTeams(Set<String> teams) {
         countersByTeam.keySet().retainAll(teams);
     }

@@ -1,5 +1,6 @@
 package gangway.control.ticket;
 
+import java.util.Collection;
 import gangway.columnar.DataType;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,8 @@ public record QueryRequest(
         boolean isDetached,
         long deletedTableId,
         boolean needsSession) {
+    private static final int VALUE_BYTES = 16;
+
 
     /** Creates the request of a statement that any coordinator can run, before it is planned. */
     public QueryRequest(
@@ -77,5 +80,22 @@ public record QueryRequest(
                 isDetached,
                 tableId,
                 needsSession);
+    }
+
+    /** Returns the approximate size of the statement, its parameters and its settings. */
+    public long estimateBytes() {
+        return sql.length() + estimateBytes(parameterValues) + estimateBytes(settings.values());
+    }
+
+    private static long estimateBytes(Collection<? extends @Nullable Object> values) {
+        long byteCount = 0;
+        for (Object value : values) {
+            byteCount += VALUE_BYTES + switch (value) {
+                case String text -> text.length();
+                case List<?> elements -> estimateBytes(elements);
+                case null, default -> 0;
+            };
+        }
+        return byteCount;
     }
 }

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a MicroRaft node on the caller's thread. After a method has thrown, the driver must be discarded. */
 final class MicroRaftDriver {
+    private static final byte[] EMPTY_PAYLOAD = {};
+    private static final int PADDING_GROWTH_FACTOR = 2;
+
     private record ReceivedRejection(int sender, Rejection rejection) {}
 
     private final int self;
@@ -99,17 +102,26 @@ final class MicroRaftDriver {
     }
 
     /**
-     * Takes a snapshot between the periodic ones, unless another is within a tenth of their interval. MicroRaft keeps
-     * that many entries before a snapshot, and version 0.9 corrupts its log if it has already discarded them.
+     * Takes a snapshot between the periodic ones if the log is large, unless another is within a tenth of their
+     * interval. MicroRaft keeps that many entries before a snapshot, and version 0.9 corrupts its log if it has already
+     * discarded them. That many large entries would exhaust the heap, so the leader then appends empty ones.
      */
-    void takeEarlySnapshot() {
-        long distanceToPrevious =
-                appliedIndex - Math.max(log.getState().snapshot().position().index(), lastTransferIndex);
-        long distanceToNext = snapshotInterval - appliedIndex % snapshotInterval;
-        if (Math.min(distanceToPrevious, distanceToNext) > snapshotInterval / 10) {
-            var _ = node.takeSnapshot();
-            runTasks();
+    void compactLog(long minimumBytes) {
+        long growthFactor = log.getGrowthFactor(minimumBytes);
+        if (growthFactor == 0 || getLeader() == HardState.NO_MEMBER) {
+            return;
         }
+        int minimumDistance = snapshotInterval / 10 + 1;
+        long distanceToPrevious = appliedIndex - Math.max(log.getState().snapshot().position().index(), lastTransferIndex);
+        long distanceToNext = snapshotInterval - appliedIndex % snapshotInterval;
+        if (Math.min(distanceToPrevious, distanceToNext) >= minimumDistance) {
+            var _ = node.takeSnapshot();
+        } else if (growthFactor >= PADDING_GROWTH_FACTOR && isLeadershipReported && appliedIndex + 1 >= log.getLastPosition().index()) {
+            for (int count = 0; count < Math.min(minimumDistance, distanceToNext); count++) {
+                var _ = node.replicate(EMPTY_PAYLOAD);
+            }
+        }
+        runTasks();
     }
 
     void advanceTime(long nowMillis) {
@@ -259,7 +271,7 @@ final class MicroRaftDriver {
                 }
                 if (payload.length > 0) {
                     host.applyPayload(payload);
-                } else if (getLeader() == self && log.getEntryTerm(index) == getTerm()) {
+                } else if (!isLeadershipReported && getLeader() == self && log.getEntryTerm(index) == getTerm()) {
                     isLeadershipReported = true;
                     host.onLeadershipGained(getTerm());
                 }
@@ -285,7 +297,7 @@ final class MicroRaftDriver {
 
         @Override
         public Object getNewTermOperation() {
-            return new byte[0];
+            return EMPTY_PAYLOAD;
         }
 
         /** MicroRaft would log a failure and continue with a state that no longer matches the log. */

@@ -1,4 +1,4 @@
 package gangway.manager.raft;
 
-/** A log entry. The payload is empty only in the entry with which a leader starts its term. */
+/** A log entry. An empty payload starts a leader's term, or pads the log up to a snapshot. */
 public record RaftEntry(int term, byte[] payload) {}

@@ -62,9 +62,12 @@ final class RaftLog implements RaftStore {
         return entries.get(countEntriesUpTo(index) - 1).term();
     }
 
-    /** Comparing with the snapshot's size limits the cost of snapshots to that of writing the log. */
-    boolean isCompactionDue(long minimumBytes) {
-        return pendingSnapshot == null && appendedBytes > Math.max(minimumBytes, snapshot.state().length);
+    /**
+     * Returns how many times the log is as large as both {@code minimumBytes} and the snapshot, or 0 during a compaction.
+     * Comparing with the snapshot limits the cost of snapshots to that of writing the log.
+     */
+    long getGrowthFactor(long minimumBytes) {
+        return pendingSnapshot == null ? appendedBytes / Math.max(minimumBytes, snapshot.state().length + 1) : 0;
     }
 
     /** Encodes and stores the state at {@code index} in the background, and returns the encoding. */

@@ -102,9 +102,7 @@ public final class RaftReplica {
         if (driver != null) {
             driver.advanceTime(nowMillis);
             log.finishCompaction();
-            if (driver.getLeader() != HardState.NO_MEMBER && log.isCompactionDue(config.compactionBytes())) {
-                driver.takeEarlySnapshot();
-            }
+            driver.compactLog(config.compactionBytes());
         }
     }
 

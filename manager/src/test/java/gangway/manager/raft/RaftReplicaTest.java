@@ -62,6 +62,23 @@ final class RaftReplicaTest {
     }
 
     @Test
+    void compactsLargeEntriesBeforeTheMinimumSnapshotDistance() {
+        startGroup(3);
+        group.payloadBytes = 100_000;
+        int committedCount = 0;
+
+        for (int step = 0; step < 1000; step++) {
+            committedCount += group.runFor(SimulatedGroup.STEP_MILLIS);
+            for (Member member : group.members) {
+                member.disk.runBackgroundTasks();
+                assertThat(member.disk.getDurableState().entries().stream().filter(entry -> entry.payload().length == group.payloadBytes).count())
+                        .isLessThan(8);
+            }
+        }
+        assertThat(committedCount).isGreaterThan(50);
+    }
+
+    @Test
     void followerRestartCausesNoElection() {
         startGroup(3);
         int expectedElectionCount = group.getElectionCount();

@@ -121,6 +121,8 @@ final class SimulatedGroup {
     /** The probability of each of loss, duplication and a long delay. */
     double messageFaultProbability;
 
+    int payloadBytes = Integer.BYTES;
+
     /** Whether leaders have nothing to propose. */
     boolean isIdle;
 
@@ -173,7 +175,7 @@ final class SimulatedGroup {
         }
         member.replica.onTick(nowMillis);
         if (!isIdle && member.replica.isReadyToPropose()) {
-            member.replica.proposePayload(Ints.toByteArray(++lastProposedValue));
+            member.replica.proposePayload(Arrays.copyOf(Ints.toByteArray(++lastProposedValue), payloadBytes));
         }
     }
 

@@ -1,7 +1,7 @@
 package gangway.control.state;
 
 /** The index, times and format version of the record that is being applied. */
-final class LogPosition {
+final class ApplyContext {
     long stateIndex;
     long clusterTimeMillis;
     long wallTimeMillis;

@@ -1,0 +1,112 @@
+package gangway.control.state;
+
+import gangway.control.admission.AdmissionRequest;
+import gangway.control.admission.AdmissionScheduler;
+import gangway.control.admission.QueueExplainer;
+import gangway.control.catalog.Catalog;
+import gangway.control.protocol.ReadRequest;
+import gangway.control.protocol.ReadResult;
+import gangway.control.ticket.Ticket;
+import gangway.control.ticket.TicketState;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Answers a {@link ReadRequest}. It changes nothing, so its behavior is no part of the stored format. */
+record StateReader(Catalog catalog, AdmissionScheduler scheduler, TicketRegistry tickets, CoordinatorRegistry coordinators) {
+    ReadResult readState(ReadRequest request) {
+        return switch (request) {
+            case ReadRequest.GetTicket(long ticketId) -> readTicket(ticketId);
+            case ReadRequest.GetTicketOfRequest(String userName, String requestId) ->
+                readTicket(tickets.history.findTicketId(userName, requestId));
+            case ReadRequest.ListUnfinishedTickets() ->
+                new ReadResult.Tickets(describeUnfinished(tickets.listTickets()), tickets.history.getCursor());
+            case ReadRequest.ListFinishedTickets(long cursor) -> tickets.history.listPage(cursor);
+            case ReadRequest.SearchTickets search -> new ReadResult.Tickets(searchTickets(search), 0);
+            case ReadRequest.ListQueueHeads() -> new ReadResult.Tickets(describeUnfinished(listQueueHeads()), 0);
+            case ReadRequest.ListTeamActivities() ->
+                new ReadResult.TeamActivities(streamTeams().map(this::getTeamActivity).toList());
+            case ReadRequest.ListReservations() -> new ReadResult.Reservations(scheduler.getLedger().listReservations());
+            case ReadRequest.ListTeamReservations() -> scheduler.listTeamReservations();
+            case ReadRequest.ListTeams() -> new ReadResult.Teams(streamTeams().map(scheduler::getTeamStatus).toList());
+            case ReadRequest.ListCoordinators() -> listLatestBoots();
+        };
+    }
+
+    private ReadResult readTicket(@Nullable Long ticketId) {
+        Ticket ticket = ticketId == null ? null : findStatus(ticketId);
+        return new ReadResult.Tickets(ticket == null ? List.of() : List.of(ticket), 0);
+    }
+
+    private @Nullable Ticket findStatus(long ticketId) {
+        LiveTicket ticket = tickets.findTicket(ticketId);
+        if (ticket == null) {
+            return tickets.history.findTicket(ticketId);
+        }
+        return ticket.describeUnfinished(
+                ticket.admission.isQueued() ? scheduler.createExplainer(catalog).explainRequest(ticket.admission) : null);
+    }
+
+    private List<Ticket> searchTickets(ReadRequest.SearchTickets search) {
+        Predicate<String> matchesTeam = team -> search.team() == null || team.equals(search.team());
+        if (search.state().isFinished()) {
+            return tickets.history.streamNewestFirst()
+                    .filter(ticket -> ticket.state() == search.state() && matchesTeam.test(ticket.team()))
+                    .limit(search.maxCount())
+                    .toList();
+        }
+        boolean isQueued = search.state() == TicketState.QUEUED;
+        return describeUnfinished(tickets.listTickets().stream()
+                .filter(ticket -> ticket.admission.isQueued() == isQueued && matchesTeam.test(ticket.request.team()))
+                .limit(search.maxCount())
+                .toList());
+    }
+
+    private List<LiveTicket> listQueueHeads() {
+        return streamTeams().flatMap(team -> Stream.ofNullable(scheduler.findHead(team))).map(tickets::getTicket).toList();
+    }
+
+    /** The queued ones among {@code liveTickets} must be a prefix of each team's queue, in order. */
+    private List<Ticket> describeUnfinished(Collection<LiveTicket> liveTickets) {
+        QueueExplainer explainer = scheduler.createExplainer(catalog);
+        Map<String, Integer> queuedCounts = new HashMap<>();
+        List<Ticket> statuses = new ArrayList<>(liveTickets.size());
+        for (LiveTicket ticket : liveTickets) {
+            statuses.add(ticket.describeUnfinished(
+                    ticket.admission.isQueued()
+                            ? explainer.explainRequest(ticket.admission, queuedCounts.merge(ticket.request.team(), 1, Integer::sum))
+                            : null));
+        }
+        return statuses;
+    }
+
+    private ReadResult.TeamActivity getTeamActivity(String team) {
+        AdmissionRequest head = scheduler.findHead(team);
+        return new ReadResult.TeamActivity(
+                scheduler.getTeamStatus(team),
+                scheduler.getReservedThreads(team),
+                head == null ? 0 : tickets.getTicket(head).submittedAtMillis,
+                tickets.usage.getUsage(team));
+    }
+
+    private ReadResult listLatestBoots() {
+        Map<String, ReadResult.CoordinatorStatus> latestBoots = new TreeMap<>();
+        for (CoordinatorRecord boot : coordinators.listCoordinators()) {
+            latestBoots.merge(
+                    boot.getIdentity().name(),
+                    new ReadResult.CoordinatorStatus(boot.getCoordinatorId(), boot.getIdentity(), boot.hasLease()),
+                    (older, newer) -> older.hasLease() && !newer.hasLease() ? older : newer);
+        }
+        return new ReadResult.Coordinators(List.copyOf(latestBoots.values()));
+    }
+
+    private Stream<String> streamTeams() {
+        return catalog.teams().keySet().stream();
+    }
+}
