@@ -1,9 +1,5 @@
 package gangway.control;
 
-import gangway.control.ticket.TicketState;
-import gangway.control.state.ClusterStateMachine;
-import gangway.control.state.ClusterSnapshot;
-import java.util.Map;
 import static gangway.control.ControlFixture.createLimit;
 import static gangway.control.ControlFixture.createRequest;
 import static gangway.control.ticket.TicketState.CANCELLED;
@@ -21,13 +17,17 @@ import gangway.control.protocol.Outcome;
 import gangway.control.protocol.ReadRequest;
 import gangway.control.protocol.ReadResult;
 import gangway.control.protocol.Timeouts;
+import gangway.control.state.ClusterSnapshot;
+import gangway.control.state.ClusterStateMachine;
 import gangway.control.state.TicketHistory;
 import gangway.control.state.TicketRegistry;
 import gangway.control.ticket.Grant;
 import gangway.control.ticket.QueryRequest;
+import gangway.control.ticket.TicketState;
 import gangway.plan.ResourceVector;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -101,14 +101,16 @@ final class TicketLifeCycleTest {
     @Test
     void refusesOnlyTheTeamWhoseStatementsFillTheirShareOfMemory() {
         first.createTeam("b", createLimit(4));
-        QueryRequest largeRequest = new QueryRequest("a", "ana", "", 1, null, "x".repeat(1 << 20), List.of(), List.of(), Map.of(), false, true);
+        QueryRequest largeRequest = new QueryRequest(
+                "a", "ana", "", 1, null, "x".repeat(1 << 20), List.of(), List.of(), Map.of(), false, true);
         for (int count = 0; count < 70; count++) {
             first.submitQuery(largeRequest, 1);
             cluster.manager.restoreSnapshot(cluster.manager.createSnapshot());
         }
 
         assertThat(first.listEffects(CoordinatorEffect.TicketAccepted.class)).hasSize(63);
-        assertThat(first.getLast(CoordinatorEffect.QueryEnded.class).error().state()).isEqualTo(SqlState.INSUFFICIENT_RESOURCES);
+        assertThat(first.getLast(CoordinatorEffect.QueryEnded.class).error().state())
+                .isEqualTo(SqlState.INSUFFICIENT_RESOURCES);
         assertThat(cluster.getState(first.submitRead("b", 1))).isEqualTo(TicketState.RUNNING);
         first.releaseTicket(1);
         assertThat(first.submitTicket(largeRequest, 1)).isEqualTo(65);

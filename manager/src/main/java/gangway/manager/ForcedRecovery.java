@@ -59,8 +59,7 @@ public final class ForcedRecovery {
         HardState hardState = contents.state().hardState().startNextGeneration();
         long intervalCount = contents.state().getLastPosition().index() / ManagerReplica.SNAPSHOT_INTERVAL + 1;
         LogPosition position = new LogPosition(hardState.term(), intervalCount * ManagerReplica.SNAPSHOT_INTERVAL);
-        byte[] state = ControllerHost.SNAPSHOT_CODEC.encode(
-                stateMachine.createRecoverySnapshot());
+        byte[] state = ControllerHost.SNAPSHOT_CODEC.encode(stateMachine.createRecoverySnapshot());
         try (RaftFiles files = new RaftFiles(directory, ManagerGroup.formatMembers(managers))) {
             files.writeSnapshot(new Snapshot(position, state));
             files.replaceLog(hardState, position, List.of());

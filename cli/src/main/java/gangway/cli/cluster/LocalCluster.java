@@ -21,6 +21,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Starts and stops the node processes of the cluster in one directory. The processes outlive this one. */
 public final class LocalCluster {
@@ -30,10 +31,6 @@ public final class LocalCluster {
 
     /** Nodes start in groups, so that starting JVMs do not take the CPU from the heartbeats of running ones. */
     private static final int STARTING_NODES_PER_CORE = 5;
-
-    interface ExtraJvmOptions {
-        List<String> listOptions(LocalNode node);
-    }
 
     private final Path directory;
 
@@ -60,7 +57,7 @@ public final class LocalCluster {
         return startNodes(settings, createCacheOptions());
     }
 
-    ClusterFile startNodes(ClusterSettings settings, ExtraJvmOptions jvmOptions)
+    ClusterFile startNodes(ClusterSettings settings, Function<LocalNode, List<String>> jvmOptions)
             throws IOException, InterruptedException {
         ReadinessProbe probe = new ReadinessProbe();
         try {
@@ -69,9 +66,7 @@ public final class LocalCluster {
                 cluster = ClusterFile.assignNodes(directory, settings, listStoredNodes());
                 cluster = launchNodes(cluster, cluster.nodes(), jvmOptions, probe);
             }
-            for (LocalNode coordinator : cluster.listNodes(NodeRole.COORDINATOR)) {
-                probe.awaitWorkers(coordinator, cluster.listNodes(NodeRole.WORKER));
-            }
+            probe.awaitQueries(cluster);
             return cluster;
         } catch (IOException | InterruptedException | RuntimeException exception) {
             probe.listProcesses().forEach(ProcessHandle::destroyForcibly);
@@ -102,7 +97,7 @@ public final class LocalCluster {
         return findStoredCluster().map(ClusterFile::nodes).orElse(List.of());
     }
 
-    private ExtraJvmOptions createCacheOptions() throws IOException {
+    private Function<LocalNode, List<String>> createCacheOptions() throws IOException {
         ListMultimap<NodeRole, String> optionsByRole = ArrayListMultimap.create();
         for (NodeRole role : NodeRole.values()) {
             optionsByRole.putAll(role, ClassCaches.listJvmOptions(directory, role));
@@ -117,7 +112,10 @@ public final class LocalCluster {
     }
 
     private ClusterFile launchNodes(
-            ClusterFile cluster, List<LocalNode> nodes, ExtraJvmOptions jvmOptions, ReadinessProbe probe)
+            ClusterFile cluster,
+            List<LocalNode> nodes,
+            Function<LocalNode, List<String>> jvmOptions,
+            ReadinessProbe probe)
             throws IOException, InterruptedException {
         List<LocalNode> stoppedNodes =
                 nodes.stream().filter(node -> node.findProcess().isEmpty()).toList();
@@ -129,7 +127,7 @@ public final class LocalCluster {
         for (List<LocalNode> group : Lists.partition(stoppedNodes, groupSize)) {
             for (LocalNode node : group) {
                 Process process =
-                        launchProcess(node, NodeCommandLine.buildCommand(cluster, node, jvmOptions.listOptions(node)));
+                        launchProcess(node, NodeCommandLine.buildCommand(cluster, node, jvmOptions.apply(node)));
                 probe.watchProcess(node, process);
                 updatedCluster = updatedCluster.withPid(node.name(), process.pid());
             }

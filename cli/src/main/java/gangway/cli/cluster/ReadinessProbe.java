@@ -1,7 +1,9 @@
 package gangway.cli.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Throwables;
 import gangway.rpc.node.StartupException;
 import java.io.IOException;
 import java.net.Socket;
@@ -13,11 +15,16 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 
 /** Waits for starting nodes, and fails at once with the end of a node's log if its process exits. */
 final class ReadinessProbe {
@@ -44,8 +51,33 @@ final class ReadinessProbe {
                 node, () -> new Socket(node.host(), node.sqlPort() == null ? node.port() : node.sqlPort()).close());
     }
 
-    /** Waits until {@code coordinator} answers a query, and reports all of {@code workers} as running. */
-    void awaitWorkers(LocalNode coordinator, List<LocalNode> workers) throws IOException, InterruptedException {
+    /**
+     * Waits until every coordinator answers a query, and reports all workers as running. A coordinator's first query
+     * takes a second of CPU time, so they are asked in parallel.
+     */
+    void awaitQueries(ClusterFile cluster) throws IOException, InterruptedException {
+        try (ExecutorService executor =
+                Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors())) {
+            List<Future<?>> results = new ArrayList<>();
+            for (LocalNode coordinator : cluster.listNodes(NodeRole.COORDINATOR)) {
+                results.add(executor.submit(() -> {
+                    awaitWorkers(coordinator, cluster.listNodes(NodeRole.WORKER));
+                    return null;
+                }));
+            }
+            try {
+                for (Future<?> result : results) {
+                    result.get();
+                }
+            } catch (ExecutionException exception) {
+                executor.shutdownNow();
+                Throwables.throwIfUnchecked(requireNonNull(exception.getCause()));
+                throw new IOException(exception);
+            }
+        }
+    }
+
+    private void awaitWorkers(LocalNode coordinator, List<LocalNode> workers) throws IOException, InterruptedException {
         awaitSuccess(coordinator, () -> {
             Set<String> missingNames =
                     new TreeSet<>(workers.stream().map(LocalNode::name).toList());

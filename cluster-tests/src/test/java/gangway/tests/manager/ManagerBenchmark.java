@@ -1,12 +1,9 @@
 package gangway.tests.manager;
 
-import gangway.columnar.SqlState;
-import gangway.columnar.SqlError;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.function.Supplier;
-import java.util.function.Function;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gangway.columnar.SqlError;
+import gangway.columnar.SqlState;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.TeamOptions;
 import gangway.plan.ResourceVector;
@@ -19,6 +16,8 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
@@ -26,6 +25,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -61,7 +61,12 @@ final class ManagerBenchmark {
     }
 
     private void changeTeams(Function<String, CatalogChange> change) {
-        coordinators.getFirst().commitChanges(IntStream.range(0, TEAM_COUNT).mapToObj(ManagerBenchmark::getTeam).map(change).toArray(CatalogChange[]::new));
+        coordinators
+                .getFirst()
+                .commitChanges(IntStream.range(0, TEAM_COUNT)
+                        .mapToObj(ManagerBenchmark::getTeam)
+                        .map(change)
+                        .toArray(CatalogChange[]::new));
     }
 
     @AfterEach
@@ -77,7 +82,10 @@ final class ManagerBenchmark {
         startNodes(WORKER_COUNT);
         ResourceVector fullWidth = new ResourceVector(List.of(new Run(0, WORKER_COUNT, 2)));
         for (int client = 0; client < clientCount; client++) {
-            submitContinuously(getCoordinator(client), getTeam(client), isFullWidth ? () -> fullWidth : ManagerBenchmark::generateVector);
+            submitContinuously(
+                    getCoordinator(client),
+                    getTeam(client),
+                    isFullWidth ? () -> fullWidth : ManagerBenchmark::generateVector);
         }
         Thread.sleep(WARMUP);
         latencyMicros.reset();
@@ -86,7 +94,7 @@ final class ManagerBenchmark {
         System.out.printf(
                 "%s in flight, %s: %s grants/s; submit to grant p50 %s, p99 %s, max %s microseconds; leader uses %.2f cores%n",
                 clientCount,
- isFullWidth ? "full width" : "month-end widths",
+                isFullWidth ? "full width" : "month-end widths",
                 latencies.getTotalCount() / MEASUREMENT.toSeconds(),
                 latencies.getValueAtPercentile(50),
                 latencies.getValueAtPercentile(99),
@@ -119,7 +127,8 @@ final class ManagerBenchmark {
             managers.startAndAwaitRejoin(leader);
         }
         System.out.printf(
-                "SIG%s to next grant, %s queued: %s ms%n", signal, QUEUED_COUNT, outageMillis.stream().sorted().toList());
+                "SIG%s to next grant, %s queued: %s ms%n",
+                signal, QUEUED_COUNT, outageMillis.stream().sorted().toList());
     }
 
     @Test
@@ -127,19 +136,29 @@ final class ManagerBenchmark {
         fillQueues();
         for (int index = 0; index < REFUSAL_COUNT; index++) {
             long startNanos = System.nanoTime();
-            Throwable failure = getCoordinator(index).submitQuery(getTeam(index), generateVector()).grant().handle((_, cause) -> cause).join();
+            Throwable failure = getCoordinator(index)
+                    .submitQuery(getTeam(index), generateVector())
+                    .grant()
+                    .handle((_, cause) -> cause)
+                    .join();
             latencyMicros.recordValue((System.nanoTime() - startNanos) / 1000);
             assertThat(SqlError.fromThrowable(failure).state()).isEqualTo(SqlState.INSUFFICIENT_RESOURCES);
         }
         Histogram latencies = latencyMicros.getIntervalHistogram();
-        System.out.printf("submit to 53000, %s queued: p50 %s, p99 %s, max %s microseconds%n", QUEUED_COUNT, latencies.getValueAtPercentile(50), latencies.getValueAtPercentile(99), latencies.getMaxValue());
+        System.out.printf(
+                "submit to 53000, %s queued: p50 %s, p99 %s, max %s microseconds%n",
+                QUEUED_COUNT,
+                latencies.getValueAtPercentile(50),
+                latencies.getValueAtPercentile(99),
+                latencies.getMaxValue());
     }
 
     /** Pauses every team, and fills its queue to {@code max_queued_count}. */
     private void fillQueues() throws IOException {
         startNodes(WORKER_COUNT);
         changeTeams(team -> new CatalogChange.SetTeamPaused(team, true));
-        changeTeams(team -> new CatalogChange.AlterTeam(team, new TeamOptions(null, null, null, QUEUED_COUNT / TEAM_COUNT, null)));
+        changeTeams(team ->
+                new CatalogChange.AlterTeam(team, new TeamOptions(null, null, null, QUEUED_COUNT / TEAM_COUNT, null)));
         IntStream.range(0, QUEUED_COUNT)
                 .mapToObj(index -> getCoordinator(index).submitQuery(getTeam(index), generateVector()))
                 .toList()

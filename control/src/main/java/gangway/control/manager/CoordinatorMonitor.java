@@ -59,8 +59,9 @@ final class CoordinatorMonitor {
         if (context.isForeign(renewal.clusterId())) {
             return;
         }
-                getProgress(renewal.identity()).heardAtMillis = timeMillis;
-        CoordinatorRecord coordinator = context.state.getCoordinators().findByBootId(renewal.identity().bootId());
+        getProgress(renewal.identity()).heardAtMillis = timeMillis;
+        CoordinatorRecord coordinator =
+                context.state.getCoordinators().findByBootId(renewal.identity().bootId());
         if (coordinator == null) {
             if (context.isLeader()) {
                 context.proposals.add(new LogRecord.RegisterCoordinator(renewal.identity()));
@@ -114,8 +115,10 @@ final class CoordinatorMonitor {
 
     void checkLeases(long timeMillis) {
         CoordinatorRegistry coordinators = context.state.getCoordinators();
-        progressByBootId.entrySet().removeIf(entry -> coordinators.findByBootId(entry.getKey()) == null
-                && timeMillis - entry.getValue().heardAtMillis >= Timeouts.LEASE_DURATION_MILLIS);
+        progressByBootId
+                .entrySet()
+                .removeIf(entry -> coordinators.findByBootId(entry.getKey()) == null
+                        && timeMillis - entry.getValue().heardAtMillis >= Timeouts.LEASE_DURATION_MILLIS);
         for (CoordinatorRecord coordinator : coordinators.listCoordinators()) {
             Progress progress = getProgress(coordinator, timeMillis);
             long silenceMillis = timeMillis - Math.min(progress.heardAtMillis, progress.awaitedSinceMillis);

@@ -1,7 +1,6 @@
 package gangway.control.protocol;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Consecutive commands of one coordinator. The leader copies this message into the log.
@@ -31,8 +30,7 @@ public record CommandBatch(
     public static long estimateBytes(Command command) {
         return COMMAND_BYTES
                 + switch (command) {
-                    case Command.SubmitTicket submit ->
-                        submit.request().estimateBytes();
+                    case Command.SubmitTicket submit -> submit.request().estimateBytes();
                     case Command.CommitTransaction commit ->
                         (long) CHANGE_BYTES * commit.changes().size();
                     default -> 0;

@@ -17,7 +17,6 @@ import gangway.control.protocol.LogEntry;
 import gangway.control.protocol.LogRecord;
 import gangway.control.protocol.ReadRequest;
 import gangway.control.protocol.ReadResult;
-import gangway.control.ticket.Ticket;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -25,7 +24,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**

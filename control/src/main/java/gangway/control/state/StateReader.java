@@ -19,7 +19,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Answers a {@link ReadRequest}. It changes nothing, so its behavior is no part of the stored format. */
-record StateReader(Catalog catalog, AdmissionScheduler scheduler, TicketRegistry tickets, CoordinatorRegistry coordinators) {
+record StateReader(
+        Catalog catalog, AdmissionScheduler scheduler, TicketRegistry tickets, CoordinatorRegistry coordinators) {
     ReadResult readState(ReadRequest request) {
         return switch (request) {
             case ReadRequest.GetTicket(long ticketId) -> readTicket(ticketId);
@@ -31,10 +32,13 @@ record StateReader(Catalog catalog, AdmissionScheduler scheduler, TicketRegistry
             case ReadRequest.SearchTickets search -> new ReadResult.Tickets(searchTickets(search), 0);
             case ReadRequest.ListQueueHeads() -> new ReadResult.Tickets(describeUnfinished(listQueueHeads()), 0);
             case ReadRequest.ListTeamActivities() ->
-                new ReadResult.TeamActivities(streamTeams().map(this::getTeamActivity).toList());
-            case ReadRequest.ListReservations() -> new ReadResult.Reservations(scheduler.getLedger().listReservations());
+                new ReadResult.TeamActivities(
+                        streamTeams().map(this::getTeamActivity).toList());
+            case ReadRequest.ListReservations() ->
+                new ReadResult.Reservations(scheduler.getLedger().listReservations());
             case ReadRequest.ListTeamReservations() -> scheduler.listTeamReservations();
-            case ReadRequest.ListTeams() -> new ReadResult.Teams(streamTeams().map(scheduler::getTeamStatus).toList());
+            case ReadRequest.ListTeams() ->
+                new ReadResult.Teams(streamTeams().map(scheduler::getTeamStatus).toList());
             case ReadRequest.ListCoordinators() -> listLatestBoots();
         };
     }
@@ -50,13 +54,16 @@ record StateReader(Catalog catalog, AdmissionScheduler scheduler, TicketRegistry
             return tickets.history.findTicket(ticketId);
         }
         return ticket.describeUnfinished(
-                ticket.admission.isQueued() ? scheduler.createExplainer(catalog).explainRequest(ticket.admission) : null);
+                ticket.admission.isQueued()
+                        ? scheduler.createExplainer(catalog).explainRequest(ticket.admission)
+                        : null);
     }
 
     private List<Ticket> searchTickets(ReadRequest.SearchTickets search) {
         Predicate<String> matchesTeam = team -> search.team() == null || team.equals(search.team());
         if (search.state().isFinished()) {
-            return tickets.history.streamNewestFirst()
+            return tickets.history
+                    .streamNewestFirst()
                     .filter(ticket -> ticket.state() == search.state() && matchesTeam.test(ticket.team()))
                     .limit(search.maxCount())
                     .toList();
@@ -69,7 +76,10 @@ record StateReader(Catalog catalog, AdmissionScheduler scheduler, TicketRegistry
     }
 
     private List<LiveTicket> listQueueHeads() {
-        return streamTeams().flatMap(team -> Stream.ofNullable(scheduler.findHead(team))).map(tickets::getTicket).toList();
+        return streamTeams()
+                .flatMap(team -> Stream.ofNullable(scheduler.findHead(team)))
+                .map(tickets::getTicket)
+                .toList();
     }
 
     /** The queued ones among {@code liveTickets} must be a prefix of each team's queue, in order. */
@@ -80,7 +90,8 @@ record StateReader(Catalog catalog, AdmissionScheduler scheduler, TicketRegistry
         for (LiveTicket ticket : liveTickets) {
             statuses.add(ticket.describeUnfinished(
                     ticket.admission.isQueued()
-                            ? explainer.explainRequest(ticket.admission, queuedCounts.merge(ticket.request.team(), 1, Integer::sum))
+                            ? explainer.explainRequest(
+                                    ticket.admission, queuedCounts.merge(ticket.request.team(), 1, Integer::sum))
                             : null));
         }
         return statuses;

@@ -35,7 +35,8 @@ final class TicketErrors {
     }
 
     static SqlError createMemoryFull(Team team) {
-        return new SqlError(SqlState.INSUFFICIENT_RESOURCES,
+        return new SqlError(
+                        SqlState.INSUFFICIENT_RESOURCES,
                         "the queue of team \"%s\" is full: its statements exceed its share of the %s MiB for unfinished tickets"
                                 .formatted(team.name(), TicketMemory.MAX_BYTES >> 20))
                 .withHint("Retry later, or submit shorter statements.");

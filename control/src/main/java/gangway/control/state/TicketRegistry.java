@@ -15,30 +15,24 @@ import gangway.control.catalog.Worker;
 import gangway.control.protocol.Command;
 import gangway.control.protocol.Event;
 import gangway.control.protocol.Outcome;
-import gangway.control.protocol.ReadRequest;
-import gangway.control.protocol.ReadResult;
 import gangway.control.protocol.Timeouts;
 import gangway.control.ticket.Grant;
 import gangway.control.ticket.QueryRequest;
 import gangway.control.ticket.TeamUsage;
-import gangway.control.ticket.Ticket;
 import gangway.control.ticket.TicketState;
 import gangway.plan.ResourceVector;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The life cycle of tickets: submission, plans, grants, retries, write intents, deadlines and changes of owner. */
@@ -112,8 +106,8 @@ public final class TicketRegistry {
             coordinators.sendEvent(coordinatorId, new Event.TicketRefused(submit.queryId(), error));
             return;
         }
-        LiveTicket ticket =
-                new LiveTicket(request, scheduler.enqueueTicket(++lastTicketId, request.team()), context.wallTimeMillis);
+        LiveTicket ticket = new LiveTicket(
+                request, scheduler.enqueueTicket(++lastTicketId, request.team()), context.wallTimeMillis);
         ticket.setOwner(coordinator);
         addTicket(ticket);
         if (!request.isDetached()) {
@@ -304,7 +298,8 @@ public final class TicketRegistry {
         if (team == null) {
             return TicketErrors.createUnknownTeam(request.team());
         }
-        if (scheduler.getTeamStatus(team.name()).queuedCount() >= team.settings().maxQueuedCount()) {
+        if (scheduler.getTeamStatus(team.name()).queuedCount()
+                >= team.settings().maxQueuedCount()) {
             return TicketErrors.createQueueFull(team);
         }
         if (context.formatVersion >= 2 && !memory.canAddRequest(request)) {

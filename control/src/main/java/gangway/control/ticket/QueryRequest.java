@@ -1,7 +1,7 @@
 package gangway.control.ticket;
 
-import java.util.Collection;
 import gangway.columnar.DataType;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +34,6 @@ public record QueryRequest(
         long deletedTableId,
         boolean needsSession) {
     private static final int VALUE_BYTES = 16;
-
 
     /** Creates the request of a statement that any coordinator can run, before it is planned. */
     public QueryRequest(
@@ -90,11 +89,12 @@ public record QueryRequest(
     private static long estimateBytes(Collection<? extends @Nullable Object> values) {
         long byteCount = 0;
         for (Object value : values) {
-            byteCount += VALUE_BYTES + switch (value) {
-                case String text -> text.length();
-                case List<?> elements -> estimateBytes(elements);
-                case null, default -> 0;
-            };
+            byteCount += VALUE_BYTES
+                    + switch (value) {
+                        case String text -> text.length();
+                        case List<?> elements -> estimateBytes(elements);
+                        case null, default -> 0;
+                    };
         }
         return byteCount;
     }

@@ -112,11 +112,14 @@ final class MicroRaftDriver {
             return;
         }
         int minimumDistance = snapshotInterval / 10 + 1;
-        long distanceToPrevious = appliedIndex - Math.max(log.getState().snapshot().position().index(), lastTransferIndex);
+        long distanceToPrevious =
+                appliedIndex - Math.max(log.getState().snapshot().position().index(), lastTransferIndex);
         long distanceToNext = snapshotInterval - appliedIndex % snapshotInterval;
         if (Math.min(distanceToPrevious, distanceToNext) >= minimumDistance) {
             var _ = node.takeSnapshot();
-        } else if (growthFactor >= PADDING_GROWTH_FACTOR && isLeadershipReported && appliedIndex + 1 >= log.getLastPosition().index()) {
+        } else if (growthFactor >= PADDING_GROWTH_FACTOR
+                && isLeadershipReported
+                && appliedIndex + 1 >= log.getLastPosition().index()) {
             for (int count = 0; count < Math.min(minimumDistance, distanceToNext); count++) {
                 var _ = node.replicate(EMPTY_PAYLOAD);
             }

@@ -71,7 +71,9 @@ final class RaftReplicaTest {
             committedCount += group.runFor(SimulatedGroup.STEP_MILLIS);
             for (Member member : group.members) {
                 member.disk.runBackgroundTasks();
-                assertThat(member.disk.getDurableState().entries().stream().filter(entry -> entry.payload().length == group.payloadBytes).count())
+                assertThat(member.disk.getDurableState().entries().stream()
+                                .filter(entry -> entry.payload().length == group.payloadBytes)
+                                .count())
                         .isLessThan(8);
             }
         }
