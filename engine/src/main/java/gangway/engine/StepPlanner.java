@@ -209,7 +209,7 @@ final class StepPlanner {
         List<RuntimeFilter> inputFilters = RuntimeFilter.mapColumns(
                 filters, column -> column < groupColumns.size() ? groupColumns.get(column) : RuntimeFilter.NO_COLUMN);
         AggregationLayout layout = new AggregationLayout(node);
-        if (node.step() == PlanNode.Aggregate.Step.PARTIAL) {
+        if (node.step().emitsStates()) {
             addNode(node.input(), inputFilters, driver -> new PartialAggregation(layout, driver, consumer));
             return;
         }

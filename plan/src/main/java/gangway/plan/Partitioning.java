@@ -2,13 +2,19 @@ package gangway.plan;
 
 import java.util.List;
 
-/**
- * Where the rows of a stage go. Every task of the stage has one stream to every task of the consumer, and ends it even
- * if it carried no row.
- */
+/** How a task divides its rows among the consumers of its {@link StreamGroup}. */
 public sealed interface Partitioning {
     /** In a worker map: the partition has no consumer. */
     int NO_WORKER = -1;
+
+    /** Returns this partitioning with {@code workerMap} as the worker of each partition or shard, if it has those. */
+    default Partitioning withWorkerMap(int[] workerMap) {
+        return switch (this) {
+            case Hash hash -> new Hash(hash.keyColumns(), workerMap, hash.hotKeys());
+            case ByShard byShard -> new ByShard(byShard.shardColumn(), workerMap);
+            case Result _, Broadcast _ -> this;
+        };
+    }
 
     /** To the coordinator. If the order of the rows matters, the stage has one task. */
     record Result() implements Partitioning {}

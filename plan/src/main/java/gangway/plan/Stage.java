@@ -1,6 +1,7 @@
 package gangway.plan;
 
 import gangway.plan.node.PlanNode;
+import java.util.List;
 
 /**
  * The part of a plan between exchanges. It has one task on each of its workers.
@@ -9,6 +10,7 @@ import gangway.plan.node.PlanNode;
  * phases have exited. A stage's phase is never later than its consumer's. An exchange inside a phase uses credits. One
  * that crosses phases must never block its producer, so it is buffered.
  *
+ * @param streamGroups the streams that leave the stage; each of {@code workers} is a producer in exactly one group
  * @param consumerStageId the stage whose {@code ExchangeSource} reads this one, or {@link #COORDINATOR}
  * @param workers at least one, in ascending order
  * @param estimatedOutputBytes the size of all tasks' rows, before a broadcast copies them
@@ -18,11 +20,16 @@ public record Stage(
         int id,
         int phase,
         PlanNode root,
-        Partitioning output,
+        List<StreamGroup> streamGroups,
         int consumerStageId,
         int[] workers,
         double estimatedOutputBytes,
         boolean isSleeping) {
     /** The {@code consumerStageId} of the root stage. */
     public static final int COORDINATOR = -1;
+
+    /** Returns the partitioning of the first stream group. Those of the others differ only in their worker map. */
+    public Partitioning getOutput() {
+        return streamGroups.getFirst().partitioning();
+    }
 }

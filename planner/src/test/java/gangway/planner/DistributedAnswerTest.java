@@ -17,6 +17,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.StringJoiner;
 import java.util.random.RandomGenerator;
@@ -43,20 +44,33 @@ class DistributedAnswerTest {
     @MethodSource("generateSeeds")
     void matchesDuckDbForRandomQueriesAndLayouts(int seed) throws SQLException {
         RandomGenerator random = new SplittableRandom(seed);
-        FakeCatalog catalog = new FakeCatalog(4 + random.nextInt(6));
+        compareAnswers(random, 4 + random.nextInt(6), 8, Set.of());
+    }
+
+    /** The grid's last row is incomplete, and the avoided workers need replacements as forwarders. */
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("generateSeeds")
+    void matchesDuckDbWithForwardedExchanges(int seed) throws SQLException {
+        compareAnswers(new SplittableRandom(seed), 150, 150, Set.of(0, 14, 77));
+    }
+
+    private static void compareAnswers(
+            RandomGenerator random, int workerCount, int shardCount, Set<Integer> avoidedWorkers) throws SQLException {
+        FakeCatalog catalog = new FakeCatalog(workerCount);
         InMemoryCluster cluster = new InMemoryCluster();
         try (Planner planner = new Planner();
                 Connection connection = DriverManager.getConnection("jdbc:duckdb:");
                 Statement reference = connection.createStatement()) {
             StringJoiner setup = new StringJoiner("; ");
             for (int index = 0; index < RandomRelations.TABLE_COUNT; index++) {
-                fillTable(createTable("t" + index, catalog, random), cluster, setup, random);
+                fillTable(createTable("t" + index, catalog, shardCount, random), cluster, setup, random);
             }
             reference.execute("SET threads = 1; " + setup);
             for (int index = 0; index < QUERY_COUNT; index++) {
                 String sql = new RandomRelations(random).generateQuery(2);
                 BoundQuery query = catalog.bindQuery(planner, sql);
-                DistributedPlan plan = query.planDistributed(new ExecutionTarget(catalog, FakeCatalog.THREAD_LIMIT));
+                DistributedPlan plan = query.planDistributed(
+                        new ExecutionTarget(catalog, FakeCatalog.THREAD_LIMIT, avoidedWorkers, _ -> Double.NaN, 0));
 
                 assertThat(plan.isValid(catalog)).isTrue();
                 assertThat(formatRows(cluster.executePlan(plan)))
@@ -67,15 +81,16 @@ class DistributedAnswerTest {
         }
     }
 
-    private static TableDefinition createTable(String name, FakeCatalog catalog, RandomGenerator random) {
+    private static TableDefinition createTable(
+            String name, FakeCatalog catalog, int shardCount, RandomGenerator random) {
         List<Distribution> distributions = List.of(
-                new Distribution.Hashed(List.of(0), 8),
-                new Distribution.Hashed(List.of(0), 8),
-                new Distribution.Hashed(List.of(1), 8),
-                new Distribution.Hashed(List.of(0, 1), 8),
+                new Distribution.Hashed(List.of(0), shardCount),
+                new Distribution.Hashed(List.of(0), shardCount),
+                new Distribution.Hashed(List.of(1), shardCount),
+                new Distribution.Hashed(List.of(0, 1), shardCount),
                 new Distribution.Hashed(List.of(0), 5),
                 new Distribution.Hashed(List.of(0), 1),
-                new Distribution.Unkeyed(8),
+                new Distribution.Unkeyed(shardCount),
                 new Distribution.Replicated());
         FakeCatalog.Column[] columns = Stream.of("a", "b", "c")
                 .map(column -> new FakeCatalog.Column(

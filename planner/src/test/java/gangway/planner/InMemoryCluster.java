@@ -6,6 +6,8 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.MoreCollectors;
+import com.google.common.primitives.Ints;
 import gangway.columnar.Batch;
 import gangway.columnar.ValueDomain;
 import gangway.columnar.Values;
@@ -18,6 +20,7 @@ import gangway.expression.SessionValues;
 import gangway.plan.DistributedPlan;
 import gangway.plan.Partitioning;
 import gangway.plan.Stage;
+import gangway.plan.StreamGroup;
 import gangway.plan.Task;
 import gangway.plan.catalog.Distribution;
 import gangway.plan.catalog.TableDefinition;
@@ -52,12 +55,14 @@ final class InMemoryCluster {
         ListMultimap<Inbox, List<@Nullable Object>> inboxes = ArrayListMultimap.create();
         for (Task task : plan.tasks()) {
             Stage stage = plan.stages().get(task.stageId());
+            StreamGroup group = stage.streamGroups().stream()
+                    .filter(candidate -> Ints.contains(candidate.producers(), task.worker()))
+                    .collect(MoreCollectors.onlyElement());
             TaskHost host = new TaskHost(task, inboxes);
-            try (TaskExecution execution = new TaskExecution(stage.root(), stage.output(), host)) {
+            try (TaskExecution execution = new TaskExecution(stage.root(), group.partitioning(), host)) {
                 execution.runDriver(host, (worker, batch) -> {
-                    int[] receivers = stage.output() instanceof Partitioning.Broadcast
-                            ? plan.stages().get(stage.consumerStageId()).workers()
-                            : new int[] {worker};
+                    int[] receivers = worker == Partitioning.NO_WORKER ? group.consumers() : new int[] {worker};
+                    assertThat(group.consumers()).isSorted().contains(receivers);
                     for (int receiver : receivers) {
                         inboxes.putAll(
                                 new Inbox(stage.id(), receiver),
@@ -66,7 +71,7 @@ final class InMemoryCluster {
                 });
             }
         }
-        return inboxes.get(new Inbox(plan.getRootStage().id(), Partitioning.NO_WORKER));
+        return inboxes.get(new Inbox(plan.getRootStage().id(), Stage.COORDINATOR));
     }
 
     private static boolean containsValue(ValueDomain domain, @Nullable Object value) {

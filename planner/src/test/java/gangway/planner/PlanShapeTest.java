@@ -51,7 +51,7 @@ class PlanShapeTest {
         DistributedPlan plan = planQuery("SELECT lane_id, delay FROM events JOIN shipments USING (shipment_id)");
 
         assertThat(plan.stages()).hasSize(2);
-        assertThat(plan.stages().getFirst().output()).isInstanceOf(Partitioning.Hash.class);
+        assertThat(plan.stages().getFirst().getOutput()).isInstanceOf(Partitioning.Hash.class);
         assertThat(getScannedTables(plan.stages().getFirst().root())).containsExactly("events");
     }
 
@@ -60,7 +60,7 @@ class PlanShapeTest {
         DistributedPlan plan = planQuery(
                 "SELECT name, ship_day FROM customers JOIN shipments USING (customer_id) WHERE country = 'DE'");
 
-        assertThat(plan.stages()).noneMatch(stage -> stage.output() instanceof Partitioning.Hash);
+        assertThat(plan.stages()).noneMatch(stage -> stage.getOutput() instanceof Partitioning.Hash);
         assertThat(getScannedTables(findNodes(plan, Join.class).getFirst().probe()))
                 .containsExactly("shipments");
     }
@@ -89,7 +89,7 @@ class PlanShapeTest {
         DistributedPlan plan = planQuery(
                 "SELECT n, count(*) FROM (SELECT count(*) AS n FROM charges GROUP BY shipment_id) counts GROUP BY n");
 
-        assertThat(plan.stages()).noneMatch(stage -> stage.output() instanceof Partitioning.Hash);
+        assertThat(plan.stages()).noneMatch(stage -> stage.getOutput() instanceof Partitioning.Hash);
     }
 
     @Test
@@ -107,7 +107,7 @@ class PlanShapeTest {
 
         List<Long> expectedHashes = List.of(KeyHash.hashLong(1));
         assertThat(plan.stages().subList(0, 2))
-                .extracting(stage -> ((Partitioning.Hash) stage.output()).hotKeys())
+                .extracting(stage -> ((Partitioning.Hash) stage.getOutput()).hotKeys())
                 .containsExactly(
                         new Partitioning.HotKeys(expectedHashes, false),
                         new Partitioning.HotKeys(expectedHashes, true));

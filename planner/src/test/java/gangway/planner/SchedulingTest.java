@@ -3,6 +3,7 @@ package gangway.planner;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.primitives.Ints;
 import gangway.columnar.Batch;
 import gangway.columnar.DataType;
 import gangway.columnar.KeyHash;
@@ -10,10 +11,12 @@ import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.plan.DistributedPlan;
 import gangway.plan.ResourceVector;
+import gangway.plan.Stage;
+import gangway.plan.StreamGroup;
 import gangway.plan.Task;
 import gangway.plan.catalog.Distribution;
 import gangway.plan.catalog.TableDefinition;
-import gangway.planner.cost.Costs;
+import gangway.plan.node.PlanNode.Aggregate;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
@@ -84,7 +87,7 @@ class SchedulingTest {
 
         assertThat(query.planDistributed(new ExecutionTarget(catalog, 48)).tasks())
                 .anyMatch(task -> task.threadCount() > 2);
-        assertThat(query.planDistributed(new ExecutionTarget(catalog, 48, Set.of(), 24))
+        assertThat(query.planDistributed(new ExecutionTarget(catalog, 48, Set.of(), _ -> Double.NaN, 24))
                         .tasks())
                 .allMatch(task -> task.threadCount() <= 2)
                 .anyMatch(task -> task.threadCount() == 2);
@@ -117,42 +120,100 @@ class SchedulingTest {
                         <= plan.stages().get(stage.consumerStageId()).phase());
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {100, 1000})
-    void gathersOnBoundedSetOfWorkers(int workerCount) {
-        FakeCatalog catalog = FakeCatalog.createFreight(workerCount);
+    @Test
+    void spreadsSmallQueriesOverAllWorkers() {
+        FakeCatalog catalog = FakeCatalog.createFreight(4);
+        int[] shardCounts = new int[4];
 
-        Set<Integer> receivers = Stream.generate(() -> catalog.planQuery(planner, "SELECT sum(amount) FROM charges"))
-                .limit(200)
-                .map(plan -> plan.getRootStage().workers()[0])
-                .collect(Collectors.toSet());
+        for (int count = 0; count < 1000; count++) {
+            for (Task task : catalog.planQuery(planner, "SELECT customer_id FROM customers WHERE name = 'x'")
+                    .tasks()) {
+                shardCounts[task.worker()] += task.scans().getFirst().shards().length;
+            }
+        }
 
-        assertThat(receivers).hasSizeBetween(16, 32);
+        assertThat(Ints.asList(shardCounts))
+                .allSatisfy(shardCount -> assertThat(shardCount).isBetween(750, 1250));
     }
 
     @Test
-    void boundsStreamsOfShuffleOnLargeCluster() {
-        FakeCatalog catalog = new FakeCatalog(1000);
+    void mergesWideGatherInTree() {
+        DistributedPlan plan = FakeCatalog.createFreight(400).planQuery(planner, "SELECT avg(amount) FROM charges");
+
+        assertThat(plan.stages()).extracting(stage -> stage.workers().length).containsExactly(400, 20, 1);
+        assertThat(plan.stages().get(1).root())
+                .isInstanceOfSatisfying(
+                        Aggregate.class,
+                        aggregate -> assertThat(aggregate.step()).isEqualTo(Aggregate.Step.INTERMEDIATE));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT a.id FROM facts a FULL JOIN facts b ON a.parent_id = b.id",
+                "SELECT parent_id, count(*) FROM facts GROUP BY 1 ORDER BY 2 LIMIT 5",
+                "INSERT INTO facts SELECT parent_id, id FROM facts"
+            })
+    void connectsWideExchangeOnlyAlongRowsAndColumns(String sql) {
+        int sideLength = 32;
+        FakeCatalog catalog = new FakeCatalog(sideLength * sideLength);
         catalog.addTable(
                 "facts",
-                new Distribution.Hashed(List.of(0), 1000),
+                new Distribution.Hashed(List.of(0), sideLength * sideLength),
                 10_000_000_000L,
                 new FakeCatalog.Column("id", DataType.BIGINT, 4_000_000),
                 new FakeCatalog.Column("parent_id", DataType.BIGINT, 4_000_000));
 
-        DistributedPlan plan =
-                catalog.planQuery(planner, "SELECT a.id FROM facts a FULL JOIN facts b ON a.parent_id = b.id");
+        List<Stage> stages = catalog.planQuery(planner, sql).stages();
 
-        assertThat(plan.getRootStage().workers().length).isBetween(16, Costs.MAX_STREAM_COUNT / 1000);
+        assertThat(stages)
+                .filteredOn(stage -> stage.workers().length == sideLength * sideLength)
+                .hasSize(3);
+        for (Stage stage : stages.subList(0, stages.size() - 1)) {
+            for (StreamGroup group : stage.streamGroups()) {
+                List<Integer> workers = Ints.asList(Ints.concat(group.producers(), group.consumers()));
+                assertThat(workers)
+                        .satisfiesAnyOf(
+                                _ -> assertThat(workers)
+                                        .allMatch(worker -> worker / sideLength == workers.getFirst() / sideLength),
+                                _ -> assertThat(workers)
+                                        .allMatch(worker -> worker % sideLength == workers.getFirst() % sideLength));
+            }
+        }
     }
 
     @Test
-    void relaysWideWriteThroughFewWorkers() {
-        DistributedPlan plan = FakeCatalog.createFreight(400)
-                .planQuery(planner, "INSERT INTO charges SELECT shipment_id, delay FROM events");
+    void forwardsWideCopyWithOneThreadPerTask() {
+        FakeCatalog catalog = FakeCatalog.createFreight(400);
 
-        assertThat(plan.stages()).hasSize(3);
-        assertThat(plan.stages().get(1).workers().length).isLessThanOrEqualTo(Costs.MAX_STREAM_COUNT / 400);
+        DistributedPlan plan = Planner.planCopy(catalog.getTable("charges"), new ExecutionTarget(catalog, 48));
+
+        assertThat(plan.stages()).extracting(stage -> stage.workers().length).containsExactly(1, 20, 400);
+        assertThat(plan.tasks()).filteredOn(task -> task.stageId() == 1).allMatch(task -> task.threadCount() == 1);
+    }
+
+    @Test
+    void movesShardsOnlyFromWorkersWithLongDelay() {
+        FakeCatalog catalog = FakeCatalog.createFreight(64);
+        BoundQuery query = catalog.bindQuery(planner, "SELECT amount FROM charges");
+
+        DistributedPlan plan = query.planDistributed(new ExecutionTarget(
+                catalog,
+                48,
+                Set.of(),
+                worker -> switch (worker) {
+                    case 5 -> 1e20;
+                    case 20 -> 5e6;
+                    case 30 -> Double.NaN;
+                    default -> 0;
+                },
+                0));
+
+        assertThat(plan.vector().getWorkers()).hasSize(63).doesNotContain(5);
+        assertThat(getScannedShards(plan, catalog.getTable("charges")))
+                .hasSize(64)
+                .doesNotHaveDuplicates();
+        assertThat(plan.isValid(catalog)).isTrue();
     }
 
     @Test
@@ -161,7 +222,7 @@ class SchedulingTest {
         catalog.setReplicas("charges", 5, 2);
 
         DistributedPlan plan = catalog.bindQuery(planner, "SELECT sum(amount) FROM charges")
-                .planDistributed(new ExecutionTarget(catalog, 48, Set.of(2), 0));
+                .planDistributed(new ExecutionTarget(catalog, 48, Set.of(2), _ -> Double.NaN, 0));
 
         assertThat(plan.tasks())
                 .filteredOn(task -> task.worker() == 2)

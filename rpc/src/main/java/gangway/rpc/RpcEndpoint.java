@@ -150,6 +150,11 @@ public final class RpcEndpoint implements AutoCloseable {
         transport.sendFrame(peer, encodeFrame(KIND_MESSAGE, 0, message));
     }
 
+    /** See {@link Transport#watchBacklog}. */
+    public boolean watchBacklog(NodeAddress peer, Runnable listener) {
+        return transport.watchBacklog(peer, listener);
+    }
+
     /** Returns whether the silence of {@code peer} may be due to an unfinished handshake, which has its own timeout. */
     public boolean isInTlsHandshake(NodeAddress peer) {
         return transport.isInTlsHandshake(peer);

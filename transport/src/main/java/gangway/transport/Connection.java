@@ -104,6 +104,10 @@ final class Connection implements FrameDecoder.Sink {
         enqueueFrame(frame);
     }
 
+    boolean watchBacklog(Runnable listener) {
+        return outbound.watchBacklog(listener);
+    }
+
     private void enqueueFrame(Frame frame) {
         long queuedBytes = outbound.addFrame(frame);
         if (queuedBytes > QUEUE_LIMIT_BYTES) {
@@ -215,6 +219,7 @@ final class Connection implements FrameDecoder.Sink {
         if (knownPeer != null) {
             transport.removeConnection(knownPeer, this);
         }
+        outbound.close();
     }
 
     static void closeSocket(Channel socket, Exception cause) {

@@ -22,19 +22,24 @@ final class TlsChannel implements ByteChannel {
     private static final Semaphore HANDSHAKE_PERMITS =
             new Semaphore(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2));
 
+    /** The records per system call, once a connection has carried bulk data. Others keep buffers of one record. */
+    private static final int BULK_RECORD_COUNT = 6;
+
     private final SocketChannel socket;
     private final SSLEngine engine;
-    private final ByteBuffer inboundRecords;
-    private final ByteBuffer outboundRecord;
+    private final int recordBytes;
+    private ByteBuffer inboundRecords;
+    private ByteBuffer outboundRecords;
 
-    /** The number of plaintext bytes in {@code outboundRecord}. They count as written once it is sent completely. */
+    /** The number of plaintext bytes in {@code outboundRecords}. They count as written once all records are sent. */
     private int pendingPlaintextBytes;
 
     private TlsChannel(SocketChannel socket, SSLEngine engine) {
         this.socket = socket;
         this.engine = engine;
-        inboundRecords = ByteBuffer.allocate(engine.getSession().getPacketBufferSize());
-        outboundRecord = ByteBuffer.allocate(inboundRecords.capacity()).limit(0);
+        recordBytes = engine.getSession().getPacketBufferSize();
+        inboundRecords = ByteBuffer.allocate(recordBytes);
+        outboundRecords = ByteBuffer.allocate(recordBytes).limit(0);
     }
 
     /** Performs the handshake on a blocking socket, which may be made non-blocking afterwards. */
@@ -54,8 +59,8 @@ final class TlsChannel implements ByteChannel {
             switch (engine.getHandshakeStatus()) {
                 case NEED_TASK -> runWithPermit(engine.getDelegatedTask()::run);
                 case NEED_WRAP -> {
-                    channel.encryptRecord(ByteBuffer.allocate(0));
-                    socket.write(channel.outboundRecord);
+                    channel.encryptRecords(ByteBuffer.allocate(0));
+                    socket.write(channel.outboundRecords);
                 }
                 default -> {
                     if (!channel.decryptRecord(unusedPlaintext) && socket.read(channel.inboundRecords) < 0) {
@@ -80,11 +85,15 @@ final class TlsChannel implements ByteChannel {
         }
     }
 
-    /** Decrypts all complete records, so {@code target} must have room for more than one TLS record. */
+    /** Decrypts all complete records, so {@code target} must have room for {@link #BULK_RECORD_COUNT} of them. */
     @Override
     public int read(ByteBuffer target) throws IOException {
         int startPosition = target.position();
         boolean isEndOfStream = socket.read(inboundRecords) < 0;
+        if (!inboundRecords.hasRemaining() && inboundRecords.capacity() == recordBytes) {
+            inboundRecords =
+                    ByteBuffer.allocate(BULK_RECORD_COUNT * recordBytes).put(inboundRecords.flip());
+        }
         while (decryptRecord(target)) {
             isEndOfStream = false;
         }
@@ -96,11 +105,11 @@ final class TlsChannel implements ByteChannel {
     public int write(ByteBuffer source) throws IOException {
         int startPosition = source.position();
         while (source.hasRemaining()) {
-            if (!outboundRecord.hasRemaining()) {
-                encryptRecord(source.duplicate());
+            if (!outboundRecords.hasRemaining()) {
+                encryptRecords(source.duplicate());
             }
-            socket.write(outboundRecord);
-            if (outboundRecord.hasRemaining()) {
+            socket.write(outboundRecords);
+            if (outboundRecords.hasRemaining()) {
                 break;
             }
             source.position(source.position() + pendingPlaintextBytes);
@@ -108,10 +117,17 @@ final class TlsChannel implements ByteChannel {
         return source.position() - startPosition;
     }
 
-    private void encryptRecord(ByteBuffer plaintext) throws IOException {
-        pendingPlaintextBytes =
-                verifyResult(engine.wrap(plaintext, outboundRecord.clear())).bytesConsumed();
-        outboundRecord.flip();
+    private void encryptRecords(ByteBuffer plaintext) throws IOException {
+        if (plaintext.remaining() > recordBytes && outboundRecords.capacity() == recordBytes) {
+            outboundRecords = ByteBuffer.allocate(BULK_RECORD_COUNT * recordBytes);
+        }
+        outboundRecords.clear();
+        pendingPlaintextBytes = 0;
+        do {
+            pendingPlaintextBytes +=
+                    verifyResult(engine.wrap(plaintext, outboundRecords)).bytesConsumed();
+        } while (plaintext.hasRemaining() && outboundRecords.remaining() >= recordBytes);
+        outboundRecords.flip();
     }
 
     /** Returns false if no complete record has arrived. */

@@ -89,6 +89,15 @@ public final class Transport implements AutoCloseable {
         connection.sendFrame(frame);
     }
 
+    /**
+     * Returns whether so many bytes are queued for {@code peer} that a sender of bulk data should wait. If so, {@code listener} runs
+     * once, when they have drained or the connection has closed. It must not block.
+     */
+    public boolean watchBacklog(NodeAddress peer, Runnable listener) {
+        Connection connection = connections.get(peer);
+        return connection != null && connection.watchBacklog(listener);
+    }
+
     /** Runs {@code task} on the calling I/O thread, once that has delivered the frames that it has already read. */
     public static void runAfterReads(Runnable task) {
         EventLoop.getCurrent().submitTask(task);

@@ -6,14 +6,18 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 final class TransportTest {
@@ -89,6 +93,28 @@ final class TransportTest {
                 sender.transport.sendFrame(peer, SMALL_FRAME);
                 assertThat(receiver.payloads.take().get()).isEqualTo((byte) 7);
             }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void reportsEndOfBacklogWhenPeerReadsOrCloses(boolean readsFrame) throws Exception {
+        int payloadBytes = 32 << 20;
+        CountDownLatch drained = new CountDownLatch(1);
+        try (Node sender = new Node(0, LONG_TIMEOUT);
+                ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            NodeAddress peer = new NodeAddress("127.0.0.1", server.getLocalPort());
+            sender.transport.sendFrame(peer, Frame.copyOf(new byte[payloadBytes]));
+            try (Socket socket = server.accept()) {
+                assertThat(sender.transport.watchBacklog(peer, drained::countDown))
+                        .isTrue();
+                if (readsFrame) {
+                    socket.getInputStream().skipNBytes(payloadBytes);
+                    drained.await();
+                }
+            }
+            drained.await();
+            assertThat(sender.transport.watchBacklog(peer, drained::countDown)).isFalse();
         }
     }
 

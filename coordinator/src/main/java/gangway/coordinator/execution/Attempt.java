@@ -1,6 +1,7 @@
 package gangway.coordinator.execution;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import gangway.columnar.SqlException;
 import gangway.control.catalog.Catalog;
@@ -133,7 +134,11 @@ final class Attempt {
                         new StreamId(grant.grantIndex(), StreamId.CLIENT_INPUT, StreamId.COORDINATOR, workerIndex);
                 inputSender = InputSender.start(
                         input,
-                        new OutboundStream(id, StartMessages.INPUT_WINDOW_BYTES, this::sendToWorker),
+                        new OutboundStream(
+                                id,
+                                StartMessages.INPUT_WINDOW_BYTES,
+                                services.spoolSpace().memory(),
+                                this::sendToWorker),
                         this::fail);
             }
             services.attempts().put(grant.grantIndex(), this);
@@ -243,6 +248,7 @@ final class Attempt {
 
     private void addSample(QueryReport report) {
         long rowCount = 0;
+        long runningNanos = 0;
         for (TaskReport task : report.tasks()) {
             for (Stage stage : plan.stages()) {
                 if (stage.isSleeping() || stage.consumerStageId() == task.stageId()) {
@@ -250,9 +256,15 @@ final class Attempt {
                 }
             }
             rowCount += task.scannedRowCount() + task.outputRowCount();
+            runningNanos += task.cpuNanos() / task.driverCount();
         }
-        samples.add(new StragglerDetector.Sample(
-                report.workerIndex(), NodeTimer.readClockMillis() - startMillis, rowCount));
+        long nowMillis = NodeTimer.readClockMillis();
+        samples.add(new StragglerDetector.Sample(report.workerIndex(), nowMillis - startMillis, rowCount));
+        // Workers run short tasks first, so the delays of narrow queries say little about their load.
+        if (plan.vector().getWorkerCount() >= StragglerDetector.MIN_SAMPLE_COUNT) {
+            long delayNanos = Math.max(0, MILLISECONDS.toNanos(nowMillis - startMillis) - runningNanos);
+            services.workers().getDelays().recordDelay(report.workerIndex(), delayNanos, nowMillis);
+        }
     }
 
     private void spoolData(StreamData data) {

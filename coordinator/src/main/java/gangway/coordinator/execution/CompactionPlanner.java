@@ -12,6 +12,7 @@ import gangway.plan.Partitioning;
 import gangway.plan.ResourceVector;
 import gangway.plan.ScanAssignment;
 import gangway.plan.Stage;
+import gangway.plan.StreamGroup;
 import gangway.plan.Task;
 import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.catalog.TableDefinition;
@@ -63,7 +64,8 @@ record CompactionPlanner(long tableId) implements Function<ExecutionTarget, Dist
             threadsByWorker[worker] = 1;
             tasks.add(new Task(0, worker, 1, List.of(new ScanAssignment(0, tableId, Ints.toArray(shards)))));
         });
-        Stage stage = new Stage(0, 0, root, new Partitioning.Result(), Stage.COORDINATOR, workers, 0, false);
+        StreamGroup results = new StreamGroup(workers, new int[] {Stage.COORDINATOR}, new Partitioning.Result());
+        Stage stage = new Stage(0, 0, root, List.of(results), Stage.COORDINATOR, workers, 0, false);
         return new DistributedPlan(
                 List.of(stage), tasks, ResourceVector.of(threadsByWorker), List.of(table), List.of());
     }

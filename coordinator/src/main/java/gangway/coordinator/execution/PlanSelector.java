@@ -11,6 +11,7 @@ import gangway.plan.ResourceVector;
 import gangway.plan.node.PlanNode;
 import gangway.planner.BoundQuery;
 import gangway.planner.ExecutionTarget;
+import gangway.rpc.query.NodeTimer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -38,11 +39,13 @@ final class PlanSelector {
         // The managers refuse the ticket of a team that does not exist; this replica may merely lag.
         Team definition = catalog.teams().get(team);
         int teamLimit = (definition == null ? TeamSettings.DEFAULT : definition.settings()).threadLimit();
+        long nowMillis = NodeTimer.readClockMillis();
         plan = work.planner()
                 .apply(new ExecutionTarget(
                         catalog,
                         Math.min(teamLimit, work.maxThreadsPerWorker()),
                         workers.getAvoidedWorkers(),
+                        workerIndex -> workers.getDelays().getDelayNanos(workerIndex, nowMillis),
                         statementsByTeam.count(team)));
         return plan;
     }

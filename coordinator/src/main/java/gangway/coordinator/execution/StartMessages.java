@@ -1,8 +1,10 @@
 package gangway.coordinator.execution;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.Replica;
@@ -11,8 +13,10 @@ import gangway.control.catalog.Table;
 import gangway.control.ticket.Grant;
 import gangway.control.ticket.WorkerGrant;
 import gangway.plan.DistributedPlan;
+import gangway.plan.Partitioning;
 import gangway.plan.ScanAssignment;
 import gangway.plan.Stage;
+import gangway.plan.StreamGroup;
 import gangway.plan.Task;
 import gangway.plan.node.PlanNode;
 import gangway.plan.node.PlanNodes;
@@ -41,25 +45,49 @@ final class StartMessages {
     private final QuerySpecification specification;
     private final DistributedPlan plan;
     private final Catalog catalog;
-    private final List<List<TaskAssignment.Exchange>> inputsByStage = new ArrayList<>();
-    private final List<TaskAssignment.Exchange> outputsByStage = new ArrayList<>();
+
+    /** Indexed by stage id, and then like the stage's workers. */
+    private final List<TaskStreams[]> streamsByTask = new ArrayList<>();
+
+    private static final class TaskStreams {
+        final List<TaskAssignment.Exchange> inputs = new ArrayList<>();
+        TaskAssignment.@Nullable Exchange output;
+
+        @Nullable
+        Partitioning partitioning;
+
+        /** A forwarder that replaces an unavailable worker is a consumer in several groups of one exchange. */
+        void addInput(TaskAssignment.Exchange input) {
+            if (inputs.isEmpty() || inputs.getLast().exchangeId() != input.exchangeId()) {
+                inputs.add(input);
+                return;
+            }
+            int[] producers = Ints.concat(inputs.removeLast().peerIndexes(), input.peerIndexes());
+            inputs.add(new TaskAssignment.Exchange(
+                    input.exchangeId(), producers, input.windowBytes(), input.crossesPhases()));
+        }
+    }
 
     StartMessages(QuerySpecification specification, DistributedPlan plan, Catalog catalog) {
         this.specification = specification;
         this.plan = plan;
         this.catalog = catalog;
-        plan.stages().forEach(_ -> inputsByStage.add(new ArrayList<>()));
+        for (Stage stage : plan.stages()) {
+            TaskStreams[] streams = new TaskStreams[stage.workers().length];
+            Arrays.setAll(streams, _ -> new TaskStreams());
+            streamsByTask.add(streams);
+        }
         plan.stages().forEach(this::addExchange);
         Stage inputStage = findInputStage();
         if (inputStage != null) {
-            inputsByStage
-                    .get(inputStage.id())
-                    .add(new TaskAssignment.Exchange(StreamId.CLIENT_INPUT, COORDINATOR, INPUT_WINDOW_BYTES, false));
+            getStreams(inputStage, inputStage.workers()[0])
+                    .addInput(
+                            new TaskAssignment.Exchange(StreamId.CLIENT_INPUT, COORDINATOR, INPUT_WINDOW_BYTES, false));
         }
     }
 
     long getResultWindowBytes() {
-        return outputsByStage.getLast().windowBytes();
+        return chooseWindowBytes(plan.getRootStage());
     }
 
     /** Returns the stage that reads the client's rows, if there is one. */
@@ -81,7 +109,8 @@ final class StartMessages {
         for (Task task : plan.tasks()) {
             tasksByWorker.computeIfAbsent(task.worker(), _ -> new ArrayList<>()).add(bindTask(task));
         }
-        byte[] encodedPlan = SharedPlan.CODEC.encode(new SharedPlan(plan.stages(), specification.session()));
+        byte[] encodedPlan = SharedPlan.CODEC.encode(
+                new SharedPlan(Lists.transform(plan.stages(), Stage::root), specification.session()));
         List<StartQuery> messages = new ArrayList<>(tasksByWorker.size());
         for (WorkerGrant workerGrant : grant.splitByWorker()) {
             List<TaskAssignment> tasks = tasksByWorker.get(workerGrant.workerIndex());
@@ -101,16 +130,34 @@ final class StartMessages {
     private void addExchange(Stage producer) {
         boolean isRoot = producer.consumerStageId() == Stage.COORDINATOR;
         Stage consumer = isRoot ? producer : plan.stages().get(producer.consumerStageId());
-        int[] consumers = isRoot ? COORDINATOR : consumer.workers();
-        int streamCount = Math.max(producer.workers().length, consumers.length);
-        long windowBytes = Math.clamp(TASK_WINDOW_BYTES / streamCount, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+        long windowBytes = chooseWindowBytes(producer);
         boolean crossesPhases = consumer.phase() != producer.phase();
-        outputsByStage.add(new TaskAssignment.Exchange(producer.id(), consumers, windowBytes, crossesPhases));
-        if (!isRoot) {
-            inputsByStage
-                    .get(consumer.id())
-                    .add(new TaskAssignment.Exchange(producer.id(), producer.workers(), windowBytes, crossesPhases));
+        for (StreamGroup group : producer.streamGroups()) {
+            var output = new TaskAssignment.Exchange(producer.id(), group.consumers(), windowBytes, crossesPhases);
+            for (int worker : group.producers()) {
+                TaskStreams streams = getStreams(producer, worker);
+                streams.output = output;
+                streams.partitioning = group.partitioning();
+            }
+            if (!isRoot) {
+                var input = new TaskAssignment.Exchange(producer.id(), group.producers(), windowBytes, crossesPhases);
+                for (int worker : group.consumers()) {
+                    getStreams(consumer, worker).addInput(input);
+                }
+            }
         }
+    }
+
+    private static long chooseWindowBytes(Stage producer) {
+        int streamCount = 1;
+        for (StreamGroup group : producer.streamGroups()) {
+            streamCount = Ints.max(streamCount, group.producers().length, group.consumers().length);
+        }
+        return Math.clamp(TASK_WINDOW_BYTES / streamCount, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+    }
+
+    private TaskStreams getStreams(Stage stage, int worker) {
+        return streamsByTask.get(stage.id())[Arrays.binarySearch(stage.workers(), worker)];
     }
 
     private TaskAssignment bindTask(Task task) {
@@ -124,12 +171,14 @@ final class StartMessages {
             scans.add(new TaskAssignment.ShardScan(scan.scanId(), scan.shards(), writeIds));
         }
         Stage stage = plan.stages().get(task.stageId());
+        TaskStreams streams = getStreams(stage, task.worker());
         return new TaskAssignment(
                 stage.id(),
                 stage.phase(),
                 task.threadCount(),
-                inputsByStage.get(stage.id()),
-                outputsByStage.get(stage.id()),
+                streams.inputs,
+                requireNonNull(streams.output),
+                requireNonNull(streams.partitioning),
                 scans,
                 stage.root() instanceof PlanNode.TableWrite write
                         ? findOtherReplicas(write.table().id(), task.worker())

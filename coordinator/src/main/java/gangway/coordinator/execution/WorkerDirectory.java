@@ -34,6 +34,7 @@ final class WorkerDirectory {
     private final Map<String, NodeAddress> parsedAddresses = new ConcurrentHashMap<>();
     private final Map<Integer, CompletableFuture<?>> probesBySuspect = new ConcurrentHashMap<>();
     private final StragglerDetector stragglerDetector = new StragglerDetector();
+    private final WorkerDelays delays = new WorkerDelays();
 
     WorkerDirectory(RpcEndpoint endpoint, Supplier<Catalog> catalog) {
         this.endpoint = endpoint;
@@ -62,6 +63,10 @@ final class WorkerDirectory {
 
     StragglerDetector getStragglerDetector() {
         return stragglerDetector;
+    }
+
+    WorkerDelays getDelays() {
+        return delays;
     }
 
     void suspectWorker(int workerIndex) {

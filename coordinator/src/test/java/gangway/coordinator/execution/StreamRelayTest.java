@@ -2,7 +2,6 @@ package gangway.coordinator.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gangway.plan.Partitioning;
 import gangway.plan.Stage;
 import gangway.plan.node.PlanNode;
 import gangway.rpc.query.StreamId;
@@ -50,8 +49,8 @@ class StreamRelayTest {
     void excludesTinyExchangeBetweenWorkersThatAlsoShareLargeOne() {
         List<Stage> stages = new ArrayList<>(createStages(1_000_000, 2, 3).subList(0, 1));
         PlanNode root = stages.getFirst().root();
-        stages.add(new Stage(1, 0, root, new Partitioning.Broadcast(), 2, new int[] {2, 3}, 100, false));
-        stages.add(new Stage(2, 1, root, new Partitioning.Result(), Stage.COORDINATOR, new int[] {3}, 0, false));
+        stages.add(new Stage(1, 0, root, List.of(), 2, new int[] {2, 3}, 100, false));
+        stages.add(new Stage(2, 1, root, List.of(), Stage.COORDINATOR, new int[] {3}, 0, false));
 
         relay.addTinyExchanges(GRANT_INDEX, stages);
 
@@ -62,7 +61,7 @@ class StreamRelayTest {
     private static List<Stage> createStages(double outputBytes, int... consumerIndexes) {
         PlanNode root = new PlanNode.ExchangeSource(0, List.of());
         return List.of(
-                new Stage(0, 0, root, new Partitioning.Broadcast(), 1, new int[] {1, 2, 3}, outputBytes, false),
-                new Stage(1, 1, root, new Partitioning.Result(), Stage.COORDINATOR, consumerIndexes, 0, false));
+                new Stage(0, 0, root, List.of(), 1, new int[] {1, 2, 3}, outputBytes, false),
+                new Stage(1, 1, root, List.of(), Stage.COORDINATOR, consumerIndexes, 0, false));
     }
 }

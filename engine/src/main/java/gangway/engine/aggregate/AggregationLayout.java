@@ -28,7 +28,7 @@ public final class AggregationLayout {
     public AggregationLayout(PlanNode.Aggregate node) {
         calls = node.calls();
         inputTypes = node.input().getOutputTypes();
-        hasStateInput = node.step() == PlanNode.Aggregate.Step.FINAL;
+        hasStateInput = node.step().readsStates();
         isMergeable = Iterables.all(calls, AggregateCall::isDecomposable);
         inputKeyColumns = Ints.toArray(node.groupColumns());
         stateKeyColumns = Columns.createRange(0, inputKeyColumns.length);

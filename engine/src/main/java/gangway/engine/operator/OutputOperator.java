@@ -15,8 +15,10 @@ import gangway.engine.vector.KeyHasher;
 import gangway.engine.vector.RowRouter;
 import gangway.plan.Partitioning;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the rows of a task to the driver's sink, in order for each receiver. */
@@ -30,7 +32,10 @@ public final class OutputOperator implements Operator {
     private final KeyHasher hasher;
     private final RowRouter router;
     private final int flushRowCount;
-    /** Indexed by {@code worker + 1}, so that the first channel stands for {@link Partitioning#NO_WORKER}. */
+    /** The distinct receivers in ascending order. The first is always {@link Partitioning#NO_WORKER}. */
+    private final int[] workerByChannel;
+
+    private final int[] channelByPartition;
     private final @Nullable OutputChannel[] channels;
 
     private int[] channelIndexes = {};
@@ -45,8 +50,19 @@ public final class OutputOperator implements Operator {
             case Partitioning.ByShard byShard -> byShard.workerByShard();
             case Partitioning.Result _, Partitioning.Broadcast _ -> new int[] {Partitioning.NO_WORKER};
         };
-        channels = new OutputChannel[Ints.max(receivers) + 2];
-        flushRowCount = BUFFERED_ROW_COUNT / Math.min(receivers.length, channels.length);
+        BitSet shiftedWorkers = new BitSet();
+        shiftedWorkers.set(0);
+        for (int worker : receivers) {
+            shiftedWorkers.set(worker + 1);
+        }
+        workerByChannel = new int[shiftedWorkers.cardinality()];
+        for (int channelIndex = 0, bitIndex = 0; bitIndex >= 0; bitIndex = shiftedWorkers.nextSetBit(bitIndex + 1)) {
+            workerByChannel[channelIndex++] = bitIndex - 1;
+        }
+        channelByPartition = new int[receivers.length];
+        Arrays.setAll(channelByPartition, partition -> Arrays.binarySearch(workerByChannel, receivers[partition]));
+        channels = new OutputChannel[workerByChannel.length];
+        flushRowCount = BUFFERED_ROW_COUNT / Math.max(1, channels.length - 1);
         router = new RowRouter(channels.length);
         hasher = new KeyHasher(
                 types, partitioning instanceof Partitioning.Hash hash ? Ints.toArray(hash.keyColumns()) : new int[0]);
@@ -55,7 +71,7 @@ public final class OutputOperator implements Operator {
     @Override
     public void processBatch(Batch batch) {
         switch (partitioning) {
-            case Partitioning.Hash hash -> routeByHash(batch, hash.workerByPartition(), hash.hotKeys());
+            case Partitioning.Hash hash -> routeByHash(batch, hash.hotKeys());
             case Partitioning.ByShard byShard -> routeByShard(batch, byShard);
             case Partitioning.Result _, Partitioning.Broadcast _ ->
                 getChannel(0).appendRows(batch, null, 0, batch.rowCount());
@@ -76,21 +92,21 @@ public final class OutputOperator implements Operator {
         }
     }
 
-    private void routeByHash(Batch batch, int[] workerByPartition, Partitioning.HotKeys hotKeys) {
+    private void routeByHash(Batch batch, Partitioning.HotKeys hotKeys) {
         long[] hashes = hasher.hashKeys(batch);
         channelIndexes = Buffers.ensureCapacity(channelIndexes, batch.rowCount());
         for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
             channelIndexes[rowIndex] =
-                    workerByPartition[KeyHash.getPartition(hashes[rowIndex], workerByPartition.length)] + 1;
+                    channelByPartition[KeyHash.getPartition(hashes[rowIndex], channelByPartition.length)];
         }
         if (!hotKeys.hashes().isEmpty()) {
-            routeHotKeys(batch, hashes, workerByPartition, hotKeys);
+            routeHotKeys(batch, hashes, hotKeys);
         }
         appendToChannels(batch);
     }
 
     /** Sends the rows with hot keys to all workers or to a random one, and excludes them from the routing by hash. */
-    private void routeHotKeys(Batch batch, long[] hashes, int[] workerByPartition, Partitioning.HotKeys hotKeys) {
+    private void routeHotKeys(Batch batch, long[] hashes, Partitioning.HotKeys hotKeys) {
         hotRows = Buffers.ensureCapacity(hotRows, batch.rowCount());
         long[] hotHashes = Longs.toArray(hotKeys.hashes());
         int hotCount = 0;
@@ -101,11 +117,11 @@ public final class OutputOperator implements Operator {
             }
         }
         if (hotCount > 0) {
-            int[] workers = hotKeys.isReplicated()
-                    ? Arrays.stream(workerByPartition).distinct().toArray()
-                    : new int[] {workerByPartition[ThreadLocalRandom.current().nextInt(workerByPartition.length)]};
-            for (int worker : workers) {
-                getChannel(worker + 1).appendRows(batch, hotRows, 0, hotCount);
+            int[] hotChannels = hotKeys.isReplicated()
+                    ? IntStream.range(1, channels.length).toArray()
+                    : new int[] {channelByPartition[ThreadLocalRandom.current().nextInt(channelByPartition.length)]};
+            for (int channelIndex : hotChannels) {
+                getChannel(channelIndex).appendRows(batch, hotRows, 0, hotCount);
             }
         }
     }
@@ -114,9 +130,8 @@ public final class OutputOperator implements Operator {
         long[] shards = ((LongVector) batch.getColumn(byShard.shardColumn())).values();
         channelIndexes = Buffers.ensureCapacity(channelIndexes, batch.rowCount());
         for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
-            int worker = byShard.workerByShard()[(int) shards[rowIndex]];
-            checkState(worker != Partitioning.NO_WORKER, "shard %s has rows but no worker", shards[rowIndex]);
-            channelIndexes[rowIndex] = worker + 1;
+            channelIndexes[rowIndex] = channelByPartition[(int) shards[rowIndex]];
+            checkState(channelIndexes[rowIndex] != 0, "shard %s has rows but no worker", shards[rowIndex]);
         }
         appendToChannels(batch);
     }
@@ -135,7 +150,7 @@ public final class OutputOperator implements Operator {
     private OutputChannel getChannel(int channelIndex) {
         OutputChannel channel = channels[channelIndex];
         if (channel == null) {
-            channel = new OutputChannel(types, sink, channelIndex - 1, flushRowCount);
+            channel = new OutputChannel(types, sink, workerByChannel[channelIndex], flushRowCount);
             channels[channelIndex] = channel;
         }
         return channel;

@@ -140,15 +140,25 @@ public sealed interface PlanNode {
             SINGLE,
             /** From rows to states. It may emit a group more than once. */
             PARTIAL,
+            /** From states to fewer states, in the same layout. It may emit a group more than once. */
+            INTERMEDIATE,
             /** From the output layout of a partial step to results. */
-            FINAL
+            FINAL;
+
+            public boolean readsStates() {
+                return this == INTERMEDIATE || this == FINAL;
+            }
+
+            public boolean emitsStates() {
+                return this == PARTIAL || this == INTERMEDIATE;
+            }
         }
 
         @Override
         public List<DataType> getOutputTypes() {
             return appendTypes(
                     selectTypes(input.getOutputTypes(), groupColumns),
-                    step == Step.PARTIAL
+                    step.emitsStates()
                             ? calls.stream().flatMap(call -> call.getStateTypes().stream())
                             : calls.stream().map(AggregateCall::resultType));
         }

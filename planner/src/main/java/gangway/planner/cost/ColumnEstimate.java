@@ -77,6 +77,17 @@ public record ColumnEstimate(
         return Math.min(1, share);
     }
 
+    /**
+     * Returns at most how many values occur among {@code rowCount} rows. A column with several very frequent values is taken to
+     * follow Zipf's law, so far fewer of its values occur than uniform frequencies would suggest.
+     */
+    public double estimateMaxDistinctCount(double rowCount) {
+        double topValueRowCount = rowCount * estimateLargestShare(false);
+        return frequentFractions.size() < 2 || topValueRowCount >= distinctCount
+                ? distinctCount
+                : topValueRowCount * (1 + Math.log(distinctCount / topValueRowCount));
+    }
+
     /** Returns whether the values are those of a stored column. */
     public boolean hasStatistics() {
         return sourceRowCount != Double.MAX_VALUE;

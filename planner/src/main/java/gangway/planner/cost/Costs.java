@@ -5,11 +5,14 @@ public final class Costs {
     /** The work of evaluating one expression node for one row. */
     public static final double EXPRESSION_WORK = 1;
 
-    /** The most streams of one exchange. */
-    public static final int MAX_STREAM_COUNT = 32_768;
+    /** An exchange with more tasks than this on either side always goes through a forwarding stage. */
+    public static final int MAX_DIRECT_PEER_COUNT = 128;
 
     /** The work of opening and ending one stream, on both sides. */
     private static final double STREAM_WORK = 30_000;
+
+    /** The work of starting one task of a forwarding stage. */
+    private static final double FORWARDER_WORK = 300_000;
     /** The least work for which a stage gets one more task. */
     private static final double TASK_WORK = 4_000_000;
     /** What one more thread is taken to cost: its start, its private operator state and its reservation. */
@@ -43,19 +46,33 @@ public final class Costs {
     }
 
     /**
-     * Returns the cost of an exchange whose senders and receivers each do {@code transferWork} in total. It is infinite
-     * for more than {@link #MAX_STREAM_COUNT} streams.
+     * Returns the cost of an exchange whose senders and receivers each do {@code transferWork} in total.
      *
      * @param largestKeyShare the fraction of the rows that have the most frequent key
      */
     public static double estimateExchange(
             double transferWork, int producerCount, int consumerCount, double largestKeyShare) {
-        if (producerCount * consumerCount > MAX_STREAM_COUNT) {
-            return Double.POSITIVE_INFINITY;
+        int width = Math.max(producerCount, consumerCount);
+        double work = estimateDirectWork(transferWork, producerCount, consumerCount);
+        if (width > MAX_DIRECT_PEER_COUNT) {
+            int sideLength = (int) Math.ceil(Math.sqrt(width));
+            work = estimateForwardedWork(
+                    transferWork,
+                    producerCount,
+                    consumerCount,
+                    Math.min(producerCount, sideLength),
+                    Math.min(consumerCount, sideLength));
         }
-        double sideWork = transferWork + STREAM_WORK / 2 * producerCount * consumerCount;
+        double sideWork = work / 2;
         return weighWork(sideWork, 1.0 / producerCount)
                 + weighWork(sideWork, Math.max(1.0 / consumerCount, largestKeyShare));
+    }
+
+    /** Returns whether two steps cost less than one, for producers and consumers in the given parts of the worker grid. */
+    public static boolean isForwardingCheaper(
+            double transferWork, int producerCount, int consumerCount, int gridRowCount, int gridColumnCount) {
+        return estimateForwardedWork(transferWork, producerCount, consumerCount, gridRowCount, gridColumnCount)
+                < estimateDirectWork(transferWork, producerCount, consumerCount);
     }
 
     /** Returns the cost of sending each consumer all rows, directly or through one task, whichever is cheaper. */
@@ -100,15 +117,25 @@ public final class Costs {
 
     /** Returns the number of tasks for a stage that reads hash partitions from {@code producerCount} tasks. */
     public static int chooseTaskCount(double work, int producerCount, int maxTaskCount) {
-        double affordableCount = MAX_STREAM_OVERHEAD * work / (STREAM_WORK * producerCount);
-        double taskCount =
-                Math.min(Math.min(work / TASK_WORK, affordableCount), (double) MAX_STREAM_COUNT / producerCount);
-        return Math.clamp((long) taskCount, 1, maxTaskCount);
+        double streamsPerTask = producerCount > MAX_DIRECT_PEER_COUNT ? 2 * Math.sqrt(producerCount) : producerCount;
+        double affordableCount = MAX_STREAM_OVERHEAD * work / (STREAM_WORK * streamsPerTask);
+        return Math.clamp((long) Math.min(work / TASK_WORK, affordableCount), 1, maxTaskCount);
     }
 
     /** Returns the thread count that minimizes {@code taskWork / threadCount + THREAD_WORK * threadCount}. */
     public static int chooseThreadCount(double taskWork, int coreCount) {
         return Math.clamp(Math.round(Math.sqrt(taskWork / THREAD_WORK)), 1, Math.max(1, coreCount));
+    }
+
+    private static double estimateDirectWork(double transferWork, int producerCount, int consumerCount) {
+        return 2 * transferWork + STREAM_WORK * producerCount * consumerCount;
+    }
+
+    private static double estimateForwardedWork(
+            double transferWork, int producerCount, int consumerCount, int gridRowCount, int gridColumnCount) {
+        return estimateDirectWork(transferWork, producerCount, gridColumnCount)
+                + FORWARDER_WORK * gridRowCount * gridColumnCount
+                + estimateDirectWork(transferWork, gridRowCount, consumerCount);
     }
 
     private static double estimateDirectBroadcast(double transferWork, int producerCount, int consumerCount) {

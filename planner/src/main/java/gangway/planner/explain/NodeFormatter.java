@@ -199,7 +199,7 @@ final class NodeFormatter {
         int stateIndex = keyNames.size();
         for (AggregateCall call : aggregate.calls()) {
             calls.add(
-                    aggregate.step() == Aggregate.Step.FINAL
+                    aggregate.step().readsStates()
                             ? formatName(call.function()) + "(" + names.get(stateIndex) + ")"
                             : formatAggregateCall(call, names));
             stateIndex += call.getStateTypes().size();
@@ -207,7 +207,7 @@ final class NodeFormatter {
         String title =
                 aggregate.step() == Aggregate.Step.SINGLE ? "Aggregate" : formatTitle(aggregate.step()) + " aggregate";
         Description description = defineColumns(title + formatClause(" by ", keyNames), keyNames, calls, List.of());
-        if (aggregate.step() != Aggregate.Step.PARTIAL) {
+        if (!aggregate.step().emitsStates()) {
             return description;
         }
         List<String> stateNames = new ArrayList<>(keyNames);

@@ -64,7 +64,7 @@ public final class PlanFormatter {
                     Locale.ROOT,
                     "Stage %d: %s  (phase=%d workers=%d threads=%d shards=%d rows=%.0f)",
                     stage.id(),
-                    formatOutput(stage, plan, nodeFormatter.getColumnNames(stage.id())),
+                    formatOutput(stage, nodeFormatter.getColumnNames(stage.id())),
                     stage.phase(),
                     tasks.size(),
                     tasks.stream().mapToInt(Task::threadCount).sum(),
@@ -86,13 +86,15 @@ public final class PlanFormatter {
                 root.rowBytes());
     }
 
-    private static String formatOutput(Stage stage, DistributedPlan plan, List<String> columnNames) {
-        String destination = " to stage " + stage.consumerStageId();
-        return switch (stage.output()) {
+    private static String formatOutput(Stage stage, List<String> columnNames) {
+        String destination = " to stage " + stage.consumerStageId()
+                + (stage.streamGroups().size() == 1
+                        ? ""
+                        : " in " + stage.streamGroups().size() + " groups");
+        return switch (stage.getOutput()) {
             case Partitioning.Result _ -> "result";
             case Partitioning.Broadcast _ ->
-                (plan.stages().get(stage.consumerStageId()).workers().length == 1 ? "gather" : "broadcast")
-                        + destination;
+                (stage.streamGroups().getFirst().consumers().length == 1 ? "gather" : "broadcast") + destination;
             case Partitioning.Hash hash ->
                 "shuffle by " + String.join(", ", Lists.transform(hash.keyColumns(), columnNames::get))
                         + formatHotKeys(hash.hotKeys()) + destination;

@@ -222,6 +222,11 @@ final class JoinEnumerator {
             double rowCount = tree.locality().keepsGroupsTogether(keys)
                     ? groupCount
                     : Cardinality.estimatePartialGroups(groupCount, set.rowCount, taskCount);
+            if (keys.size() == 1) {
+                double groupsPerTask =
+                        context.estimateValues(keys.getFirst()).estimateMaxDistinctCount(set.rowCount / taskCount);
+                rowCount = Math.min(rowCount, Math.max(groupCount, taskCount * groupsPerTask));
+            }
             if (rowCount * MIN_AGGREGATION_REDUCTION <= set.rowCount && set.rowCount > Batch.MAX_ROW_COUNT) {
                 double work = Costs.estimateAggregation(
                         set.rowCount,

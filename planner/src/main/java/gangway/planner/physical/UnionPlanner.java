@@ -6,7 +6,6 @@ import gangway.expression.Expression.ColumnReference;
 import gangway.plan.node.PlanNode.UnionAll;
 import gangway.planner.cost.Cardinality;
 import gangway.planner.cost.ColumnEstimate;
-import gangway.planner.cost.Costs;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -26,13 +25,9 @@ final class UnionPlanner {
                         Comparator.comparing((Subplan input) -> input.locality().kind())
                                 .thenComparingDouble(Subplan::rowCount))
                 .locality();
-        boolean movesAll = needsTooManyStreams(inputs, locality);
-        if (movesAll) {
-            locality = Locality.createPartitioned(Locality.FREE_SCHEME, List.of(), 1);
-        }
         List<Subplan> branches = new ArrayList<>();
         for (Subplan input : inputs) {
-            boolean staysInPlace = !movesAll && (!locality.isPartitioned() || locality.canShareStage(input.locality()));
+            boolean staysInPlace = !locality.isPartitioned() || locality.canShareStage(input.locality());
             branches.add(staysInPlace ? input : input.repartitionRows(input.columns()));
             locality = locality.shareStage(branches.getLast().locality());
         }
@@ -48,13 +43,6 @@ final class UnionPlanner {
                 locality.withKeys(findCommonKeys(branches, columns)),
                 Cardinality.clampRowCount(rowCount),
                 branches.stream().mapToDouble(Subplan::work).sum());
-    }
-
-    private static boolean needsTooManyStreams(List<Subplan> inputs, Locality target) {
-        return inputs.stream()
-                .map(Subplan::locality)
-                .anyMatch(source -> !target.canShareStage(source)
-                        && source.taskCount() * target.taskCount() > Costs.MAX_STREAM_COUNT);
     }
 
     /** The branches are taken to draw from the same values, except that each may contribute its own constant. */

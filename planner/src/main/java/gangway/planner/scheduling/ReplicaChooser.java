@@ -3,10 +3,12 @@ package gangway.planner.scheduling;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.primitives.Ints;
+import gangway.columnar.KeyHash;
 import gangway.plan.Partitioning;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntToDoubleFunction;
 import java.util.random.RandomGenerator;
 
 /**
@@ -14,7 +16,11 @@ import java.util.random.RandomGenerator;
  * queries use all replicas.
  */
 final class ReplicaChooser {
+    /** Smaller differences between the delays of workers also occur on an idle cluster. */
+    private static final double MIN_DELAY_DIFFERENCE_NANOS = 10_000_000;
+
     private final int[][] candidatesByPartition;
+    private final RandomGenerator random;
     private final int[] workerByPartition;
     private final int[] activePartitions;
     private final BitSet allCandidates = new BitSet();
@@ -23,6 +29,7 @@ final class ReplicaChooser {
     /** Creates a chooser for one use. A partition without candidates gets {@link Partitioning#NO_WORKER}. */
     ReplicaChooser(int[][] candidatesByPartition, RandomGenerator random) {
         this.candidatesByPartition = candidatesByPartition;
+        this.random = random;
         workerByPartition = new int[candidatesByPartition.length];
         Arrays.fill(workerByPartition, Partitioning.NO_WORKER);
         BitSet partitions = new BitSet();
@@ -52,8 +59,13 @@ final class ReplicaChooser {
         return workerByPartition;
     }
 
-    /** Minimizes the greatest number of partitions on one worker, by augmenting paths. */
-    int[] chooseEvenLoad() {
+    /**
+     * Minimizes the greatest number of partitions on one worker by augmenting paths, and then moves some partitions away from
+     * overloaded workers.
+     *
+     * @param delayNanosByWorker how long a task currently waits on a worker, or NaN if that is unknown
+     */
+    int[] chooseEvenLoad(IntToDoubleFunction delayNanosByWorker, double partitionWork) {
         ListMultimap<Integer, Integer> partitionsByWorker = ArrayListMultimap.create();
         int maxLoad = Math.ceilDiv(activePartitions.length, allCandidates.cardinality());
         for (int partition : activePartitions) {
@@ -61,7 +73,31 @@ final class ReplicaChooser {
                 maxLoad++;
             }
         }
+        for (int partition : activePartitions) {
+            moveToLessLoadedWorker(partition, delayNanosByWorker, maxLoad * partitionWork);
+        }
         return workerByPartition;
+    }
+
+    /**
+     * Moves the partition with a probability that grows with the time saved, which must exceed {@code taskWork}. All coordinators
+     * see similar and outdated delays, so moving every such partition would only overload the other worker.
+     */
+    private void moveToLessLoadedWorker(int partition, IntToDoubleFunction delayNanosByWorker, double taskWork) {
+        int bestWorker = workerByPartition[partition];
+        double currentNanos = delayNanosByWorker.applyAsDouble(bestWorker);
+        double bestNanos = currentNanos;
+        for (int worker : candidatesByPartition[partition]) {
+            double delayNanos = delayNanosByWorker.applyAsDouble(worker);
+            if (delayNanos < bestNanos) {
+                bestNanos = delayNanos;
+                bestWorker = worker;
+            }
+        }
+        double savedNanos = currentNanos - bestNanos - taskWork - MIN_DELAY_DIFFERENCE_NANOS;
+        if (savedNanos > random.nextDouble() * (currentNanos + bestNanos)) {
+            workerByPartition[partition] = bestWorker;
+        }
     }
 
     /** Returns the worker that can take the most unassigned partitions; any used worker ranks above an unused one. */
@@ -73,17 +109,20 @@ final class ReplicaChooser {
             if (workerByPartition[partition] != Partitioning.NO_WORKER) {
                 continue;
             }
-            int[] candidates = candidatesByPartition[partition];
-            for (int index = 0; index < candidates.length; index++) {
-                int worker = candidates[(index + rotation) % candidates.length];
+            for (int worker : candidatesByPartition[partition]) {
                 int score = ++coverCounts[worker] + (usedWorkers.get(worker) ? activePartitions.length : 0);
-                if (score > bestScore) {
+                if (score > bestScore || (score == bestScore && computeRank(worker) > computeRank(bestWorker))) {
                     bestScore = score;
                     bestWorker = worker;
                 }
             }
         }
         return bestWorker;
+    }
+
+    /** Returns the position of {@code worker} in a random order of all workers. */
+    private long computeRank(int worker) {
+        return KeyHash.hashLong(((long) rotation << Integer.SIZE) | worker);
     }
 
     /** Assigns {@code partition} to a worker below {@code maxLoad}, moving other partitions if that makes room. */

@@ -4,6 +4,7 @@ import com.google.common.primitives.Ints;
 import gangway.plan.Partitioning;
 import gangway.plan.ScanAssignment;
 import gangway.plan.Stage;
+import gangway.plan.StreamGroup;
 import gangway.plan.node.PlanNode;
 import gangway.planner.template.StageTemplate;
 import java.util.ArrayList;
@@ -37,6 +38,8 @@ final class StageDraft {
 
     /** The scans of each task, in the order of {@link #workers}. */
     final List<List<ScanAssignment>> scansByTask = new ArrayList<>();
+
+    final List<StreamGroup> streamGroups = new ArrayList<>();
 
     int id;
     int consumerId = Stage.COORDINATOR;

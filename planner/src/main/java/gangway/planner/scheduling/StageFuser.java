@@ -1,5 +1,7 @@
 package gangway.planner.scheduling;
 
+import gangway.plan.Stage;
+import gangway.plan.StreamGroup;
 import gangway.plan.node.PlanNode;
 import gangway.plan.node.PlanNode.Aggregate;
 import gangway.plan.node.PlanNode.ExchangeSource;
@@ -9,45 +11,64 @@ import gangway.planner.cost.Costs;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Removes each exchange whose producer and consumer both run on the same single worker, and numbers the stages. */
+/**
+ * Removes each exchange whose producer and consumer both run on the same single worker, passes the others to an
+ * {@link ExchangeRouter}, and numbers the stages.
+ */
 final class StageFuser {
     private final List<StageDraft> originalStages;
     private final List<StageDraft> fusedStages = new ArrayList<>();
 
-    private StageFuser(List<StageDraft> originalStages) {
+    private final ExchangeRouter router;
+
+    private StageFuser(List<StageDraft> originalStages, ExchangeRouter router) {
+        this.router = router;
         this.originalStages = originalStages;
     }
 
     /** Returns the remaining stages in order of their new ids, which is a post-order of the tree. */
-    static List<StageDraft> fuseStages(List<StageDraft> stages) {
-        StageFuser fuser = new StageFuser(stages);
-        fuser.addStage(stages.getLast());
+    static List<StageDraft> fuseStages(List<StageDraft> stages, ExchangeRouter router) {
+        StageFuser fuser = new StageFuser(stages, router);
+        StageDraft root = stages.getLast();
+        fuser.addStage(root);
+        root.streamGroups.add(new StreamGroup(root.workers, new int[] {Stage.COORDINATOR}, root.template.output()));
         return fuser.fusedStages;
     }
 
     private void addStage(StageDraft stage) {
         stage.producers.clear();
-        stage.root = rewriteNode(stage.root, stage);
+        stage.root = rewriteNode(stage.root, null, stage);
+        numberStage(stage);
+    }
+
+    private void numberStage(StageDraft stage) {
         stage.id = fusedStages.size();
         stage.producers.forEach(producer -> producer.consumerId = stage.id);
         fusedStages.add(stage);
     }
 
-    private PlanNode rewriteNode(PlanNode node, StageDraft consumer) {
+    private PlanNode rewriteNode(PlanNode node, @Nullable PlanNode parent, StageDraft consumer) {
         if (!(node instanceof ExchangeSource source)) {
-            return mergeSteps(PlanNodes.mapInputs(node, input -> rewriteNode(input, consumer)));
+            return mergeSteps(PlanNodes.mapInputs(node, input -> rewriteNode(input, node, consumer)));
         }
         StageDraft producer = originalStages.get(source.sourceStageId());
         if (!canFuse(producer, consumer)) {
             addStage(producer);
+            StageDraft forwarder = router.routeExchange(producer, consumer.workers, parent);
+            if (forwarder != null) {
+                forwarder.producers.add(producer);
+                numberStage(forwarder);
+                producer = forwarder;
+            }
             consumer.producers.add(producer);
             return new ExchangeSource(producer.id, source.types());
         }
         consumer.work += producer.work;
         consumer.isSleeping |= producer.isSleeping;
         consumer.scansByTask.getFirst().addAll(producer.scansByTask.getFirst());
-        return rewriteNode(producer.root, consumer);
+        return rewriteNode(producer.root, parent, consumer);
     }
 
     private static boolean canFuse(StageDraft producer, StageDraft consumer) {

@@ -35,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntToDoubleFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,7 @@ public final class StageScheduler {
     private final int threadLimit;
     private final int maxTaskThreads;
     private final WorkerAssigner workerAssigner;
+    private final ExchangeRouter exchangeRouter;
     private final List<StageDraft> drafts = new ArrayList<>();
     private final Map<Long, TableDefinition> tablesById = new LinkedHashMap<>();
     private final List<ScanAssignment> skippedShards = new ArrayList<>();
@@ -52,17 +54,21 @@ public final class StageScheduler {
      * Creates a scheduler.
      *
      * @param avoidedWorkers workers that get a task only if no other worker can run it
+     * @param delayNanosByWorker how long a task currently waits on a worker, or NaN if that is unknown
      */
     public StageScheduler(
             DataLayout layout,
             int threadLimit,
             int maxTaskThreads,
             Set<Integer> avoidedWorkers,
+            IntToDoubleFunction delayNanosByWorker,
             RandomGenerator random) {
         this.layout = layout;
         this.threadLimit = threadLimit;
         this.maxTaskThreads = maxTaskThreads;
-        workerAssigner = new WorkerAssigner(layout, avoidedWorkers, random);
+        WorkerGrid grid = new WorkerGrid(layout.getLiveWorkers(), avoidedWorkers);
+        workerAssigner = new WorkerAssigner(layout, grid, avoidedWorkers, delayNanosByWorker, random);
+        exchangeRouter = new ExchangeRouter(grid);
     }
 
     /** Returns the schedule, or null if shards that the plan joins without an exchange have no common replica. */
@@ -152,24 +158,18 @@ public final class StageScheduler {
         if (!workerAssigner.assignWorkers(drafts)) {
             return null;
         }
-        List<StageDraft> fusedDrafts = StageFuser.fuseStages(drafts);
+        List<StageDraft> fusedDrafts = StageFuser.fuseStages(drafts, exchangeRouter);
         ThreadAllocator.Allocation allocation =
                 new ThreadAllocator(fusedDrafts, layout, threadLimit, maxTaskThreads).allocateThreads();
         List<Stage> stages = new ArrayList<>();
         List<Double> rowCounts = new ArrayList<>();
         for (StageDraft draft : fusedDrafts) {
-            Partitioning output = switch (draft.template.output()) {
-                case Partitioning.Hash hash ->
-                    new Partitioning.Hash(hash.keyColumns(), draft.consumerWorkerMap, hash.hotKeys());
-                case Partitioning.ByShard byShard ->
-                    new Partitioning.ByShard(byShard.shardColumn(), draft.consumerWorkerMap);
-                case Partitioning.Result _, Partitioning.Broadcast _ -> draft.template.output();
-            };
+
             stages.add(new Stage(
                     draft.id,
                     draft.phase,
                     draft.root,
-                    output,
+                    draft.streamGroups,
                     draft.consumerId,
                     draft.workers,
                     draft.template.rowCount() * draft.template.rowBytes(),

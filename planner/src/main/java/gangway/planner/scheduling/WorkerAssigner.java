@@ -1,6 +1,5 @@
 package gangway.planner.scheduling;
 
-import com.google.common.collect.Ordering;
 import com.google.common.primitives.Ints;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -15,6 +14,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.IntToDoubleFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -23,22 +23,25 @@ final class WorkerAssigner {
     /** Below this work, starting further tasks costs more than their parallelism saves. */
     private static final double SMALL_STAGE_WORK = 1_500_000;
 
-    /** The number of workers that share the single-task stages of full-width queries. */
-    private static final int MIN_RECEIVER_COUNT = 32;
-
-    /** The number of queries whose shuffles can run at once on distinct receivers. */
-    private static final int RECEIVERS_PER_TASK = 8;
-
     private static final int[] NO_CANDIDATES = {};
 
     private final DataLayout layout;
+    private final WorkerGrid grid;
     private final Set<Integer> avoidedWorkers;
+    private final IntToDoubleFunction delayNanosByWorker;
     private final RandomGenerator random;
     private final BitSet usedWorkers = new BitSet();
 
-    WorkerAssigner(DataLayout layout, Set<Integer> avoidedWorkers, RandomGenerator random) {
+    WorkerAssigner(
+            DataLayout layout,
+            WorkerGrid grid,
+            Set<Integer> avoidedWorkers,
+            IntToDoubleFunction delayNanosByWorker,
+            RandomGenerator random) {
         this.layout = layout;
+        this.grid = grid;
         this.avoidedWorkers = avoidedWorkers;
+        this.delayNanosByWorker = delayNanosByWorker;
         this.random = random;
     }
 
@@ -107,7 +110,10 @@ final class WorkerAssigner {
         ReplicaChooser chooser = new ReplicaChooser(candidatesByPartition, random);
         boolean isSmall =
                 (stage.work < SMALL_STAGE_WORK && !stage.isSleeping) || partitions.equals(unconstrainedPartitions);
-        int[] workerByPartition = isSmall ? chooser.chooseFewestWorkers(usedWorkers) : chooser.chooseEvenLoad();
+        double partitionWork = stage.isSleeping ? Double.POSITIVE_INFINITY : stage.work / partitions.cardinality();
+        int[] workerByPartition = isSmall
+                ? chooser.chooseFewestWorkers(usedWorkers)
+                : chooser.chooseEvenLoad(delayNanosByWorker, partitionWork);
         BitSet workers = toBitSet(workerByPartition);
         if (workers.isEmpty()) {
             workers = toBitSet(chooseWorkers(eligibleWorkers, 1));
@@ -157,27 +163,17 @@ final class WorkerAssigner {
         return Costs.chooseTaskCount(stage.work, producerCount, Integer.MAX_VALUE);
     }
 
-    /**
-     * Returns between 1 and {@code maxCount} workers. They come from a fixed subset of the candidates, because every
-     * producer keeps a connection to each worker that it has sent to.
-     */
+    /** Returns between 1 and {@code maxCount} workers in few columns of the grid, since each column needs forwarders. */
     private int[] chooseWorkers(BitSet eligibleWorkers, int maxCount) {
         BitSet preferredWorkers = (BitSet) eligibleWorkers.clone();
         if (preferredWorkers.intersects(usedWorkers)) {
             preferredWorkers.and(usedWorkers);
         }
         int[] candidates = removeAvoidedWorkers(preferredWorkers.stream().toArray());
-        int receiverCount = Math.max(
-                RECEIVERS_PER_TASK * maxCount, MIN_RECEIVER_COUNT * candidates.length / layout.getLiveWorkers().length);
-        int[] receivers = receiverCount < candidates.length ? selectReceivers(candidates, receiverCount) : candidates;
-        Ints.rotate(receivers, random.nextInt(receivers.length));
-        return Arrays.copyOf(receivers, Math.min(maxCount, receivers.length));
-    }
-
-    /** Selects by Fibonacci hash, because workers with adjacent indexes often share a host. */
-    private static int[] selectReceivers(int[] candidates, int count) {
-        Comparator<Integer> byHash = Comparator.comparingInt(worker -> worker * 0x9E3779B9);
-        return Ints.toArray(Ordering.from(byHash).leastOf(Ints.asList(candidates), count));
+        int firstWorker = candidates[random.nextInt(candidates.length)];
+        return maxCount == 1
+                ? new int[] {firstWorker}
+                : Arrays.copyOf(grid.sortByColumn(candidates, firstWorker), Math.min(maxCount, candidates.length));
     }
 
     private int[] removeAvoidedWorkers(int[] workers) {
@@ -197,7 +193,7 @@ final class WorkerAssigner {
         return acceptedCount == workers.length ? workers : Arrays.copyOf(acceptedWorkers, acceptedCount);
     }
 
-    private static BitSet toBitSet(int[] workers) {
+    static BitSet toBitSet(int[] workers) {
         BitSet workerSet = new BitSet();
         for (int worker : workers) {
             if (worker != Partitioning.NO_WORKER) {

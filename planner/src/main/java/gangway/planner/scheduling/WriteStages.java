@@ -17,7 +17,6 @@ import gangway.plan.node.PlanNode.ExchangeSource;
 import gangway.plan.node.PlanNode.Expand;
 import gangway.plan.node.PlanNode.TableWrite;
 import gangway.plan.node.ShardRule;
-import gangway.planner.cost.Costs;
 import gangway.planner.template.BoundPlan;
 import gangway.planner.template.BoundScan;
 import gangway.planner.template.StageTemplate;
@@ -66,55 +65,19 @@ record WriteStages(List<StageTemplate> stages, ShardAccess access) {
         if (write.operation() == TableWrite.Operation.UPDATE) {
             rows = splitUpdates(rows, write);
         }
-        return new WriteStages(
-                createStages(plan, rows, write, needsRelay(plan, shards, layout)),
-                new ShardAccess(ShardAccess.WRITE, table, shards));
+        return new WriteStages(createStages(plan, rows, write), new ShardAccess(ShardAccess.WRITE, table, shards));
     }
 
-    /** Returns whether direct streams from every scanning worker to every writing worker would be too many. */
-    private static boolean needsRelay(BoundPlan plan, BitSet writtenShards, DataLayout layout) {
-        int workerCount = layout.getLiveWorkers().length;
-        int scannedShardCount = plan.scans().stream()
-                .mapToInt(scan -> scan.shards().cardinality())
-                .max()
-                .orElse(1);
-        return Math.min(scannedShardCount, workerCount) * Math.min(writtenShards.cardinality(), workerCount)
-                > Costs.MAX_STREAM_COUNT;
-    }
-
-    private static List<StageTemplate> createStages(
-            BoundPlan plan, PlanNode rows, WriteTemplate write, boolean hasRelay) {
+    private static List<StageTemplate> createStages(BoundPlan plan, PlanNode rows, WriteTemplate write) {
         StageTemplate query = plan.stages().getLast();
-        int queryStageId = plan.stages().size() - 1;
-        List<DataType> types = rows.getOutputTypes();
         TableWrite tableWrite = new TableWrite(
-                new ExchangeSource(hasRelay ? queryStageId + 1 : queryStageId, types),
-                write.table(),
-                write.operation());
+                new ExchangeSource(plan.stages().size() - 1, rows.getOutputTypes()), write.table(), write.operation());
         Partitioning toWriters = new Partitioning.ByShard(tableWrite.getShardColumn(), new int[0]);
-        Partitioning toRelay = new Partitioning.Hash(List.of(tableWrite.getShardColumn()), new int[0]);
-
-        List<StageTemplate> stages = new ArrayList<>();
-        stages.add(new StageTemplate(
-                rows,
-                hasRelay ? toRelay : toWriters,
-                query.hasFreeWidth(),
-                query.work(),
-                query.rowCount(),
-                query.rowBytes()));
-        if (hasRelay) {
-            double work = 2 * Costs.estimateTransfer(query.rowCount(), query.rowBytes());
-            stages.add(new StageTemplate(
-                    new ExchangeSource(queryStageId, types),
-                    toWriters,
-                    true,
-                    work,
-                    query.rowCount(),
-                    query.rowBytes()));
-        }
-        stages.add(new StageTemplate(
-                tableWrite, new Partitioning.Result(), false, BYTE_WORK * query.rowCount() * query.rowBytes(), 0, 0));
-        return stages;
+        double writeWork = BYTE_WORK * query.rowCount() * query.rowBytes();
+        return List.of(
+                new StageTemplate(
+                        rows, toWriters, query.hasFreeWidth(), query.work(), query.rowCount(), query.rowBytes()),
+                new StageTemplate(tableWrite, new Partitioning.Result(), false, writeWork, 0, 0));
     }
 
     /**

@@ -9,15 +9,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * The producer's end of a stream, shared by the drivers of a task. Thread-safe.
  *
- * <p>Pages are collected into messages, so a short stream is a single message that includes its end marker.
+ * <p>Pages are collected into messages, so a short stream is a single message that includes its end marker. They
+ * count against a memory quota meanwhile, and are sent at once if that is exhausted.
  */
 public final class OutboundStream {
     private final StreamId id;
+    private final ByteQuota memory;
     private final StreamLink link;
     private final long messageBytes;
     private final List<Waiter> waiters = new ArrayList<>();
     private List<byte[]> pendingPages = new ArrayList<>();
     private long pendingBytes;
+    private long reservedBytes;
     private long pendingRowCount;
     private long sentPageCount;
     private long sentRowCount;
@@ -25,8 +28,9 @@ public final class OutboundStream {
     private long creditBytes;
     private volatile boolean isOpen = true;
 
-    public OutboundStream(StreamId id, long windowBytes, StreamLink link) {
+    public OutboundStream(StreamId id, long windowBytes, ByteQuota memory, StreamLink link) {
         this.id = id;
+        this.memory = memory;
         this.link = link;
         creditBytes = windowBytes;
         messageBytes = windowBytes / 4;
@@ -41,7 +45,7 @@ public final class OutboundStream {
         return isOpen;
     }
 
-    /** Adds a page, after waiting for credit if there is none. Discards the page if the stream is closed. */
+    /** Adds a page, after waiting for credit and for the link. Discards the page if the stream is closed. */
     public void addPage(byte[] page, int rowCount, Waiter waiter) {
         while (!tryAddPage(page, rowCount, waiter)) {
             waiter.suspend();
@@ -64,7 +68,7 @@ public final class OutboundStream {
     /** Discards all unsent and future pages. */
     public synchronized void close() {
         isOpen = false;
-        pendingPages = new ArrayList<>();
+        clearPendingPages();
         resumeWaiters();
     }
 
@@ -80,10 +84,16 @@ public final class OutboundStream {
             waiters.add(waiter);
             return false;
         }
+        // The first message does not wait, so that short queries do not queue behind all waiting shuffles.
+        if (sentPageCount > 0 && link.watchBacklog(id.consumerIndex(), waiter)) {
+            return false;
+        }
         pendingPages.add(page);
         pendingBytes += page.length;
         pendingRowCount += rowCount;
-        if (pendingBytes >= messageBytes) {
+        if (pendingBytes < messageBytes && memory.tryReserve(page.length)) {
+            reservedBytes += page.length;
+        } else {
             sendPendingPages(null);
         }
         return true;
@@ -95,14 +105,20 @@ public final class OutboundStream {
         sentRowCount += pendingRowCount;
         sentBytes += pendingBytes;
         creditBytes -= pendingBytes;
-        pendingPages = new ArrayList<>();
-        pendingRowCount = 0;
-        pendingBytes = 0;
+        clearPendingPages();
         link.sendMessage(id.consumerIndex(), data);
     }
 
     private void resumeWaiters() {
         waiters.forEach(Waiter::resume);
         waiters.clear();
+    }
+
+    private void clearPendingPages() {
+        memory.release(reservedBytes);
+        reservedBytes = 0;
+        pendingPages = new ArrayList<>();
+        pendingRowCount = 0;
+        pendingBytes = 0;
     }
 }

@@ -1,5 +1,6 @@
 package gangway.rpc.query;
 
+import gangway.plan.Partitioning;
 import java.util.List;
 import java.util.Map;
 
@@ -15,6 +16,7 @@ public record TaskAssignment(
         int threadCount,
         List<Exchange> inputs,
         Exchange output,
+        Partitioning partitioning,
         List<ShardScan> scans,
         Map<Integer, int[]> replicasByShard,
         boolean isCompaction) {

@@ -17,8 +17,19 @@ class StreamTest {
 
     private final List<StreamData> sentData = new ArrayList<>();
     private final List<StreamMessage> replies = new ArrayList<>();
-    private final OutboundStream producer =
-            new OutboundStream(ID, WINDOW_BYTES, (_, message) -> sentData.add((StreamData) message));
+    private final ByteQuota memory = new ByteQuota(1000);
+    private boolean hasBacklog;
+    private final OutboundStream producer = new OutboundStream(ID, WINDOW_BYTES, memory, new StreamLink() {
+        @Override
+        public void sendMessage(int nodeIndex, StreamMessage message) {
+            sentData.add((StreamData) message);
+        }
+
+        @Override
+        public boolean watchBacklog(int nodeIndex, Waiter waiter) {
+            return hasBacklog;
+        }
+    });
     private final InboundStream consumer = new InboundStream(ID, WINDOW_BYTES, (_, message) -> replies.add(message));
 
     /** Throws instead of waiting. */
@@ -63,6 +74,31 @@ class StreamTest {
 
         assertThat(waiter.resumeCount).isEqualTo(1);
         assertThat(sentData).hasSize(6);
+    }
+
+    @Test
+    void suspendsProducerWithCreditWhileLinkHasBacklog() {
+        hasBacklog = true;
+        addPages(1, 100);
+        assertThatThrownBy(() -> addPages(1, 100)).hasMessage("suspended");
+
+        hasBacklog = false;
+        addPages(1, 100);
+        assertThat(sentData).hasSize(2);
+    }
+
+    @Test
+    void buffersPagesOnlyWithinMemoryQuota() {
+        assertThat(memory.tryReserve(980)).isTrue();
+        addPages(2, 10);
+        assertThat(sentData).isEmpty();
+
+        addPages(2, 10);
+        assertThat(sentData).hasSize(1);
+        assertThat(memory.getReservedBytes()).isEqualTo(990);
+
+        producer.close();
+        assertThat(memory.getReservedBytes()).isEqualTo(980);
     }
 
     @Test

@@ -9,13 +9,16 @@ import gangway.rpc.query.Waiter;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** The streams from one task to all consumers of its stage. Thread-safe. */
 public final class ExchangeOutput {
     private final int[] consumerIndexes;
     private final List<OutboundStream> streams;
     private final AtomicLong rowCount = new AtomicLong();
+    private final CompletableFuture<@Nullable Void> closedByConsumers = new CompletableFuture<>();
 
     /** {@code streams} has one element for each of {@code consumerIndexes}, which ascend. */
     ExchangeOutput(int[] consumerIndexes, List<OutboundStream> streams) {
@@ -60,6 +63,22 @@ public final class ExchangeOutput {
             sentBytes += stream.getSentBytes();
         }
         return sentBytes;
+    }
+
+    /** Runs {@code action} once no consumer needs further rows. It must not block. */
+    public void runWhenClosed(Runnable action) {
+        var _ = closedByConsumers.thenRun(action);
+    }
+
+    void closeStream(int consumerIndex) {
+        getStream(consumerIndex).close();
+        if (!Iterables.any(streams, OutboundStream::isOpen)) {
+            closedByConsumers.complete(null);
+        }
+    }
+
+    void discardPages() {
+        streams.forEach(OutboundStream::close);
     }
 
     OutboundStream getStream(int consumerIndex) {

@@ -42,7 +42,7 @@ public final class QueryExchanges implements AutoCloseable {
             List<OutboundStream> streams = new ArrayList<>(output.peerIndexes().length);
             for (int consumerIndex : output.peerIndexes()) {
                 StreamId id = new StreamId(grantIndex, output.exchangeId(), workerIndex, consumerIndex);
-                streams.add(new OutboundStream(id, output.windowBytes(), link));
+                streams.add(new OutboundStream(id, output.windowBytes(), space.memory(), link));
             }
             outputsById.put(output.exchangeId(), new ExchangeOutput(output.peerIndexes(), streams));
         }
@@ -70,8 +70,7 @@ public final class QueryExchanges implements AutoCloseable {
                 }
                 case StreamCredit credit ->
                     getOutput(id.exchangeId()).getStream(id.consumerIndex()).addCredit(credit.byteCount());
-                case StreamClose _ ->
-                    getOutput(id.exchangeId()).getStream(id.consumerIndex()).close();
+                case StreamClose _ -> getOutput(id.exchangeId()).closeStream(id.consumerIndex());
             }
         } catch (RuntimeException exception) {
             onFailure.accept(exception);
@@ -91,5 +90,6 @@ public final class QueryExchanges implements AutoCloseable {
     @Override
     public void close() {
         inputsById.values().forEach(ExchangeInput::close);
+        outputsById.values().forEach(ExchangeOutput::discardPages);
     }
 }

@@ -18,10 +18,12 @@ import gangway.rpc.query.QueryReport;
 import gangway.rpc.query.SharedPlan;
 import gangway.rpc.query.SilenceDetector;
 import gangway.rpc.query.StreamId;
+import gangway.rpc.query.StreamLink;
 import gangway.rpc.query.StreamMessage;
 import gangway.rpc.query.StreamMessage.StreamData;
 import gangway.rpc.query.TaskAssignment;
 import gangway.rpc.query.TaskReport;
+import gangway.rpc.query.Waiter;
 import gangway.storage.UnreadableSegmentException;
 import gangway.transport.NodeAddress;
 import gangway.worker.exchange.QueryExchanges;
@@ -43,7 +45,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One grant on this worker: it runs the tasks phase by phase inside the grant's permits. Thread-safe. */
-final class WorkerQuery implements QueryContext {
+final class WorkerQuery implements QueryContext, StreamLink {
     private static final Logger LOG = LoggerFactory.getLogger(WorkerQuery.class);
 
     private final StartQuery start;
@@ -86,8 +88,8 @@ final class WorkerQuery implements QueryContext {
         cpuAccount = services.scheduler().openAccount(grant.team(), grant.teamWeight());
         memory = services.memoryPool().openQuery(grant.threadCount());
         disk = new QueryDisk(services.spoolSpace());
-        exchanges = new QueryExchanges(
-                grant.grantIndex(), grant.workerIndex(), start.tasks(), services.spoolSpace(), this::sendStreamMessage);
+        exchanges =
+                new QueryExchanges(grant.grantIndex(), grant.workerIndex(), start.tasks(), services.spoolSpace(), this);
     }
 
     /** Starts the first phase. {@code onExited} runs when the last driver has finished. */
@@ -289,7 +291,14 @@ final class WorkerQuery implements QueryContext {
                 exchanges.listOpenPeers(), start.peerAddresses().keySet());
     }
 
-    private void sendStreamMessage(int nodeIndex, StreamMessage message) {
+    @Override
+    public boolean watchBacklog(int nodeIndex, Waiter waiter) {
+        return nodeIndex != grant.workerIndex()
+                && endpoint.watchBacklog(start.peerAddresses().getOrDefault(nodeIndex, coordinator), waiter::resume);
+    }
+
+    @Override
+    public void sendMessage(int nodeIndex, StreamMessage message) {
         if (nodeIndex == grant.workerIndex()) {
             onStreamMessage(message);
         } else if (nodeIndex != StreamId.COORDINATOR) {

@@ -6,7 +6,6 @@ import gangway.engine.context.BatchSource;
 import gangway.engine.context.Quota;
 import gangway.engine.context.TaskContext;
 import gangway.plan.ScanAssignment;
-import gangway.plan.Stage;
 import gangway.plan.node.PlanNode;
 import gangway.rpc.query.StreamId;
 import gangway.rpc.query.TaskAssignment;
@@ -50,12 +49,13 @@ public final class TaskRunner implements TaskContext {
     public void runDriver(Driver driver, Consumer<TaskReport> onExited) {
         try {
             query.throwIfFailed();
-            Stage stage = query.getPlan().stages().get(assignment.stageId());
+            PlanNode root = query.getPlan().stageRoots().get(assignment.stageId());
             // The first driver gets here before it starts any other.
             if (execution == null) {
-                execution = new TaskExecution(stage.root(), stage.output(), this);
+                execution = new TaskExecution(root, assignment.partitioning(), this);
+                propagateEarlyEnd(root);
             }
-            if (stage.root() instanceof PlanNode.TableWrite node) {
+            if (root instanceof PlanNode.TableWrite node) {
                 try (TableWriter writer = new TableWriter(node, query, services)) {
                     if (assignment.isCompaction()) {
                         assignment.scans().forEach(writer::openScannedShards);
@@ -116,6 +116,16 @@ public final class TaskRunner implements TaskContext {
             startedDriverCount++;
         }
         query.startDriver(this);
+    }
+
+    /**
+     * A task that waits for input would notice only with its next page that it can stop. Ending its input is safe if it evaluates
+     * no expression, which might fail on incomplete input.
+     */
+    private void propagateEarlyEnd(PlanNode root) {
+        if ((root instanceof PlanNode.Limit limit ? limit.input() : root) instanceof PlanNode.ExchangeSource source) {
+            output.runWhenClosed(exchanges.getInput(source.sourceStageId())::stopProducers);
+        }
     }
 
     private ScanSource openScan(PlanNode.TableScan node) {
