@@ -44,13 +44,17 @@ public record FrequentValues(List<Entry> entries) {
         private static final int MIN_SAMPLE_COUNT = 4;
 
         private final Map<Long, Long> counters = new HashMap<>();
-        private int skippedCount;
+        private int nextSampleIndex = SAMPLE_INTERVAL - 1;
 
-        void addHash(long hash) {
-            if (++skippedCount < SAMPLE_INTERVAL) {
-                return;
+        /** Adds the hashes of the rows whose indexes are the first {@code count} elements of {@code selection}. */
+        void addHashes(long[] hashes, int[] selection, int count) {
+            for (; nextSampleIndex < count; nextSampleIndex += SAMPLE_INTERVAL) {
+                addSample(hashes[selection[nextSampleIndex]]);
             }
-            skippedCount = 0;
+            nextSampleIndex -= count;
+        }
+
+        private void addSample(long hash) {
             counters.merge(hash, 1L, Long::sum);
             if (counters.size() > COUNTER_COUNT) {
                 counters.values().removeIf(count -> count == 1);

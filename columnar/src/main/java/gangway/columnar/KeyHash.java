@@ -19,8 +19,6 @@ public final class KeyHash {
     public static final long NULL_HASH = 0;
 
     private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
-    private static final VarHandle LONG_VIEW =
-            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private KeyHash() {}
 
@@ -119,17 +117,9 @@ public final class KeyHash {
         int end = offset + length;
         int index = offset;
         for (; index + Long.BYTES <= end; index += Long.BYTES) {
-            hash = Long.rotateLeft((hash ^ (long) LONG_VIEW.get(bytes, index)) * GOLDEN_RATIO, 31);
+            hash = Long.rotateLeft((hash ^ ByteWords.readWord(bytes, index)) * GOLDEN_RATIO, 31);
         }
-        long tail = 0;
-        if (index + Long.BYTES <= bytes.length) {
-            tail = (long) LONG_VIEW.get(bytes, index) & ((1L << (Byte.SIZE * (end - index))) - 1);
-        } else {
-            for (int shift = 0; index < end; index++, shift += Byte.SIZE) {
-                tail |= (bytes[index] & 0xFFL) << shift;
-            }
-        }
-        return hashLong(hash * GOLDEN_RATIO + tail);
+        return hashLong(hash * GOLDEN_RATIO + ByteWords.readPartialWord(bytes, index, end - index));
     }
 
     private static long hashDouble(double value) {

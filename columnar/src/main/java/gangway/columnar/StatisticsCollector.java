@@ -1,14 +1,18 @@
 package gangway.columnar;
 
+import org.jspecify.annotations.Nullable;
 import java.math.BigDecimal;
 
 /** Builds the {@link ColumnStatistics} of one column. Not thread-safe. */
 public final class StatisticsCollector {
+    private static final int REGISTER_INDEX_BITS = Integer.numberOfTrailingZeros(ColumnStatistics.REGISTER_COUNT);
+
     private final DataType type;
     private final double unitValue;
     private final byte[] registers = new byte[ColumnStatistics.REGISTER_COUNT];
     private final FrequentValues.Collector frequentValues = new FrequentValues.Collector();
     private long[] hashes = {};
+    private int[] valueRows = {};
     private long nullCount;
     private long valueBytes;
     private double minimum = ColumnStatistics.EMPTY.minimum();
@@ -22,14 +26,17 @@ public final class StatisticsCollector {
     public void addVector(Vector vector, int rowCount) {
         hashes = Buffers.ensureCapacity(hashes, rowCount);
         KeyHash.hashVector(type, vector, rowCount, hashes);
-        boolean[] nulls = vector.nulls();
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            if (nulls != null && nulls[rowIndex]) {
-                nullCount++;
-            } else {
-                addHash(hashes[rowIndex]);
-                frequentValues.addHash(hashes[rowIndex]);
-                addValue(vector, rowIndex);
+        int valueCount = selectValues(vector.nulls(), rowCount);
+        nullCount += rowCount - valueCount;
+        addHashes(valueCount);
+        frequentValues.addHashes(hashes, valueRows, valueCount);
+        switch (vector) {
+            case LongVector longs -> addLongs(longs.values(), valueCount);
+            case TextVector text when valueCount == rowCount -> valueBytes += text.offsets()[rowCount] - text.offsets()[0];
+            default -> {
+                for (int index = 0; index < valueCount; index++) {
+                    addValue(vector, valueRows[index]);
+                }
             }
         }
     }
@@ -38,20 +45,46 @@ public final class StatisticsCollector {
         return new ColumnStatistics(nullCount, valueBytes, minimum, maximum, registers.clone(), frequentValues.build());
     }
 
-    /** Uses the low bits, because the rows of one shard share the high bits of their distribution key's hash. */
-    private void addHash(long hash) {
-        int index = (int) hash & (ColumnStatistics.REGISTER_COUNT - 1);
-        int rank = Long.numberOfTrailingZeros(Long.divideUnsigned(hash, ColumnStatistics.REGISTER_COUNT)) + 1;
-        if (rank > registers[index]) {
-            registers[index] = (byte) rank;
+    /** Writes the indexes of the non-null rows to {@link #valueRows}, and returns their count. */
+    private int selectValues(boolean @Nullable [] nulls, int rowCount) {
+        valueRows = Buffers.ensureCapacity(valueRows, rowCount);
+        int valueCount = 0;
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            valueRows[valueCount] = rowIndex;
+            valueCount += nulls != null && nulls[rowIndex] ? 0 : 1;
         }
+        return valueCount;
+    }
+
+    /** Uses the low bits, because the rows of one shard share the high bits of their distribution key's hash. */
+    private void addHashes(int valueCount) {
+        for (int index = 0; index < valueCount; index++) {
+            long hash = hashes[valueRows[index]];
+            int registerIndex = (int) hash & (ColumnStatistics.REGISTER_COUNT - 1);
+            int rank = Long.numberOfTrailingZeros(hash >>> REGISTER_INDEX_BITS) + 1;
+            if (rank > registers[registerIndex]) {
+                registers[registerIndex] = (byte) rank;
+            }
+        }
+    }
+
+    private void addLongs(long[] values, int valueCount) {
+        long least = Long.MAX_VALUE;
+        long greatest = Long.MIN_VALUE;
+        for (int index = 0; index < valueCount; index++) {
+            least = Math.min(least, values[valueRows[index]]);
+            greatest = Math.max(greatest, values[valueRows[index]]);
+        }
+        if (valueCount > 0) {
+            extendRange((double) least * unitValue);
+            extendRange((double) greatest * unitValue);
+        }
+        valueBytes += (long) Long.BYTES * valueCount;
     }
 
     private void addValue(Vector vector, int rowIndex) {
         int byteCount = Long.BYTES;
-        if (vector instanceof LongVector longs) {
-            extendRange((double) longs.values()[rowIndex] * unitValue);
-        } else if (vector instanceof DoubleVector doubles) {
+        if (vector instanceof DoubleVector doubles) {
             extendRange(doubles.values()[rowIndex]);
         } else if (vector instanceof TextVector text) {
             byteCount = text.getLength(rowIndex);

@@ -1,5 +1,6 @@
 package gangway.columnar;
 
+import java.util.Arrays;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
@@ -16,5 +17,24 @@ public record TextVector(byte[] bytes, int[] offsets, boolean @Nullable [] nulls
 
     public String getString(int rowIndex) {
         return new String(bytes, offsets[rowIndex], getLength(rowIndex), StandardCharsets.UTF_8);
+    }
+
+    public boolean areRowsEqual(int leftRow, int rightRow) {
+        int length = getLength(leftRow);
+        int left = offsets[leftRow];
+        int right = offsets[rightRow];
+        long difference = length ^ getLength(rightRow);
+        for (; length >= Long.BYTES && difference == 0; length -= Long.BYTES) {
+            difference = ByteWords.readWord(bytes, left) ^ ByteWords.readWord(bytes, right);
+            left += Long.BYTES;
+            right += Long.BYTES;
+        }
+        return difference == 0 && ByteWords.readPartialWord(bytes, left, length) == ByteWords.readPartialWord(bytes, right, length);
+    }
+
+    /** Compares two rows by code point. */
+    public int compareRows(int leftRow, int rightRow) {
+        return Arrays.compareUnsigned(
+                bytes, offsets[leftRow], offsets[leftRow + 1], bytes, offsets[rightRow], offsets[rightRow + 1]);
     }
 }

@@ -101,7 +101,7 @@ public final class VectorBuilder {
         reserveRows(1);
         int start = offsets[rowCount];
         reserveBytes(Math.addExact(start, length));
-        System.arraycopy(source, offset, bytes, start, length);
+        ByteWords.appendRange(source, offset, bytes, start, length);
         offsets[++rowCount] = start + length;
     }
 
@@ -275,7 +275,7 @@ public final class VectorBuilder {
             int sourceRow = selection[offset + index];
             int length = sourceOffsets[sourceRow + 1] - sourceOffsets[sourceRow];
             reserveBytes(Math.addExact(start, length));
-            System.arraycopy(source.bytes(), sourceOffsets[sourceRow], bytes, start, length);
+            ByteWords.appendRange(source.bytes(), sourceOffsets[sourceRow], bytes, start, length);
             start += length;
             offsets[rowCount + index + 1] = start;
         }

@@ -87,10 +87,10 @@ final class ChunkEncoder {
             if (values.isNull(rowIndex)) {
                 continue;
             }
-            if (values.isNull(leastRow) || DictionaryEncoder.compareRows(values, rowIndex, leastRow) < 0) {
+            if (values.isNull(leastRow) || values.compareRows(rowIndex, leastRow) < 0) {
                 leastRow = rowIndex;
             }
-            if (values.isNull(greatestRow) || DictionaryEncoder.compareRows(values, rowIndex, greatestRow) > 0) {
+            if (values.isNull(greatestRow) || values.compareRows(rowIndex, greatestRow) > 0) {
                 greatestRow = rowIndex;
             }
         }

@@ -35,7 +35,7 @@ final class DictionaryEncoder {
                 continue;
             }
             int slot = (int) KeyHash.hashText(text, rowIndex) & slotMask;
-            while (firstRows[slot] >= 0 && compareRows(text, firstRows[slot], rowIndex) != 0) {
+            while (firstRows[slot] >= 0 && !text.areRowsEqual(firstRows[slot], rowIndex)) {
                 slot = (slot + 1) & slotMask;
             }
             if (firstRows[slot] < 0) {
@@ -52,7 +52,7 @@ final class DictionaryEncoder {
             return null;
         }
 
-        usedSlots.sort((left, right) -> compareRows(text, firstRows[left], firstRows[right]));
+        usedSlots.sort((left, right) -> text.compareRows(firstRows[left], firstRows[right]));
         VectorBuilder entries = new VectorBuilder(DataType.TEXT);
         int[] codesBySlot = new int[firstRows.length];
         for (int slot : usedSlots) {
@@ -63,12 +63,5 @@ final class DictionaryEncoder {
             codes[rowIndex] = codesBySlot[(int) codes[rowIndex]];
         }
         return new Dictionary((TextVector) entries.build(), usedSlots.size());
-    }
-
-    static int compareRows(TextVector text, int leftRow, int rightRow) {
-        byte[] bytes = text.bytes();
-        int[] offsets = text.offsets();
-        return Arrays.compareUnsigned(
-                bytes, offsets[leftRow], offsets[leftRow + 1], bytes, offsets[rightRow], offsets[rightRow + 1]);
     }
 }

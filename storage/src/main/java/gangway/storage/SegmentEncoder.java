@@ -24,7 +24,7 @@ public final class SegmentEncoder {
     private final ExtentWriter writer;
     private final List<SegmentFooter.RowGroupEntry> rowGroups = new ArrayList<>();
     private final Map<Long, RoaringBitmap> deletionsByWriteId = new TreeMap<>();
-    private List<VectorBuilder> builders;
+    private final List<VectorBuilder> builders = new ArrayList<>();
     private int bufferedRowCount;
     private long rowCount;
 
@@ -37,26 +37,31 @@ public final class SegmentEncoder {
         this.id = id;
         this.columns = columns;
         writer = new ExtentWriter(output);
-        builders = createBuilders(columns);
     }
 
-    public void appendBatch(Batch batch) {
-        rowCount += batch.rowCount();
+    /** Appends the rows whose indexes are the {@code selectedCount} elements of {@code selection} from {@code offset}. */
+    public void appendRows(Batch batch, int[] selection, int offset, int selectedCount) {
+        rowCount += selectedCount;
         if (rowCount > Integer.MAX_VALUE) {
             throw new SqlException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "one statement writes more than %s rows to shard %s".formatted(Integer.MAX_VALUE, id.shard()),
                     "Use more shards, or split the statement.");
         }
-        for (int startRow = 0; startRow < batch.rowCount(); ) {
-            int count = Math.min(batch.rowCount() - startRow, MAX_ROW_GROUP_ROW_COUNT - bufferedRowCount);
+        for (int startRow = 0; startRow < selectedCount; ) {
+            if (builders.isEmpty()) {
+                columns.forEach(column -> builders.add(new VectorBuilder(column.type())));
+            }
+            int count = Math.min(selectedCount - startRow, MAX_ROW_GROUP_ROW_COUNT - bufferedRowCount);
             for (int columnIndex = 0; columnIndex < builders.size(); columnIndex++) {
-                builders.get(columnIndex).appendRange(batch.getColumn(columnIndex), startRow, count);
+                builders.get(columnIndex).appendSelected(batch.getColumn(columnIndex), selection, offset + startRow, count);
             }
             startRow += count;
             bufferedRowCount += count;
-            if (bufferedRowCount == MAX_ROW_GROUP_ROW_COUNT || getRetainedBytes() > MAX_ROW_GROUP_BYTES) {
+            if (getRetainedBytes() > MAX_ROW_GROUP_BYTES) {
                 flushRowGroup();
+            } else if (bufferedRowCount == MAX_ROW_GROUP_ROW_COUNT) {
+                writeRowGroup();
             }
         }
     }
@@ -68,11 +73,8 @@ public final class SegmentEncoder {
                 .checkedAdd(Math.toIntExact(rowIndex));
     }
 
-    /** Returns the size of the buffered rows, which {@link #flushRowGroup} frees. */
+    /** Returns the size of the row buffers, which {@link #flushRowGroup} frees. */
     public long getRetainedBytes() {
-        if (bufferedRowCount == 0) {
-            return 0;
-        }
         long retainedBytes = 0;
         for (VectorBuilder builder : builders) {
             retainedBytes += builder.getRetainedBytes();
@@ -84,19 +86,12 @@ public final class SegmentEncoder {
         return rowCount;
     }
 
-    /** Ends the current row group. The encoder does this itself; call it only to free memory. */
+    /** Ends the current row group early, and frees the row buffers. */
     public void flushRowGroup() {
-        if (bufferedRowCount == 0) {
-            return;
+        if (bufferedRowCount > 0) {
+            writeRowGroup();
         }
-        ChunkEncoder chunkEncoder = new ChunkEncoder(writer);
-        Map<Integer, Extent> chunks = new TreeMap<>();
-        for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
-            chunks.put(columns.get(columnIndex).columnId(), chunkEncoder.writeChunk(builders.get(columnIndex)));
-        }
-        rowGroups.add(new SegmentFooter.RowGroupEntry(bufferedRowCount, chunks));
-        builders = createBuilders(columns);
-        bufferedRowCount = 0;
+        builders.clear();
     }
 
     /** Emits the remaining bytes, and returns the size of the segment. */
@@ -107,7 +102,14 @@ public final class SegmentEncoder {
         return writer.getByteCount();
     }
 
-    private static List<VectorBuilder> createBuilders(List<StoredColumn> columns) {
-        return columns.stream().map(column -> new VectorBuilder(column.type())).toList();
+    private void writeRowGroup() {
+        ChunkEncoder chunkEncoder = new ChunkEncoder(writer);
+        Map<Integer, Extent> chunks = new TreeMap<>();
+        for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
+            chunks.put(columns.get(columnIndex).columnId(), chunkEncoder.writeChunk(builders.get(columnIndex)));
+        }
+        rowGroups.add(new SegmentFooter.RowGroupEntry(bufferedRowCount, chunks));
+        builders.forEach(VectorBuilder::clear);
+        bufferedRowCount = 0;
     }
 }

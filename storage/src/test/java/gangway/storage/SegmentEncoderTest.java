@@ -13,7 +13,7 @@ final class SegmentEncoderTest {
     void retainsNothingAfterFlush() {
         SegmentEncoder encoder =
                 new SegmentEncoder(new SegmentId(1, 0, 1), List.of(new StoredColumn(1, DataType.TEXT)), _ -> {});
-        encoder.appendBatch(Batch.fromRows(List.of(DataType.TEXT), List.of(List.of("pallet"))));
+        encoder.appendRows(Batch.fromRows(List.of(DataType.TEXT), List.of(List.of("pallet"))), new int[] {0}, 0, 1);
         assertThat(encoder.getRetainedBytes()).isPositive();
 
         encoder.flushRowGroup();

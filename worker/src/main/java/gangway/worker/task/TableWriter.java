@@ -43,9 +43,8 @@ final class TableWriter implements BatchSink, AutoCloseable {
     private final List<StoredColumn> storedColumns;
     private final List<StatisticsCollector> statistics;
     private final Map<Integer, ShardWriter> writersByShard = new TreeMap<>();
-    private final BatchBuilder shardRows;
+    private final BatchBuilder insertedRows;
     private final int[] rowOffsetsByShard;
-    private final int[] insertedRows = new int[Batch.MAX_ROW_COUNT];
     private final int[] selection = new int[Batch.MAX_ROW_COUNT];
     private long retainedBytes;
     private long reservedBytes;
@@ -61,8 +60,7 @@ final class TableWriter implements BatchSink, AutoCloseable {
         statistics = columns.stream()
                 .map(column -> new StatisticsCollector(column.type()))
                 .toList();
-        shardRows =
-                new BatchBuilder(columns.stream().map(ColumnDefinition::type).toList());
+        insertedRows = new BatchBuilder(node.input().getOutputTypes());
         rowOffsetsByShard = new int[node.table().getShardCount() + 1];
     }
 
@@ -77,17 +75,15 @@ final class TableWriter implements BatchSink, AutoCloseable {
 
     @Override
     public void writeBatch(int worker, Batch batch) {
-        long[] shards = getLongs(batch, node.getShardColumn());
-        int insertedCount = 0;
-        for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
-            if (node.operation() == PlanNode.TableWrite.Operation.INSERT
-                    || batch.getColumn(node.getShardColumn() + 1).isNull(rowIndex)) {
-                insertedRows[insertedCount++] = rowIndex;
-            } else {
-                deleteRow((int) shards[rowIndex], batch, rowIndex);
-            }
+        Batch rows = node.operation() == PlanNode.TableWrite.Operation.INSERT ? batch : applyDeletions(batch);
+        if (rows.rowCount() == 0) {
+            return;
         }
-        insertRows(batch, shards, insertedCount);
+        for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
+            checkNotNull(columns.get(columnIndex), rows.getColumn(columnIndex), rows.rowCount());
+            statistics.get(columnIndex).addVector(rows.getColumn(columnIndex), rows.rowCount());
+        }
+        insertRows(rows);
         reserveMemory();
     }
 
@@ -138,6 +134,22 @@ final class TableWriter implements BatchSink, AutoCloseable {
         }
     }
 
+    /** Deletes the stored rows that {@code batch} identifies, and returns its other rows. */
+    private Batch applyDeletions(Batch batch) {
+        long[] shards = getLongs(batch, node.getShardColumn());
+        int insertedCount = 0;
+        for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
+            if (batch.getColumn(node.getShardColumn() + 1).isNull(rowIndex)) {
+                selection[insertedCount++] = rowIndex;
+            } else {
+                deleteRow((int) shards[rowIndex], batch, rowIndex);
+            }
+        }
+        insertedRows.clear();
+        insertedRows.appendSelected(batch, selection, 0, insertedCount);
+        return insertedRows.build();
+    }
+
     private void deleteRow(int shard, Batch batch, int rowIndex) {
         long writeId = getLongs(batch, node.getShardColumn() + 1)[rowIndex];
         long storedRowIndex = getLongs(batch, node.getShardColumn() + 2)[rowIndex];
@@ -150,39 +162,30 @@ final class TableWriter implements BatchSink, AutoCloseable {
         }
     }
 
-    /** Groups the first {@code count} of {@link #insertedRows} by shard with a counting sort, which keeps their order. */
-    private void insertRows(Batch batch, long[] shards, int count) {
+    /** Groups {@code rows} by shard with a counting sort, which keeps their order. */
+    private void insertRows(Batch rows) {
+        long[] shards = getLongs(rows, node.getShardColumn());
         Arrays.fill(rowOffsetsByShard, 0);
-        for (int index = 0; index < count; index++) {
-            rowOffsetsByShard[(int) shards[insertedRows[index]] + 1]++;
+        for (int rowIndex = 0; rowIndex < rows.rowCount(); rowIndex++) {
+            rowOffsetsByShard[(int) shards[rowIndex] + 1]++;
         }
         for (int shard = 1; shard < rowOffsetsByShard.length; shard++) {
             rowOffsetsByShard[shard] += rowOffsetsByShard[shard - 1];
         }
-        for (int index = 0; index < count; index++) {
-            selection[rowOffsetsByShard[(int) shards[insertedRows[index]]]++] = insertedRows[index];
+        for (int rowIndex = 0; rowIndex < rows.rowCount(); rowIndex++) {
+            selection[rowOffsetsByShard[(int) shards[rowIndex]]++] = rowIndex;
         }
         int startOffset = 0;
-        for (int shard = 0; startOffset < count; shard++) {
+        for (int shard = 0; startOffset < rows.rowCount(); shard++) {
             int endOffset = rowOffsetsByShard[shard];
             if (endOffset > startOffset) {
-                shardRows.clear();
-                shardRows.appendSelected(batch, selection, startOffset, endOffset - startOffset);
-                appendRows(shard, shardRows.build());
+                SegmentEncoder encoder = getWriter(shard).getEncoder();
+                retainedBytes -= encoder.getRetainedBytes();
+                encoder.appendRows(rows, selection, startOffset, endOffset - startOffset);
+                retainedBytes += encoder.getRetainedBytes();
             }
             startOffset = endOffset;
         }
-    }
-
-    private void appendRows(int shard, Batch rows) {
-        for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
-            checkNotNull(columns.get(columnIndex), rows.getColumn(columnIndex), rows.rowCount());
-            statistics.get(columnIndex).addVector(rows.getColumn(columnIndex), rows.rowCount());
-        }
-        SegmentEncoder encoder = getWriter(shard).getEncoder();
-        retainedBytes -= encoder.getRetainedBytes();
-        encoder.appendBatch(rows);
-        retainedBytes += encoder.getRetainedBytes();
     }
 
     private void checkNotNull(ColumnDefinition column, Vector vector, int rowCount) {
