@@ -1,5 +1,7 @@
 package gangway.formats;
 
+import static gangway.columnar.ByteWords.LANE_ONES;
+import gangway.columnar.ByteWords;
 import gangway.expression.text.Utf8Text;
 import java.util.Arrays;
 
@@ -12,6 +14,10 @@ final class DelimitedScanner extends RecordScanner {
     static final String ESCAPED_CHARACTERS = "\b\f\n\r\t\013";
     static final byte[] END_MARKER = {'\\', '.'};
     private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
+    private static final long LOW_BITS = 0x7F * LANE_ONES;
+
+    /** Multiplying by this moves the high bits of all eight lanes into the top lane. */
+    private static final long HIGH_BIT_GATHER = 0x0002_0408_1020_4081L;
 
     private final CopyOptions options;
     private final boolean isCsv;
@@ -96,21 +102,35 @@ final class DelimitedScanner extends RecordScanner {
 
     /** Adds fields up to the next special byte that is not a delimiter, and returns whether there is one. */
     private boolean skipPlainFields() {
-        byte[] bytes = buffer;
-        boolean[] stops = isSpecial;
-        int end = limit;
-        for (int offset = position; offset < end; offset++) {
-            if (stops[bytes[offset] & 0xFF]) {
-                if (bytes[offset] != options.delimiter) {
+        for (int blockStart = position; blockStart < limit; blockStart += Long.SIZE) {
+            for (long candidates = findCandidates(blockStart); candidates != 0; candidates &= candidates - 1) {
+                int offset = blockStart + Long.numberOfTrailingZeros(candidates);
+                if (buffer[offset] == options.delimiter) {
+                    addField(recordStart + fieldStart, offset);
+                    fieldStart = offset + 1 - recordStart;
+                } else if (isSpecial[buffer[offset] & 0xFF]) {
                     position = offset;
                     return true;
                 }
-                addField(recordStart + fieldStart, offset);
-                fieldStart = offset + 1 - recordStart;
             }
         }
-        position = end;
+        position = limit;
         return false;
+    }
+
+    /** Returns one bit for each of the next 64 input bytes from {@code start}. It is set for every special byte. */
+    private long findCandidates(int start) {
+        long delimiters = options.delimiter * LANE_ONES;
+        long escapes = (isCsv ? options.quote : '\\') * LANE_ONES;
+        long candidates = 0;
+        for (int offset = 0; offset < Long.SIZE; offset += Long.BYTES) {
+            long word = ByteWords.readWord(buffer, start + offset);
+            long ascii = word & LOW_BITS;
+            // Each sum sets the high bit of the lanes that differ from the byte, or that exceed a carriage return.
+            long plain = ((ascii ^ delimiters) + LOW_BITS) & ((ascii ^ escapes) + LOW_BITS) & (ascii + (LOW_BITS - '\r' * LANE_ONES));
+            candidates |= ((((word | ~plain) & ~LOW_BITS) * HIGH_BIT_GATHER) >>> 56) << offset;
+        }
+        return limit - start < Long.SIZE ? candidates & ((1L << (limit - start)) - 1) : candidates;
     }
 
     /** Advances past the closing quote, and returns false if the input so far has none. */

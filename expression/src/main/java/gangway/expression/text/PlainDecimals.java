@@ -1,5 +1,7 @@
 package gangway.expression.text;
 
+import static gangway.columnar.ByteWords.LANE_ONES;
+import gangway.columnar.ByteWords;
 import gangway.expression.value.Numerics;
 
 /** Parses the form {@code [-]digits[.digits]} without allocation. */
@@ -13,23 +15,17 @@ final class PlainDecimals {
     static long parseUnscaled(byte[] bytes, int start, int end, int scale) {
         boolean isNegative = start < end && bytes[start] == '-';
         int firstDigit = isNegative ? start + 1 : start;
-        int point = end;
-        long value = 0;
-        for (int offset = firstDigit; offset < end; offset++) {
-            int digit = bytes[offset] - '0';
-            if (digit >= 0 && digit <= 9) {
-                value = value * 10 + digit;
-            } else if (bytes[offset] == '.' && point == end && offset + 1 < end) {
-                point = offset;
-            } else {
-                return INVALID;
-            }
-        }
-        int fractionLength = Math.max(end - point - 1, 0);
-        if (point == firstDigit || fractionLength > scale || point - firstDigit + scale > Numerics.MAX_LONG_EXPONENT) {
+        int fractionLength = scale == 0 ? 0 : getFractionLength(bytes, firstDigit, end);
+        int integerLength = end - firstDigit - (fractionLength == 0 ? 0 : fractionLength + 1);
+        if (integerLength == 0 || fractionLength > scale || integerLength + scale > Numerics.MAX_LONG_EXPONENT) {
             return INVALID;
         }
-        value *= Numerics.getPowerOfTen(scale - fractionLength);
+        long integer = parseDigits(bytes, firstDigit, integerLength);
+        long fraction = fractionLength == 0 ? 0 : parseDigits(bytes, end - fractionLength, fractionLength);
+        if (integer < 0 || fraction < 0) {
+            return INVALID;
+        }
+        long value = integer * Numerics.getPowerOfTen(scale) + fraction * Numerics.getPowerOfTen(scale - fractionLength);
         return isNegative ? -value : value;
     }
 
@@ -41,5 +37,27 @@ final class PlainDecimals {
             }
         }
         return 0;
+    }
+
+    /** Returns the value of {@code length} digits, from 1 to 18, or -1 if one of the bytes is not a digit. */
+    static long parseDigits(byte[] bytes, int start, int length) {
+        int headLength = (length - 1) % Long.BYTES + 1;
+        long value = parseDigitWord(bytes, start, headLength);
+        for (int offset = headLength; offset < length && value >= 0; offset += Long.BYTES) {
+            long word = parseDigitWord(bytes, start + offset, Long.BYTES);
+            value = word < 0 ? -1 : value * 100_000_000 + word;
+        }
+        return value;
+    }
+
+    /** Joins up to eight digits into lanes of two, four and eight, with one multiplication for all lanes. */
+    private static long parseDigitWord(byte[] bytes, int start, int length) {
+        long digits = (ByteWords.readWord(bytes, start) ^ ('0' * LANE_ONES)) << (Byte.SIZE * (Long.BYTES - length));
+        if (((digits | (digits + 6 * LANE_ONES)) & 0xF0F0_F0F0_F0F0_F0F0L) != 0) {
+            return -1;
+        }
+        long pairs = (digits * 10 + (digits >>> 8)) & 0x00FF_00FF_00FF_00FFL;
+        long quadruples = (pairs * 100 + (pairs >>> 16)) & 0x0000FFFF_0000FFFFL;
+        return (quadruples * 10_000 + (quadruples >>> 32)) & 0xFFFFFFFFL;
     }
 }
