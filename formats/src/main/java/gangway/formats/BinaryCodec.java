@@ -1,5 +1,10 @@
 package gangway.formats;
 
+import gangway.columnar.ByteWords;
+import gangway.columnar.LongVector;
+import gangway.columnar.VectorBuilder;
+import gangway.columnar.TypeKind.Representation;
+import gangway.expression.kernel.Casts;
 import static gangway.expression.value.DateTimes.MICROS_PER_DAY;
 import static java.util.Objects.requireNonNull;
 
@@ -45,16 +50,33 @@ public final class BinaryCodec {
         return decodeExactly(type, ByteBuffer.wrap(bytes, start, end - start));
     }
 
+    /** Like {@link #decodeValue}, without boxing the common types. {@code textCodec} is that of the target's type. */
+    static void decodeInto(byte[] bytes, int start, int end, TextCodec textCodec, VectorBuilder target) {
+        DataType type = target.getType();
+        if (type.getRepresentation() == Representation.LONG && end - start == getWidth(type)) {
+            target.appendLong(decodeLong(type, bytes, start));
+        } else if (Casts.isString(type.kind())) {
+            Utf8Text.validate(bytes, start, end);
+            textCodec.parseInto(bytes, start, end, target);
+        } else if (!type.hasFixedScale() || !BinaryNumerics.tryReadUnscaled(bytes, start, end, target)) {
+            target.appendValue(decodeValue(type, bytes, start, end));
+        }
+    }
+
     public static void encodeRow(DataType type, Vector vector, int rowIndex, OutputBuffer output) {
         if (type.kind() == TypeKind.TEXT || type.kind() == TypeKind.VARCHAR) {
             TextRows.of(vector).writeRow(rowIndex, output);
-        } else {
+        } else if (!(vector instanceof LongVector longs)) {
             encodeValue(type, requireNonNull(Values.getValue(type, vector, rowIndex)), output);
+        } else if (type.hasFixedScale()) {
+            BinaryNumerics.writeUnscaled(longs.values()[rowIndex], type.scale(), output);
+        } else {
+            encodeLong(type, longs.values()[rowIndex], output);
         }
     }
 
     /** Writes the length of {@code value}, which is -1 for NULL, and then the value. */
-    static void encodeWithLength(DataType type, @Nullable Object value, OutputBuffer output) {
+    private static void encodeWithLength(DataType type, @Nullable Object value, OutputBuffer output) {
         output.writeInt(-1);
         if (value != null) {
             int start = output.getLength();
@@ -83,21 +105,10 @@ public final class BinaryCodec {
     private static Object readValue(DataType type, ByteBuffer input) {
         return switch (type.kind()) {
             case BOOLEAN -> input.get() != 0;
-            case SMALLINT -> (long) input.getShort();
-            case INTEGER -> (long) input.getInt();
-            case BIGINT -> input.getLong();
-            case OID -> Integer.toUnsignedLong(input.getInt());
+            case SMALLINT, INTEGER, BIGINT, OID, DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> decodeLong(type, readBytes(input, getWidth(type)), 0);
             case REAL -> (double) input.getFloat();
             case DOUBLE -> input.getDouble();
             case NUMERIC -> Numerics.applyModifiers(BinaryNumerics.readNumeric(input), type);
-            case DATE -> decodeDate(input.getInt());
-            case TIME -> DateTimes.applyPrecision(checkTime(input.getLong()), type);
-            case TIMESTAMP, TIMESTAMPTZ -> {
-                long micros = input.getLong();
-                yield DateTimes.isInfinite(micros)
-                        ? micros
-                        : DateTimes.applyPrecision(DateTimes.addMicros(EPOCH_TIMESTAMP, micros), type);
-            }
             case INTERVAL -> {
                 long micros = input.getLong();
                 int days = input.getInt();
@@ -114,6 +125,41 @@ public final class BinaryCodec {
                 yield parseText(type, Utf8Text.decode(bytes, 0, bytes.length));
             }
         };
+    }
+
+    /** Returns the byte count of a type that is represented as a long. */
+    private static int getWidth(DataType type) {
+        return switch (type.kind()) {
+            case BOOLEAN -> Byte.BYTES;
+            case SMALLINT -> Short.BYTES;
+            case INTEGER, OID, DATE -> Integer.BYTES;
+            default -> Long.BYTES;
+        };
+    }
+
+    private static long decodeLong(DataType type, byte[] bytes, int start) {
+        long value = Long.reverseBytes(ByteWords.readWord(bytes, start)) >> (Long.SIZE - Byte.SIZE * getWidth(type));
+        return switch (type.kind()) {
+            case BOOLEAN -> value == 0 ? 0 : 1;
+            case OID -> Integer.toUnsignedLong((int) value);
+            case DATE -> decodeDate((int) value);
+            case TIME -> DateTimes.applyPrecision(checkTime(value), type);
+            case TIMESTAMP, TIMESTAMPTZ -> DateTimes.isInfinite(value)
+                        ? value
+                        : DateTimes.applyPrecision(DateTimes.addMicros(EPOCH_TIMESTAMP, value), type);
+            default -> value;
+        };
+    }
+
+    private static void encodeLong(DataType type, long value, OutputBuffer output) {
+        switch (type.kind()) {
+            case BOOLEAN -> output.writeByte((int) value);
+            case SMALLINT -> output.writeShort((int) value);
+            case INTEGER, OID -> output.writeInt((int) value);
+            case DATE -> output.writeInt(Ints.saturatedCast(subtractEpoch(value, EPOCH_DATE)));
+            case TIMESTAMP, TIMESTAMPTZ -> output.writeLong(subtractEpoch(value, EPOCH_TIMESTAMP));
+            default -> output.writeLong(value);
+        }
     }
 
     private static List<@Nullable Object> readArray(DataType type, ByteBuffer input) {
@@ -173,14 +219,10 @@ public final class BinaryCodec {
     private static void encodeValue(DataType type, Object value, OutputBuffer output) {
         switch (type.kind()) {
             case BOOLEAN -> output.writeByte((Boolean) value ? 1 : 0);
-            case SMALLINT -> output.writeShort(((Long) value).intValue());
-            case INTEGER, OID -> output.writeInt(((Long) value).intValue());
-            case BIGINT, TIME -> output.writeLong((Long) value);
+            case SMALLINT, INTEGER, BIGINT, OID, DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> encodeLong(type, (Long) value, output);
             case REAL -> output.writeInt(Float.floatToIntBits(((Double) value).floatValue()));
             case DOUBLE -> output.writeLong(Double.doubleToLongBits((Double) value));
             case NUMERIC -> BinaryNumerics.writeNumeric(Numerics.applyModifiers((BigDecimal) value, type), output);
-            case DATE -> output.writeInt(Ints.saturatedCast(subtractEpoch((Long) value, EPOCH_DATE)));
-            case TIMESTAMP, TIMESTAMPTZ -> output.writeLong(subtractEpoch((Long) value, EPOCH_TIMESTAMP));
             case INTERVAL -> {
                 Interval interval = (Interval) value;
                 output.writeLong(interval.micros());

@@ -174,7 +174,7 @@ public final class CopyReader {
             }
             builders[index].appendNull();
         } else if (options.isBinary()) {
-            builders[index].appendValue(BinaryCodec.decodeValue(builders[index].getType(), bytes, start, end));
+            BinaryCodec.decodeInto(bytes, start, end, codecs[index], builders[index]);
         } else {
             codecs[index].parseInto(bytes, start, end, builders[index]);
         }

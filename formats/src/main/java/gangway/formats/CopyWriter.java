@@ -71,11 +71,7 @@ public final class CopyWriter {
     /** Writes one row with its terminator. */
     public void writeRow(Batch batch, int rowIndex, OutputBuffer output) {
         if (options.isBinary()) {
-            output.writeShort(codecs.length);
-            for (int index = 0; index < codecs.length; index++) {
-                DataType type = columns.get(index).type();
-                BinaryCodec.encodeWithLength(type, Values.getValue(type, batch.getColumn(index), rowIndex), output);
-            }
+            writeBinaryRow(batch, rowIndex, output);
             return;
         }
         int lineStart = output.getLength();
@@ -98,6 +94,19 @@ public final class CopyWriter {
     public void writeTrailer(OutputBuffer output) {
         if (options.isBinary()) {
             output.writeShort(-1);
+        }
+    }
+
+    private void writeBinaryRow(Batch batch, int rowIndex, OutputBuffer output) {
+        output.writeShort(codecs.length);
+        for (int index = 0; index < codecs.length; index++) {
+            Vector column = batch.getColumn(index);
+            output.writeInt(-1);
+            if (!column.isNull(rowIndex)) {
+                int start = output.getLength();
+                BinaryCodec.encodeRow(columns.get(index).type(), column, rowIndex, output);
+                output.setInt(start - Integer.BYTES, output.getLength() - start);
+            }
         }
     }
 

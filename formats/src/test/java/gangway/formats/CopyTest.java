@@ -1,5 +1,7 @@
 package gangway.formats;
 
+import java.math.BigDecimal;
+import com.google.common.math.LongMath;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -185,6 +187,41 @@ class CopyTest {
         BinaryCodec.encodeRow(type, builder.build(), 0, output);
 
         assertThat(HexFormat.of().formatHex(output.toByteArray())).isEqualTo(expectedHex);
+    }
+
+    @Test
+    void unboxedNumericsAgreeWithBoxedNumerics() {
+        Random random = new Random(7);
+        for (int trial = 0; trial < 20_000; trial++) {
+            DataType type = DataType.ofNumeric(38, random.nextInt(20));
+            long roundingUnit = LongMath.pow(10, random.nextInt(10));
+            BigDecimal expected = BigDecimal.valueOf((random.nextLong() >> random.nextInt(64)) / roundingUnit * roundingUnit, type.scale());
+            OutputBuffer expectedOutput = new OutputBuffer();
+            BinaryNumerics.writeNumeric(expected, expectedOutput);
+            OutputBuffer output = new OutputBuffer();
+            BinaryNumerics.writeUnscaled(expected.unscaledValue().longValueExact(), type.scale(), output);
+            assertThat(output.toByteArray()).as("%s", expected).isEqualTo(expectedOutput.toByteArray());
+
+            TextCodec codec = TextCodec.forType(type, SessionValues.DEFAULT);
+            VectorBuilder builder = new VectorBuilder(type);
+            BinaryCodec.decodeInto(output.toByteArray(), 0, output.getLength(), codec, builder);
+            byte[] text = expected.stripTrailingZeros().toPlainString().getBytes(UTF_8);
+            codec.parseInto(text, 0, text.length, builder);
+            assertThat(new Batch(2, builder.build()).toRows(List.of(type))).containsOnly(List.of(expected));
+        }
+    }
+
+    @Test
+    void refusesEveryOtherByteAmongDigits() {
+        TextCodec codec = TextCodec.forType(DataType.BIGINT, SessionValues.DEFAULT);
+        for (int value = 0; value < 256; value++) {
+            for (int index = 1; index < 11 && "0123456789_".indexOf(value) < 0; index++) {
+                byte[] text = "123456789012".getBytes(UTF_8);
+                text[index] = (byte) value;
+                assertThatThrownBy(() -> codec.parseInto(text, 0, text.length, new VectorBuilder(DataType.BIGINT)))
+                        .hasMessageContaining("invalid input syntax");
+            }
+        }
     }
 
     private static List<List<Object>> createRows(int rowCount, Random random) {

@@ -13,7 +13,7 @@ import java.util.Map;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
 
-/** Sends batches through one {@code COPY FROM STDIN} in text format, with one line per row. */
+/** Sends batches through one {@code COPY FROM STDIN}. */
 public final class CopyStream {
     private static final int CHUNK_BYTES = 256 << 10;
 
@@ -21,10 +21,16 @@ public final class CopyStream {
     private final CopyWriter writer;
     private final OutputBuffer output = new OutputBuffer();
 
-    /** Starts the copy into {@code target}, which is the SQL text of a table name with an optional column list. */
-    public CopyStream(Connection connection, String target, List<CopyColumn> batchColumns) throws SQLException {
-        copy = connection.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY " + target + " FROM STDIN");
-        writer = new CopyWriter(batchColumns, CopyOptions.parse(Map.of(), false), SessionValues.DEFAULT);
+    /**
+     * Starts the copy into {@code target}, which is the SQL text of a table name with an optional column list.
+     *
+     * @param convertsTypes whether the table's types differ from those of the batches, which needs the slower text format
+     */
+    public CopyStream(Connection connection, String target, List<CopyColumn> batchColumns, boolean convertsTypes) throws SQLException {
+        String format = convertsTypes ? "text" : "binary";
+        copy = connection.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY %s FROM STDIN (FORMAT %s)".formatted(target, format));
+        writer = new CopyWriter(batchColumns, CopyOptions.parse(Map.of("format", List.of(format)), false), SessionValues.DEFAULT);
+        writer.writeHeader(output);
     }
 
     public void sendBatch(Batch batch) throws SQLException {
@@ -38,6 +44,7 @@ public final class CopyStream {
 
     /** Returns the number of rows that the server stored. */
     public long finishCopy() throws SQLException {
+        writer.writeTrailer(output);
         sendChunk();
         return copy.endCopy();
     }

@@ -1,5 +1,7 @@
 package gangway.cli.load;
 
+import java.util.stream.IntStream;
+import gangway.expression.kernel.Casts;
 import gangway.cli.client.CopyStream;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlState;
@@ -69,13 +71,13 @@ final class TableLoader {
         }
     }
 
-    /** An array column is given the type text, so that only the server parses it. */
+    /** An array column is given the type unknown, so that only the server parses it. */
     private static DataType getColumnType(ResultSetMetaData metadata, int number) throws SQLException {
         String typeName = metadata.getColumnTypeName(number);
         TypeKind kind = Arrays.stream(TypeKind.values())
                 .filter(candidate -> candidate.getCatalogName().equals(typeName))
                 .findFirst()
-                .orElse(TypeKind.TEXT);
+                .orElse(TypeKind.UNKNOWN);
         int precision = metadata.getPrecision(number);
         if (precision <= 0 || precision == Integer.MAX_VALUE) {
             return DataType.of(kind);
@@ -103,9 +105,12 @@ final class TableLoader {
         String columnList = targets.stream()
                 .map(column -> SqlQuoting.quoteIdentifier(column.name()))
                 .collect(Collectors.joining(", "));
+        List<CopyColumn> batchColumns = file.getBatchColumns(targets);
+        boolean convertsTypes = IntStream.range(0, targets.size())
+                .anyMatch(index -> needsConversion(batchColumns.get(index).type().kind(), targets.get(index).type().kind()));
         try {
             CopyStream copy =
-                    new CopyStream(connection, tableName + " (" + columnList + ")", file.getBatchColumns(targets));
+                    new CopyStream(connection, tableName + " (" + columnList + ")", batchColumns, convertsTypes);
             file.readBatches(targets, batch -> {
                 try {
                     copy.sendBatch(batch);
@@ -117,6 +122,10 @@ final class TableLoader {
         } catch (SQLException exception) {
             throw createCopyError(file, exception);
         }
+    }
+
+    private static boolean needsConversion(TypeKind source, TypeKind target) {
+        return target == TypeKind.UNKNOWN || (source == TypeKind.TEXT ? !Casts.isString(target) : source != target);
     }
 
     /** Each line of the {@code COPY} stream is one row of the file. */

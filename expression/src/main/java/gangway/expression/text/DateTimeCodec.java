@@ -1,5 +1,6 @@
 package gangway.expression.text;
 
+import static gangway.expression.text.PlainDecimals.parseDigits;
 import static gangway.expression.value.DateTimes.MICROS_PER_DAY;
 import static gangway.expression.value.DateTimes.MICROS_PER_HOUR;
 import static gangway.expression.value.DateTimes.MICROS_PER_MINUTE;
@@ -106,9 +107,9 @@ final class DateTimeCodec extends TextCodec {
     }
 
     private static long parseIsoDate(byte[] bytes, int start) {
-        int year = parseDigits(bytes, start, 4);
-        int month = parseDigits(bytes, start + 5, 2);
-        int day = parseDigits(bytes, start + 8, 2);
+        long year = parseDigits(bytes, start, 4);
+        long month = parseDigits(bytes, start + 5, 2);
+        long day = parseDigits(bytes, start + 8, 2);
         boolean isValid = bytes[start + 4] == '-'
                 && bytes[start + 7] == '-'
                 && year > 0
@@ -125,9 +126,9 @@ final class DateTimeCodec extends TextCodec {
             }
             fraction = parseDigits(bytes, end - digitCount, digitCount) * Numerics.getPowerOfTen(6 - digitCount);
         }
-        int hour = parseDigits(bytes, start, 2);
-        int minute = parseDigits(bytes, start + 3, 2);
-        int second = parseDigits(bytes, start + 6, 2);
+        long hour = parseDigits(bytes, start, 2);
+        long minute = parseDigits(bytes, start + 3, 2);
+        long second = parseDigits(bytes, start + 6, 2);
         if (bytes[start + 2] != ':'
                 || bytes[start + 5] != ':'
                 || fraction < 0
@@ -138,18 +139,6 @@ final class DateTimeCodec extends TextCodec {
             return INVALID;
         }
         return hour * MICROS_PER_HOUR + minute * MICROS_PER_MINUTE + second * MICROS_PER_SECOND + fraction;
-    }
-
-    /** Returns the value of {@code count} digits, or -1 if one of the bytes is not a digit. */
-    private static int parseDigits(byte[] bytes, int start, int count) {
-        int value = 0;
-        int signBits = 0;
-        for (int index = 0; index < count; index++) {
-            int digit = bytes[start + index] - '0';
-            signBits |= digit | (9 - digit);
-            value = value * 10 + digit;
-        }
-        return signBits < 0 ? -1 : value;
     }
 
     private void writeValue(long value, OutputBuffer output) {
