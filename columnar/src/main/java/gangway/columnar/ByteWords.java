@@ -23,6 +23,11 @@ public final class ByteWords {
         return readWord(bytes, offset) & ((1L << (Byte.SIZE * length)) - 1);
     }
 
+    /** Returns the signed big-endian integer of {@code length} bytes, from 1 to 8. */
+    public static long readBigEndian(byte[] bytes, int offset, int length) {
+        return Long.reverseBytes(readWord(bytes, offset)) >> (Long.SIZE - Byte.SIZE * length);
+    }
+
     /** Like {@link System#arraycopy}, but may also overwrite the bytes of {@code target} that follow the range. */
     static void appendRange(byte[] source, int sourceOffset, byte[] target, int targetOffset, int length) {
         int shortLength = 2 * Long.BYTES;

@@ -55,6 +55,8 @@ public final class BinaryCodec {
         DataType type = target.getType();
         if (type.getRepresentation() == Representation.LONG && end - start == getWidth(type)) {
             target.appendLong(decodeLong(type, bytes, start));
+        } else if (type.kind() == TypeKind.DOUBLE && end - start == Double.BYTES) {
+            target.appendDouble(Double.longBitsToDouble(ByteWords.readBigEndian(bytes, start, Double.BYTES)));
         } else if (Casts.isString(type.kind())) {
             Utf8Text.validate(bytes, start, end);
             textCodec.parseInto(bytes, start, end, target);
@@ -138,7 +140,7 @@ public final class BinaryCodec {
     }
 
     private static long decodeLong(DataType type, byte[] bytes, int start) {
-        long value = Long.reverseBytes(ByteWords.readWord(bytes, start)) >> (Long.SIZE - Byte.SIZE * getWidth(type));
+        long value = ByteWords.readBigEndian(bytes, start, getWidth(type));
         return switch (type.kind()) {
             case BOOLEAN -> value == 0 ? 0 : 1;
             case OID -> Integer.toUnsignedLong((int) value);

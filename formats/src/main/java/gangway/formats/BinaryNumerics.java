@@ -59,7 +59,7 @@ final class BinaryNumerics {
      * not, which is left to {@link #readNumeric}.
      */
     static boolean tryReadUnscaled(byte[] bytes, int start, int end, VectorBuilder target) {
-        long header = Long.reverseBytes(ByteWords.readWord(bytes, start));
+        long header = ByteWords.readBigEndian(bytes, start, Long.BYTES);
         int digitCount = (char) (header >> 48);
         int weight = (short) (header >> 32);
         int sign = (char) (header >> 16);

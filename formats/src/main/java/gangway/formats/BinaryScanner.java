@@ -1,5 +1,6 @@
 package gangway.formats;
 
+import gangway.columnar.ByteWords;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.nio.ByteBuffer;
@@ -20,14 +21,13 @@ final class BinaryScanner extends RecordScanner {
 
     @Override
     boolean scanFields() {
-        ByteBuffer view = ByteBuffer.wrap(buffer);
-        if (!hasHeader && !skipHeader(view)) {
+        if (!hasHeader && !skipHeader()) {
             return false;
         }
         if (recordStart == limit || !hasBytes(recordStart, Short.BYTES)) {
             return false;
         }
-        int expectedCount = view.getShort(recordStart);
+        int expectedCount = readInteger(recordStart, Short.BYTES);
         position = Math.max(position, recordStart + Short.BYTES);
         if (expectedCount < 0) {
             if (expectedCount != TRAILER || position < limit) {
@@ -39,7 +39,7 @@ final class BinaryScanner extends RecordScanner {
             return false;
         }
         while (getFieldCount() < expectedCount && hasBytes(position, Integer.BYTES)) {
-            int length = view.getInt(position);
+            int length = readInteger(position, Integer.BYTES);
             int start = position + Integer.BYTES;
             if (length < -1) {
                 throw createFormatError("invalid field size " + length);
@@ -56,7 +56,7 @@ final class BinaryScanner extends RecordScanner {
         return getFieldCount() == expectedCount;
     }
 
-    private boolean skipHeader(ByteBuffer view) {
+    private boolean skipHeader() {
         int comparedLength = Math.min(limit, SIGNATURE.length);
         if (!Arrays.equals(buffer, 0, comparedLength, SIGNATURE, 0, comparedLength)) {
             throw createFormatError("COPY file signature not recognized");
@@ -64,8 +64,8 @@ final class BinaryScanner extends RecordScanner {
         if (!hasBytes(0, HEADER_LENGTH)) {
             return false;
         }
-        int criticalFlags = view.getShort(SIGNATURE.length);
-        int extensionLength = view.getInt(HEADER_LENGTH - Integer.BYTES);
+        int criticalFlags = readInteger(SIGNATURE.length, Short.BYTES);
+        int extensionLength = readInteger(HEADER_LENGTH - Integer.BYTES, Integer.BYTES);
         if (criticalFlags != 0 || extensionLength < 0) {
             throw createFormatError("invalid COPY file header: critical flags %s, extension length %s"
                     .formatted(criticalFlags, extensionLength));
@@ -76,6 +76,10 @@ final class BinaryScanner extends RecordScanner {
             position = recordStart;
         }
         return hasHeader;
+    }
+
+    private int readInteger(int offset, int length) {
+        return (int) ByteWords.readBigEndian(buffer, offset, length);
     }
 
     /** Returns whether {@code count} bytes from {@code offset} have arrived, and throws if they never will. */

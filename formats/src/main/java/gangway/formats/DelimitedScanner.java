@@ -33,6 +33,11 @@ final class DelimitedScanner extends RecordScanner {
     /** Relative to {@link #recordStart}. */
     private int fieldStart;
 
+    /** The result of {@link #findCandidates} for the bytes from {@link #blockStart} up to {@link #blockEnd}. */
+    private long blockCandidates;
+
+    private int blockStart;
+    private int blockEnd;
     private int embeddedLineCount;
     private boolean isInQuotes;
     private boolean needsDecoding;
@@ -53,6 +58,11 @@ final class DelimitedScanner extends RecordScanner {
         embeddedLineCount = 0;
         fieldStart = 0;
         needsDecoding = false;
+    }
+
+    @Override
+    void onBufferMoved() {
+        blockEnd = 0;
     }
 
     @Override
@@ -102,9 +112,14 @@ final class DelimitedScanner extends RecordScanner {
 
     /** Adds fields up to the next special byte that is not a delimiter, and returns whether there is one. */
     private boolean skipPlainFields() {
-        for (int blockStart = position; blockStart < limit; blockStart += Long.SIZE) {
-            for (long candidates = findCandidates(blockStart); candidates != 0; candidates &= candidates - 1) {
-                int offset = blockStart + Long.numberOfTrailingZeros(candidates);
+        for (; position < limit; position = blockEnd) {
+            if (position >= blockEnd) {
+                blockStart = position;
+                blockEnd = Math.min(limit, position + Long.SIZE);
+                blockCandidates = findCandidates(position);
+            }
+            for (long candidates = blockCandidates >>> (position - blockStart); candidates != 0; candidates &= candidates - 1) {
+                int offset = position + Long.numberOfTrailingZeros(candidates);
                 if (buffer[offset] == options.delimiter) {
                     addField(recordStart + fieldStart, offset);
                     fieldStart = offset + 1 - recordStart;
@@ -114,7 +129,6 @@ final class DelimitedScanner extends RecordScanner {
                 }
             }
         }
-        position = limit;
         return false;
     }
 

@@ -62,6 +62,7 @@ public abstract sealed class RecordScanner permits DelimitedScanner, BinaryScann
             position -= recordStart;
             limit = retainedLength;
             recordStart = 0;
+            onBufferMoved();
         }
         chunk.get(buffer, limit, length);
         limit += length;
@@ -116,6 +117,9 @@ public abstract sealed class RecordScanner permits DelimitedScanner, BinaryScann
 
     /** Resets the state of the previous record, and advances {@link #lineNumber}. */
     abstract void startRecord();
+
+    /** Discards any offsets that are not relative to {@link #recordStart}. */
+    void onBufferMoved() {}
 
     /** Scans on from {@link #position}, and returns whether the record is complete. */
     abstract boolean scanFields();
