@@ -1,7 +1,7 @@
 package gangway.columnar;
 
-import org.jspecify.annotations.Nullable;
 import java.math.BigDecimal;
+import org.jspecify.annotations.Nullable;
 
 /** Builds the {@link ColumnStatistics} of one column. Not thread-safe. */
 public final class StatisticsCollector {
@@ -32,7 +32,8 @@ public final class StatisticsCollector {
         frequentValues.addHashes(hashes, valueRows, valueCount);
         switch (vector) {
             case LongVector longs -> addLongs(longs.values(), valueCount);
-            case TextVector text when valueCount == rowCount -> valueBytes += text.offsets()[rowCount] - text.offsets()[0];
+            case TextVector text
+            when valueCount == rowCount -> valueBytes += text.offsets()[rowCount] - text.offsets()[0];
             default -> {
                 for (int index = 0; index < valueCount; index++) {
                     addValue(vector, valueRows[index]);

@@ -1,7 +1,7 @@
 package gangway.columnar;
 
-import java.util.Arrays;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** UTF-8 strings. Row {@code i} occupies {@code bytes} from {@code offsets[i]} up to {@code offsets[i + 1]}. */
@@ -29,7 +29,8 @@ public record TextVector(byte[] bytes, int[] offsets, boolean @Nullable [] nulls
             left += Long.BYTES;
             right += Long.BYTES;
         }
-        return difference == 0 && ByteWords.readPartialWord(bytes, left, length) == ByteWords.readPartialWord(bytes, right, length);
+        return difference == 0
+                && ByteWords.readPartialWord(bytes, left, length) == ByteWords.readPartialWord(bytes, right, length);
     }
 
     /** Compares two rows by code point. */

@@ -1,22 +1,22 @@
 package gangway.formats;
 
-import gangway.columnar.ByteWords;
-import gangway.columnar.LongVector;
-import gangway.columnar.VectorBuilder;
-import gangway.columnar.TypeKind.Representation;
-import gangway.expression.kernel.Casts;
 import static gangway.expression.value.DateTimes.MICROS_PER_DAY;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Ints;
+import gangway.columnar.ByteWords;
 import gangway.columnar.DataType;
 import gangway.columnar.Interval;
+import gangway.columnar.LongVector;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.columnar.TypeKind;
+import gangway.columnar.TypeKind.Representation;
 import gangway.columnar.Values;
 import gangway.columnar.Vector;
+import gangway.columnar.VectorBuilder;
 import gangway.expression.SessionValues;
+import gangway.expression.kernel.Casts;
 import gangway.expression.text.ByteaText;
 import gangway.expression.text.OutputBuffer;
 import gangway.expression.text.TextCodec;
@@ -107,7 +107,8 @@ public final class BinaryCodec {
     private static Object readValue(DataType type, ByteBuffer input) {
         return switch (type.kind()) {
             case BOOLEAN -> input.get() != 0;
-            case SMALLINT, INTEGER, BIGINT, OID, DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> decodeLong(type, readBytes(input, getWidth(type)), 0);
+            case SMALLINT, INTEGER, BIGINT, OID, DATE, TIME, TIMESTAMP, TIMESTAMPTZ ->
+                decodeLong(type, readBytes(input, getWidth(type)), 0);
             case REAL -> (double) input.getFloat();
             case DOUBLE -> input.getDouble();
             case NUMERIC -> Numerics.applyModifiers(BinaryNumerics.readNumeric(input), type);
@@ -146,7 +147,8 @@ public final class BinaryCodec {
             case OID -> Integer.toUnsignedLong((int) value);
             case DATE -> decodeDate((int) value);
             case TIME -> DateTimes.applyPrecision(checkTime(value), type);
-            case TIMESTAMP, TIMESTAMPTZ -> DateTimes.isInfinite(value)
+            case TIMESTAMP, TIMESTAMPTZ ->
+                DateTimes.isInfinite(value)
                         ? value
                         : DateTimes.applyPrecision(DateTimes.addMicros(EPOCH_TIMESTAMP, value), type);
             default -> value;
@@ -221,7 +223,8 @@ public final class BinaryCodec {
     private static void encodeValue(DataType type, Object value, OutputBuffer output) {
         switch (type.kind()) {
             case BOOLEAN -> output.writeByte((Boolean) value ? 1 : 0);
-            case SMALLINT, INTEGER, BIGINT, OID, DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> encodeLong(type, (Long) value, output);
+            case SMALLINT, INTEGER, BIGINT, OID, DATE, TIME, TIMESTAMP, TIMESTAMPTZ ->
+                encodeLong(type, (Long) value, output);
             case REAL -> output.writeInt(Float.floatToIntBits(((Double) value).floatValue()));
             case DOUBLE -> output.writeLong(Double.doubleToLongBits((Double) value));
             case NUMERIC -> BinaryNumerics.writeNumeric(Numerics.applyModifiers((BigDecimal) value, type), output);

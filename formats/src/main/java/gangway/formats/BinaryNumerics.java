@@ -1,11 +1,11 @@
 package gangway.formats;
 
-import gangway.columnar.ByteWords;
-import gangway.columnar.VectorBuilder;
-import com.google.common.primitives.Chars;
 import com.google.common.base.Strings;
+import com.google.common.primitives.Chars;
+import gangway.columnar.ByteWords;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
+import gangway.columnar.VectorBuilder;
 import gangway.expression.text.OutputBuffer;
 import gangway.expression.value.Numerics;
 import java.math.BigDecimal;
@@ -97,7 +97,8 @@ final class BinaryNumerics {
             return;
         }
         int fractionDigitCount = Math.ceilDiv(scale, DECIMALS_PER_DIGIT);
-        long magnitude = Math.abs(unscaledValue) * Numerics.getPowerOfTen(fractionDigitCount * DECIMALS_PER_DIGIT - scale);
+        long magnitude =
+                Math.abs(unscaledValue) * Numerics.getPowerOfTen(fractionDigitCount * DECIMALS_PER_DIGIT - scale);
         int weight = magnitude == 0 ? 0 : -fractionDigitCount - 1;
         int digitCount = 0;
         long digits = 0;

@@ -1,9 +1,8 @@
 package gangway.formats;
 
-import gangway.columnar.ByteWords;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import java.nio.ByteBuffer;
+import gangway.columnar.ByteWords;
 import java.util.Arrays;
 
 /** Scans the binary format: a header, then records of a field count and length-prefixed fields, then a count of -1. */
@@ -13,6 +12,16 @@ final class BinaryScanner extends RecordScanner {
     private static final int TRAILER = -1;
 
     private boolean hasHeader;
+
+    @Override
+    boolean isPastPreamble() {
+        return hasHeader;
+    }
+
+    @Override
+    void skipPreamble() {
+        hasHeader = true;
+    }
 
     @Override
     void startRecord() {

@@ -3,7 +3,9 @@ package gangway.formats;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Lists;
 import gangway.columnar.Batch;
+import gangway.columnar.BatchBuilder;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.columnar.Vector;
@@ -12,8 +14,10 @@ import gangway.expression.SessionValues;
 import gangway.expression.text.TextCodec;
 import gangway.expression.text.Utf8Text;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Parses a {@code COPY FROM} stream into batches, in input order. Errors name the line and column. Not thread-safe. */
@@ -23,9 +27,13 @@ public final class CopyReader {
 
     private static final int MAX_QUOTED_LENGTH = 100;
 
+    /** The rows of consecutive whole records, and the number of lines that they occupy. */
+    record ParsedRecords(List<Batch> batches, long lineCount) {}
+
     private final String tableName;
     private final List<CopyColumn> columns;
     private final CopyOptions options;
+    private final SessionValues session;
     private final Consumer<Batch> consumer;
     private final RecordScanner scanner;
     private final TextCodec[] codecs;
@@ -51,6 +59,7 @@ public final class CopyReader {
         this.tableName = tableName;
         this.columns = List.copyOf(columns);
         this.options = options;
+        this.session = session;
         this.consumer = consumer;
         scanner = RecordScanner.create(options);
         codecs = columns.stream()
@@ -64,13 +73,13 @@ public final class CopyReader {
     }
 
     /** Consumes the next chunk, which may end anywhere. */
-    public void readChunk(byte[] bytes, int offset, int length) {
+    void readChunk(byte[] bytes, int offset, int length) {
         scanner.appendChunk(options.encoding.convertToUtf8(ByteBuffer.wrap(bytes, offset, length)));
         readRecords();
     }
 
     /** Ends the input, emits the last batch, and returns the total row count. */
-    public long finish() {
+    long finish() {
         scanner.endInput();
         readRecords();
         emitBatch();
@@ -80,6 +89,49 @@ public final class CopyReader {
     /** Returns the number of rows that {@code ON_ERROR ignore} has skipped, which the client must be told. */
     public long getSkippedRowCount() {
         return skippedRowCount;
+    }
+
+    boolean isBinary() {
+        return options.isBinary();
+    }
+
+    /** Returns whether the input so far has no effect on how the next byte is read. */
+    boolean isBetweenRecords() {
+        return !expectsHeader && !hasPendingMarker && scanner.recordStart == scanner.limit && scanner.isPastPreamble();
+    }
+
+    /**
+     * Parses {@code bytes} as this reader would {@linkplain #isBetweenRecords between records}. Returns nothing unless
+     * they are whole, valid records. Thread-safe.
+     */
+    Optional<ParsedRecords> tryParseRecords(byte[] bytes) {
+        List<Batch> batches = new ArrayList<>();
+        CopyReader reader = new CopyReader(tableName, columns, options, session, batch -> {
+            BatchBuilder copy = new BatchBuilder(Lists.transform(columns, CopyColumn::type));
+            copy.appendBatch(batch);
+            batches.add(copy.build());
+        });
+        reader.expectsHeader = false;
+        reader.scanner.skipPreamble();
+        try {
+            reader.readChunk(bytes, 0, bytes.length);
+        } catch (SqlException _) {
+            return Optional.empty();
+        }
+        reader.emitBatch();
+        return reader.isBetweenRecords() && reader.skippedRowCount == 0
+                ? Optional.of(new ParsedRecords(batches, reader.scanner.lineNumber - 1))
+                : Optional.empty();
+    }
+
+    /** Consumes {@code records} in place of their bytes. */
+    void acceptRecords(ParsedRecords records) {
+        emitBatch();
+        for (Batch batch : records.batches()) {
+            consumer.accept(batch);
+            totalRowCount += batch.rowCount();
+        }
+        scanner.lineNumber += records.lineCount();
     }
 
     private void readRecords() {

@@ -3,9 +3,7 @@ package gangway.formats;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import gangway.columnar.Batch;
-import gangway.columnar.DataType;
 import gangway.columnar.TypeKind.Representation;
-import gangway.columnar.Values;
 import gangway.columnar.Vector;
 import gangway.expression.SessionValues;
 import gangway.expression.text.OutputBuffer;

@@ -1,6 +1,7 @@
 package gangway.formats;
 
 import static gangway.columnar.ByteWords.LANE_ONES;
+
 import gangway.columnar.ByteWords;
 import gangway.expression.text.Utf8Text;
 import java.util.Arrays;
@@ -50,6 +51,17 @@ final class DelimitedScanner extends RecordScanner {
         for (int value : new int[] {0, '\r', '\n', options.delimiter, isCsv ? options.quote : '\\'}) {
             isSpecial[value] = true;
         }
+    }
+
+    @Override
+    boolean isPastPreamble() {
+        return !isAtInputStart && !allowsBareReturn;
+    }
+
+    @Override
+    void skipPreamble() {
+        isAtInputStart = false;
+        allowsBareReturn = false;
     }
 
     @Override
@@ -118,7 +130,9 @@ final class DelimitedScanner extends RecordScanner {
                 blockEnd = Math.min(limit, position + Long.SIZE);
                 blockCandidates = findCandidates(position);
             }
-            for (long candidates = blockCandidates >>> (position - blockStart); candidates != 0; candidates &= candidates - 1) {
+            for (long candidates = blockCandidates >>> (position - blockStart);
+                    candidates != 0;
+                    candidates &= candidates - 1) {
                 int offset = position + Long.numberOfTrailingZeros(candidates);
                 if (buffer[offset] == options.delimiter) {
                     addField(recordStart + fieldStart, offset);
@@ -141,7 +155,9 @@ final class DelimitedScanner extends RecordScanner {
             long word = ByteWords.readWord(buffer, start + offset);
             long ascii = word & LOW_BITS;
             // Each sum sets the high bit of the lanes that differ from the byte, or that exceed a carriage return.
-            long plain = ((ascii ^ delimiters) + LOW_BITS) & ((ascii ^ escapes) + LOW_BITS) & (ascii + (LOW_BITS - '\r' * LANE_ONES));
+            long plain = ((ascii ^ delimiters) + LOW_BITS)
+                    & ((ascii ^ escapes) + LOW_BITS)
+                    & (ascii + (LOW_BITS - '\r' * LANE_ONES));
             candidates |= ((((word | ~plain) & ~LOW_BITS) * HIGH_BIT_GATHER) >>> 56) << offset;
         }
         return limit - start < Long.SIZE ? candidates & ((1L << (limit - start)) - 1) : candidates;

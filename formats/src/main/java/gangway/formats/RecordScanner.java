@@ -115,6 +115,12 @@ public abstract sealed class RecordScanner permits DelimitedScanner, BinaryScann
         return recordStart + fieldEnds[fieldIndex];
     }
 
+    /** Returns whether the rules that are particular to the start of a stream no longer apply. */
+    abstract boolean isPastPreamble();
+
+    /** Makes a new scanner read input that starts in the middle of a stream. */
+    abstract void skipPreamble();
+
     /** Resets the state of the previous record, and advances {@link #lineNumber}. */
     abstract void startRecord();
 

@@ -1,7 +1,5 @@
 package gangway.formats;
 
-import java.math.BigDecimal;
-import com.google.common.math.LongMath;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +11,8 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.math.LongMath;
+import com.google.common.primitives.Ints;
 import gangway.columnar.Batch;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
@@ -21,6 +21,7 @@ import gangway.columnar.VectorBuilder;
 import gangway.expression.SessionValues;
 import gangway.expression.text.OutputBuffer;
 import gangway.expression.text.TextCodec;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -77,7 +78,7 @@ class CopyTest {
         Random random = new Random(2);
         byte[] specialBytes = "\0\r\n\t\",\\.-9x{\377".getBytes(ISO_8859_1);
         for (int iteration = 0; iteration < Integer.getInteger("gangway.fuzz.iterations", 3000); iteration++) {
-            byte[] valid = writeRows(createRows(2, random), options);
+            byte[] valid = writeRows(createRows(6, random), options);
             byte[] bytes =
                     Arrays.copyOf(valid, random.nextInt(4) == 0 ? random.nextInt(valid.length) + 1 : valid.length);
             for (int count = random.nextInt(3); count >= 0; count--) {
@@ -157,6 +158,20 @@ class CopyTest {
     }
 
     @Test
+    void readsQuotedLinesThatResembleRecordsAcrossBlocks() {
+        String note = "7,x\n".repeat(100);
+        String csv = ("1,a\n".repeat(100) + "2,\"" + note + "\"\n").repeat(3);
+
+        assertThat(readRows(ID_AND_NOTE, "format=csv", csv.getBytes(UTF_8), 1))
+                .hasSize(303)
+                .containsOnly(List.of(1L, "a"), List.of(2L, note));
+        SqlException exception = catchThrowableOfType(
+                SqlException.class,
+                () -> readRows(ID_AND_NOTE, "format=csv", (csv + "y,b\n" + csv).getBytes(UTF_8), 1));
+        assertThat(exception.getError().context()).isEqualTo("COPY t, line 604, column id: \"y\"");
+    }
+
+    @Test
     void refusesRowBeyondMaximumLength() {
         byte[] bytes = ("1,\"" + "a".repeat(RecordScanner.MAX_RECORD_LENGTH)).getBytes(UTF_8);
 
@@ -195,7 +210,8 @@ class CopyTest {
         for (int trial = 0; trial < 20_000; trial++) {
             DataType type = DataType.ofNumeric(38, random.nextInt(20));
             long roundingUnit = LongMath.pow(10, random.nextInt(10));
-            BigDecimal expected = BigDecimal.valueOf((random.nextLong() >> random.nextInt(64)) / roundingUnit * roundingUnit, type.scale());
+            BigDecimal expected = BigDecimal.valueOf(
+                    (random.nextLong() >> random.nextInt(64)) / roundingUnit * roundingUnit, type.scale());
             OutputBuffer expectedOutput = new OutputBuffer();
             BinaryNumerics.writeNumeric(expected, expectedOutput);
             OutputBuffer output = new OutputBuffer();
@@ -259,12 +275,14 @@ class CopyTest {
 
     private static List<List<Object>> readRows(List<CopyColumn> columns, String options, byte[] bytes, int chunkSize) {
         List<List<Object>> rows = new ArrayList<>();
-        CopyReader reader = new CopyReader(
+        CopyReader sequentialReader = new CopyReader(
                 "t",
                 columns,
                 parseOptions(options, true),
                 SessionValues.DEFAULT,
                 batch -> rows.addAll(batch.toRows(Lists.transform(columns, CopyColumn::type))));
+        // Small chunks make small blocks. Input in one chunk fills no block, and so is read in sequence.
+        ParallelCopyReader reader = new ParallelCopyReader(sequentialReader, Ints.saturatedCast(100L * chunkSize));
         for (int offset = 0; offset < bytes.length; offset += chunkSize) {
             reader.readChunk(bytes, offset, Math.min(chunkSize, bytes.length - offset));
         }

@@ -54,7 +54,8 @@ public final class SegmentEncoder {
             }
             int count = Math.min(selectedCount - startRow, MAX_ROW_GROUP_ROW_COUNT - bufferedRowCount);
             for (int columnIndex = 0; columnIndex < builders.size(); columnIndex++) {
-                builders.get(columnIndex).appendSelected(batch.getColumn(columnIndex), selection, offset + startRow, count);
+                builders.get(columnIndex)
+                        .appendSelected(batch.getColumn(columnIndex), selection, offset + startRow, count);
             }
             startRow += count;
             bufferedRowCount += count;

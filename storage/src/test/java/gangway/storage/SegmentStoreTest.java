@@ -266,7 +266,11 @@ class SegmentStoreTest {
         SegmentId id = new SegmentId(TABLE_ID, SHARD, writeId);
         List<byte[]> pieces = new ArrayList<>();
         SegmentEncoder encoder = new SegmentEncoder(id, columns, pieces::add);
-        encoder.appendRows(Batch.fromRows(getTypes(columns), rows), IntStream.range(0, rows.size()).toArray(), 0, rows.size());
+        encoder.appendRows(
+                Batch.fromRows(getTypes(columns), rows),
+                IntStream.range(0, rows.size()).toArray(),
+                0,
+                rows.size());
         for (int rowIndex : deletedRowIndexes) {
             encoder.deleteRow(1, rowIndex);
         }

@@ -81,7 +81,8 @@ public final class RestoreCommand implements Callable<Integer> {
                 quoteIdentifier(name.schema()) + "." + quoteIdentifier(name.name()),
                 columns.stream()
                         .map(column -> new CopyColumn(column.name(), column.type(), true))
-                        .toList(), /* convertsTypes= */ false);
+                        .toList(),
+                /* convertsTypes= */ false);
         for (Batch batch = cursor.readBatch(() -> {}); batch != null; batch = cursor.readBatch(() -> {})) {
             copy.sendBatch(batch);
         }

@@ -1,11 +1,10 @@
 package gangway.cli.load;
 
-import java.util.stream.IntStream;
-import gangway.expression.kernel.Casts;
 import gangway.cli.client.CopyStream;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlState;
 import gangway.columnar.TypeKind;
+import gangway.expression.kernel.Casts;
 import gangway.expression.text.SqlQuoting;
 import gangway.formats.CopyColumn;
 import java.io.IOException;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Creates a missing table and copies files into it, all in one transaction. */
 final class TableLoader {
@@ -107,7 +107,9 @@ final class TableLoader {
                 .collect(Collectors.joining(", "));
         List<CopyColumn> batchColumns = file.getBatchColumns(targets);
         boolean convertsTypes = IntStream.range(0, targets.size())
-                .anyMatch(index -> needsConversion(batchColumns.get(index).type().kind(), targets.get(index).type().kind()));
+                .anyMatch(index -> needsConversion(
+                        batchColumns.get(index).type().kind(),
+                        targets.get(index).type().kind()));
         try {
             CopyStream copy =
                     new CopyStream(connection, tableName + " (" + columnList + ")", batchColumns, convertsTypes);

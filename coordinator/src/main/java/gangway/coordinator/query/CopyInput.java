@@ -8,6 +8,7 @@ import gangway.expression.evaluation.Evaluator;
 import gangway.formats.CopyColumn;
 import gangway.formats.CopyOptions;
 import gangway.formats.CopyReader;
+import gangway.formats.ParallelCopyReader;
 import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.catalog.TableDefinition;
 import gangway.planner.analysis.Analyzer;
@@ -22,6 +23,7 @@ final class CopyInput implements CopyTarget {
     private final TableLoader loader;
     private final Consumer<String> noticeSender;
     private final CopyReader reader;
+    private final ParallelCopyReader parallelReader;
     /** One for each column of the table, over a batch of the input columns. */
     private final List<Evaluator> columnEvaluators = new ArrayList<>();
 
@@ -47,12 +49,13 @@ final class CopyInput implements CopyTarget {
                 .map(column -> new CopyColumn(column.name(), column.type(), column.isNullable()))
                 .toList();
         reader = new CopyReader(table.name().name(), copyColumns, options, context.getSession(), this::loadBatch);
+        parallelReader = new ParallelCopyReader(reader);
     }
 
     @Override
     public void writeChunk(byte[] bytes, int offset, int length) {
         context.checkpoint();
-        reader.readChunk(bytes, offset, length);
+        parallelReader.readChunk(bytes, offset, length);
     }
 
     @SuppressWarnings(
@@ -70,7 +73,7 @@ final class CopyInput implements CopyTarget {
 
     @Override
     public long finishInput() {
-        reader.finish();
+        parallelReader.finish();
         if (reader.getSkippedRowCount() > 0) {
             noticeSender.accept(
                     "%s rows were skipped due to data type incompatibility".formatted(reader.getSkippedRowCount()));

@@ -1,6 +1,7 @@
 package gangway.expression.text;
 
 import static gangway.columnar.ByteWords.LANE_ONES;
+
 import gangway.columnar.ByteWords;
 import gangway.expression.value.Numerics;
 
@@ -25,7 +26,8 @@ final class PlainDecimals {
         if (integer < 0 || fraction < 0) {
             return INVALID;
         }
-        long value = integer * Numerics.getPowerOfTen(scale) + fraction * Numerics.getPowerOfTen(scale - fractionLength);
+        long value =
+                integer * Numerics.getPowerOfTen(scale) + fraction * Numerics.getPowerOfTen(scale - fractionLength);
         return isNegative ? -value : value;
     }
 
