@@ -1,5 +1,6 @@
 package gangway.engine.operator;
 
+import gangway.expression.evaluation.SetEvaluator;
 import com.google.common.collect.Lists;
 import gangway.columnar.Batch;
 import gangway.columnar.BatchBuilder;
@@ -20,45 +21,36 @@ import org.jspecify.annotations.Nullable;
 
 /** Repeats each input row beside the rows that set-returning calls produce for it. */
 public final class ProjectSetOperator extends StreamingOperator {
-    private final List<Expression.Call> calls;
+    
     private final Driver driver;
-    private final List<Projection> argumentProjections;
+    private final SetEvaluator[] evaluators;
+private final List<Iterator<@Nullable Object>> generators = new ArrayList<>();
+private final List<@Nullable Object> values = new ArrayList<>();
     private final BatchGatherer inputGatherer;
     private final BatchBuilder generatedRows;
     private final int[] inputRows = new int[Batch.MAX_ROW_COUNT];
 
     public ProjectSetOperator(PlanNode.ProjectSet node, Driver driver, Operator downstream) {
         super(downstream);
-        calls = node.calls();
+        List<Expression.Call> calls = node.calls();
         this.driver = driver;
-        argumentProjections = calls.stream()
-                .map(call -> new Projection(call.arguments(), driver.context()))
-                .toList();
+        evaluators = calls.stream().map(call -> new SetEvaluator(call, driver.context())).toArray(SetEvaluator[]::new);
         inputGatherer = new BatchGatherer(node.input().getOutputTypes());
         generatedRows = new BatchBuilder(Lists.transform(calls, Expression::type));
     }
 
     @Override
     public void processBatch(Batch batch) {
-        List<List<List<@Nullable Object>>> argumentsByCall = new ArrayList<>();
-        for (int callIndex = 0; callIndex < calls.size(); callIndex++) {
-            List<DataType> types = Lists.transform(calls.get(callIndex).arguments(), Expression::type);
-            argumentsByCall.add(
-                    argumentProjections.get(callIndex).evaluate(batch).toRows(types));
-        }
-        for (int rowIndex = 0; rowIndex < batch.rowCount() && needsInput(); rowIndex++) {
-            List<Iterator<@Nullable Object>> generators = new ArrayList<>();
-            for (int callIndex = 0; callIndex < calls.size(); callIndex++) {
-                generators.add(Evaluator.generateRows(
-                        calls.get(callIndex), argumentsByCall.get(callIndex).get(rowIndex), driver.context()));
-            }
-            expandRow(batch, rowIndex, generators);
+        for (SetEvaluator evaluator : evaluators) { evaluator.evaluateArguments(batch); }
+for (int rowIndex = 0; rowIndex < batch.rowCount() && needsInput(); rowIndex++) {
+generators.clear();
+for (SetEvaluator evaluator : evaluators) { generators.add(evaluator.generateRows(rowIndex)); }
+expandRow(batch, rowIndex);
         }
         flushRows(batch);
     }
 
-    private void expandRow(Batch batch, int rowIndex, List<Iterator<@Nullable Object>> generators) {
-        List<@Nullable Object> values = new ArrayList<>();
+    private void expandRow(Batch batch, int rowIndex) {
         while (true) {
             boolean hasRow = false;
             values.clear();

@@ -1,5 +1,6 @@
 package gangway.expression.evaluation;
 
+import gangway.expression.kernel.Row;
 import gangway.columnar.Batch;
 import gangway.columnar.Values;
 import gangway.columnar.Vector;
@@ -33,7 +34,9 @@ public final class Evaluator {
     /** Returns the boxed rows of a set-returning {@code call} for the boxed values of its arguments, lazily. */
     public static Iterator<@Nullable Object> generateRows(
             Call call, List<@Nullable Object> arguments, EvaluationContext context) {
-        return FunctionCatalog.getDefinition(call.signature()).generateRows(call, arguments, context);
+        Row row = new Row(call.arguments(), context);
+for (int index = 0; index < arguments.size(); index++) { row.setValue(index, arguments.get(index)); }
+return FunctionCatalog.getDefinition(call.signature()).generateRows(row);
     }
 
     /** Returns a borrowed vector that may share arrays with {@code batch} and is valid until the next call. */

@@ -16,11 +16,12 @@ import org.jspecify.annotations.Nullable;
 public final class BoxedKernel implements Kernel {
     private static final long MAX_BATCH_TEXT_LENGTH = 256 << 20;
     /** One call can take milliseconds, and later grants on the worker may be waiting for a canceled query to exit. */
-    private static final int CHECKPOINT_ROW_COUNT = 16;
+    static final int CHECKPOINT_ROW_COUNT = 16;
 
     private final RowFunction function;
     private final Row row;
     private final boolean[] isConstant;
+private final DataType[] types;
     private final VectorBuilder results;
 
     public BoxedKernel(
@@ -28,7 +29,8 @@ public final class BoxedKernel implements Kernel {
         this.function = function;
         row = new Row(arguments, context);
         results = new VectorBuilder(resultType);
-        isConstant = new boolean[arguments.size()];
+        types = arguments.stream().map(Expression::type).toArray(DataType[]::new);
+isConstant = new boolean[arguments.size()];
         for (int index = 0; index < isConstant.length; index++) {
             isConstant[index] = arguments.get(index) instanceof Constant;
         }
@@ -50,7 +52,7 @@ public final class BoxedKernel implements Kernel {
             }
             for (int index = 0; index < arguments.length; index++) {
                 if (!hasConstants || !isConstant[index]) {
-                    row.setValue(index, Values.getValue(row.getType(index), arguments[index], rowIndex));
+                    row.setValue(index, Values.getValue(types[index], arguments[index], rowIndex));
                 }
             }
             hasConstants = true;

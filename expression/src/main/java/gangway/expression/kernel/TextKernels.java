@@ -37,52 +37,5 @@ public final class TextKernels {
         };
     }
 
-    public static Kernel createLength() {
-        Buffers buffers = new Buffers();
-        return (arguments, rowCount, nulls) -> {
-            TextRows rows = TextRows.of(arguments[0]);
-            long[] results = buffers.getLongs(rowCount);
-            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-                results[rowIndex] =
-                        Utf8Text.countCodePoints(rows.bytes(), rows.getStart(rowIndex), rows.getEnd(rowIndex));
-            }
-            return new LongVector(results, nulls);
-        };
-    }
-
-    /** Creates a kernel that skips {@code skippedCount} code points and keeps at most {@code keptCount}. */
-    public static Kernel createSlice(long skippedCount, long keptCount) {
-        VectorBuilder results = new VectorBuilder(DataType.TEXT);
-        return (arguments, rowCount, nulls) -> {
-            TextRows rows = TextRows.of(arguments[0]);
-            results.clear();
-            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-                int end = rows.getEnd(rowIndex);
-                int start = Utf8Text.skipCodePoints(rows.bytes(), rows.getStart(rowIndex), end, skippedCount);
-                results.appendText(
-                        rows.bytes(), start, Utf8Text.skipCodePoints(rows.bytes(), start, end, keptCount) - start);
-            }
-            return results.build().withNulls(nulls);
-        };
-    }
-
-    public static Kernel createConcatenation() {
-        Buffers buffers = new Buffers();
-        OutputBuffer output = new OutputBuffer();
-        return (arguments, rowCount, nulls) -> {
-            TextRows[] operands = {TextRows.of(arguments[0]), TextRows.of(arguments[1])};
-            int[] offsets = buffers.getInts(rowCount + 1);
-            output.truncate(0);
-            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-                if (nulls == null || !nulls[rowIndex]) {
-                    for (TextRows rows : operands) {
-                        rows.writeRow(rowIndex, output);
-                    }
-                    BoxedKernel.checkBatchTextLength(output.getLength());
-                }
-                offsets[rowIndex + 1] = output.getLength();
-            }
-            return new TextVector(output.getBytes(), offsets, nulls);
-        };
-    }
+    
 }

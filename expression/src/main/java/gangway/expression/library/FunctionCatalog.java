@@ -20,6 +20,7 @@ public final class FunctionCatalog {
             createLazily(LikeFunctions::defineFunctions),
             createLazily(DateTimeFunctions::defineFunctions),
             createLazily(StringFunctions::defineFunctions),
+            createLazily(SubstringFunctions::defineFunctions),
             createLazily(RoundingFunctions::defineFunctions),
             createLazily(SessionFunctions::defineFunctions),
             createLazily(ConditionalFunctions::defineFunctions),

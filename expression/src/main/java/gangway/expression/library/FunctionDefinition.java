@@ -1,5 +1,6 @@
 package gangway.expression.library;
 
+import gangway.expression.kernel.UnboxedRow;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterators;
@@ -42,13 +43,14 @@ public final class FunctionDefinition {
     private final int[] dateIndexes;
 
     private @Nullable KernelFactory kernelFactory;
+private @Nullable Function<UnboxedRow, Kernel> unboxedKernelFactory;
     private @Nullable Function<Call, Expression> rewriter;
     private @Nullable RowFunction infinityRule;
     private Volatility volatility = Volatility.IMMUTABLE;
     private boolean isStrict = true;
     private boolean returnsSet;
 
-    /** {@code function} is null if every call is rewritten to other functions. */
+    /** {@code function} is null if the function is unboxed, or if every call is rewritten to other functions. */
     FunctionDefinition(FunctionSignature signature, @Nullable RowFunction function) {
         this.signature = signature;
         this.function = function;
@@ -85,7 +87,10 @@ public final class FunctionDefinition {
             throw SqlException.createUnsupported(
                     "set-returning function %s in this context".formatted(signature.name()));
         }
-        RowFunction finite = requireNonNull(function, signature.id());
+        if (unboxedKernelFactory != null) {
+return unboxedKernelFactory.apply(new UnboxedRow(call.arguments(), context));
+}
+RowFunction finite = requireNonNull(function, signature.id());
         Kernel boxed = new BoxedKernel(
                 dateIndexes.length == 0 ? finite : row -> applyToDates(finite, row, call.type()),
                 call.arguments(),
@@ -129,15 +134,11 @@ public final class FunctionDefinition {
     }
 
     @SuppressWarnings("unchecked") // RowFunction defines the result of a set-returning function.
-    public Iterator<@Nullable Object> generateRows(
-            Call call, List<@Nullable Object> arguments, EvaluationContext context) {
-        Row row = new Row(call.arguments(), context);
-        for (int index = 0; index < arguments.size(); index++) {
-            if (isStrict && arguments.get(index) == null) {
-                return Collections.<@Nullable Object>emptyIterator();
-            }
-            row.setValue(index, arguments.get(index));
-        }
+    public Iterator<@Nullable Object> generateRows(Row row) {
+for (int index = 0; isStrict && index < row.getCount(); index++) {
+if (row.isNull(index)) {
+return Collections.<@Nullable Object>emptyIterator();
+}}
         return (Iterator<@Nullable Object>)
                 requireNonNull(requireNonNull(function).apply(row));
     }
@@ -148,7 +149,13 @@ public final class FunctionDefinition {
         return this;
     }
 
-    /** Sets a step that runs at resolution, to refine the result type or to express the call by other functions. */
+    @CanIgnoreReturnValue
+FunctionDefinition setUnboxedKernel(Function<UnboxedRow, Kernel> factory) {
+unboxedKernelFactory = factory;
+return this;
+}
+
+/** Sets a step that runs at resolution, to refine the result type or to express the call by other functions. */
     @CanIgnoreReturnValue
     FunctionDefinition setRewriter(Function<Call, Expression> callRewriter) {
         rewriter = callRewriter;

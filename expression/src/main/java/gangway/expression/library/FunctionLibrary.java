@@ -1,5 +1,9 @@
 package gangway.expression.library;
 
+import java.util.function.ToDoubleFunction;
+import java.util.function.ToLongFunction;
+import gangway.expression.kernel.UnboxedRow;
+import gangway.expression.kernel.UnboxedKernels;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -38,9 +42,23 @@ final class FunctionLibrary {
                 .setKernel((_, _, _) -> LongKernels.createBinary(operator));
     }
 
-    /** Defines a function whose calls are replaced at resolution. */
+    /** Defines a function that reads its arguments in place, and whose result is held in a long. */
+void defineUnboxedLong(String declaration, ToLongFunction<UnboxedRow> function) {
+declareFunction(declaration).setUnboxedKernel(row -> UnboxedKernels.createLongKernel(row, function));
+}
+
+void defineUnboxedDouble(String declaration, ToDoubleFunction<UnboxedRow> function) {
+declareFunction(declaration).setUnboxedKernel(row -> UnboxedKernels.createDoubleKernel(row, function));
+}
+
+@CanIgnoreReturnValue
+FunctionDefinition defineUnboxedText(String declaration, UnboxedKernels.TextFunction function) {
+return declareFunction(declaration).setUnboxedKernel(row -> UnboxedKernels.createTextKernel(row, function));
+}
+
+/** Defines a function whose calls are replaced at resolution. */
     void defineRewrite(String declaration, Function<Call, Expression> rewriter) {
-        addDefinition(new FunctionDefinition(FunctionSignature.parseDeclaration(declaration), null))
+        declareFunction(declaration)
                 .setRewriter(rewriter);
     }
 
@@ -79,7 +97,11 @@ final class FunctionLibrary {
         return List.copyOf(definitionsById.values());
     }
 
-    private FunctionDefinition addDefinition(FunctionDefinition definition) {
+    private FunctionDefinition declareFunction(String declaration) {
+return addDefinition(new FunctionDefinition(FunctionSignature.parseDeclaration(declaration), null));
+}
+
+private FunctionDefinition addDefinition(FunctionDefinition definition) {
         String id = definition.getSignature().id();
         checkArgument(definitionsById.put(id, definition) == null, "function %s is defined twice", id);
         return definition;

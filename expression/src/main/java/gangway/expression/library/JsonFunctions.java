@@ -1,5 +1,9 @@
 package gangway.expression.library;
 
+import gangway.expression.text.OutputBuffer;
+import gangway.expression.text.Utf8Slice;
+import gangway.expression.kernel.UnboxedRow;
+import java.util.Objects;
 import static gangway.expression.text.JsonText.getTypeName;
 
 import com.google.common.primitives.Ints;
@@ -37,7 +41,8 @@ final class JsonFunctions {
 
     private static void defineAccessors(FunctionLibrary library, TypeKind kind) {
         UnaryOperator<String> declare = template -> ArithmeticFunctions.declareFor(kind, template);
-        defineAccessor(library, kind, "->", "->>", "(T,text)", row -> findField(row.getText(0), row.getText(1)));
+        library.defineUnboxedText(declare.apply("->(T,text) T"), (row, output) -> writeField(row, false, output));
+library.defineUnboxedText(declare.apply("->>(T,text) text"), (row, output) -> writeField(row, true, output));
         defineAccessor(
                 library,
                 kind,
@@ -138,15 +143,19 @@ final class JsonFunctions {
         return JsonText.getMembers(row.getText(0));
     }
 
-    /** Of several members with {@code key}, the last one counts. */
-    private static @Nullable String findField(String json, String key) {
-        List<JsonText.Member> members = getTypeName(json).equals("object") ? JsonText.getMembers(json) : List.of();
-        return members.reversed().stream()
-                .filter(member -> member.key().equals(key))
-                .findFirst()
-                .map(JsonText.Member::value)
-                .orElse(null);
-    }
+    private static void writeField(UnboxedRow row, boolean convertsToText, OutputBuffer output) {
+Utf8Slice json = row.getText(0);
+Utf8Slice result = null;
+if (JsonText.selectField(json, row.getText(1))) {
+result = convertsToText ? JsonText.convertToText(json) : json;
+}
+if (result == null) { row.setResultNull(); } else { result.writeTo(output); }
+}
+
+private static @Nullable String findField(String json, String key) {
+Utf8Slice field = Utf8Slice.of(json);
+return JsonText.selectField(field, Utf8Slice.of(key)) ? field.toString() : null;
+}
 
     private static @Nullable String findElement(String json, int index) {
         List<JsonText.Member> elements = getTypeName(json).equals("array") ? JsonText.getMembers(json) : List.of();
@@ -168,10 +177,7 @@ final class JsonFunctions {
     }
 
     private static @Nullable String convertToText(@Nullable String json) {
-        if (json == null || json.equals("null")) {
-            return null;
-        }
-        return json.startsWith("\"") ? JsonText.unquoteString(json) : json;
+        return json == null ? null : Objects.toString(JsonText.convertToText(Utf8Slice.of(json)), null);
     }
 
     /** The second argument tells whether the elements are rows or arrays, each of which starts a new line. */

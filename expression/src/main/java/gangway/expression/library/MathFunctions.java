@@ -98,7 +98,7 @@ final class MathFunctions {
                 library,
                 "exp",
                 value -> Floats.checkResult(Math.exp(value), Double.isInfinite(value), Double.isInfinite(value)));
-        library.define("power(float8,float8) float8", row -> {
+        library.defineUnboxedDouble("power(float8,float8) float8", row -> {
             double base = row.getDouble(0);
             double exponent = row.getDouble(1);
             NumericPowers.checkPowerArguments(
@@ -156,7 +156,7 @@ final class MathFunctions {
                 library,
                 "radians",
                 value -> ArithmeticOperator.MULTIPLY.applyToFloats(value, Math.PI / 180, TypeKind.DOUBLE));
-        library.define("atan2(float8,float8) float8", row -> Math.atan2(row.getDouble(0), row.getDouble(1)));
+        library.defineUnboxedDouble("atan2(float8,float8) float8", row -> Math.atan2(row.getDouble(0), row.getDouble(1)));
         library.define("pi() float8", _ -> Math.PI);
     }
 
@@ -180,7 +180,7 @@ final class MathFunctions {
 
     private static void defineOnDouble(
             FunctionLibrary library, String name, DoubleConsumer domainCheck, DoubleUnaryOperator function) {
-        library.define(name + "(float8) float8", row -> {
+        library.defineUnboxedDouble(name + "(float8) float8", row -> {
             domainCheck.accept(row.getDouble(0));
             return function.applyAsDouble(row.getDouble(0));
         });

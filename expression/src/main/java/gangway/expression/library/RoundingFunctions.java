@@ -13,12 +13,12 @@ final class RoundingFunctions {
     private RoundingFunctions() {}
 
     static void defineFunctions(FunctionLibrary library) {
-        library.define("round(float8) float8", row -> Math.rint(row.getDouble(0)));
-        library.define("ceil(float8) float8", row -> Math.ceil(row.getDouble(0)));
-        library.define("floor(float8) float8", row -> Math.floor(row.getDouble(0)));
-        library.define(
+        library.defineUnboxedDouble("round(float8) float8", row -> Math.rint(row.getDouble(0)));
+        library.defineUnboxedDouble("ceil(float8) float8", row -> Math.ceil(row.getDouble(0)));
+        library.defineUnboxedDouble("floor(float8) float8", row -> Math.floor(row.getDouble(0)));
+        library.defineUnboxedDouble(
                 "trunc(float8) float8", row -> Math.copySign(Math.floor(Math.abs(row.getDouble(0))), row.getDouble(0)));
-        library.define(
+        library.defineUnboxedDouble(
                 "sign(float8) float8",
                 row -> Double.isNaN(row.getDouble(0)) ? 0.0 : Math.signum(row.getDouble(0)) + 0.0);
 

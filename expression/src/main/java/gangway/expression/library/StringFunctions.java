@@ -1,5 +1,9 @@
 package gangway.expression.library;
 
+import gangway.expression.text.OutputBuffer;
+import gangway.expression.text.Utf8Slice;
+import gangway.expression.text.Utf8Text;
+import gangway.expression.kernel.UnboxedRow;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
@@ -23,12 +27,14 @@ import java.util.function.IntUnaryOperator;
 
 /** String functions. Positions count code points from 1, and case mapping is Unicode's one-to-one mapping. */
 final class StringFunctions {
-    private StringFunctions() {}
+    private static final Utf8Slice EMPTY = Utf8Slice.of("");
+
+private StringFunctions() {}
 
     static void defineFunctions(FunctionLibrary library) {
         defineConcatenation(library);
         defineMeasures(library);
-        defineSubstrings(library);
+        
         defineTransformations(library);
     }
 
@@ -39,8 +45,10 @@ final class StringFunctions {
     }
 
     private static void defineConcatenation(FunctionLibrary library) {
-        library.define("||(text,text) text", row -> row.getText(0) + row.getText(1))
-                .setKernel((_, _, _) -> TextKernels.createConcatenation());
+        library.defineUnboxedText("||(text,text) text", (row, output) -> {
+row.getText(0).writeTo(output);
+row.getText(1).writeTo(output);
+});
         Function<Call, Expression> castOperands = call -> new Call(
                 "||(text,text)",
                 call.arguments().stream()
@@ -49,13 +57,13 @@ final class StringFunctions {
                 DataType.TEXT);
         library.defineRewrite("||(anynonarray,text) text", castOperands);
         library.defineRewrite("||(text,anynonarray) text", castOperands);
-        library.define("output_text(any) text", row -> row.formatValue(0)).setVolatility(Volatility.STABLE);
-        library.define("concat(any...) text", row -> joinArguments(row, 0, ""))
+        library.defineUnboxedText("output_text(any) text", (row, output) -> row.formatValue(0, output)).setVolatility(Volatility.STABLE);
+        library.defineUnboxedText("concat(any...) text", (row, output) -> joinArguments(row, 0, EMPTY, output))
                 .acceptNulls()
                 .setVolatility(Volatility.STABLE);
-        library.define(
-                        "concat_ws(text,any...) text",
-                        row -> row.isNull(0) ? null : joinArguments(row, 1, row.getText(0)))
+        library.defineUnboxedText("concat_ws(text,any...) text", (row, output) -> {
+if (row.isNull(0)) { row.setResultNull(); } else { joinArguments(row, 1, row.getText(0), output); }
+})
                 .acceptNulls()
                 .setVolatility(Volatility.STABLE);
         library.define("repeat(text,int4) text", row -> repeatText(row.getText(0), Math.max(row.getInt(1), 0)));
@@ -68,97 +76,51 @@ final class StringFunctions {
     }
 
     private static void defineMeasures(FunctionLibrary library) {
-        library.define("length(text) int4", row -> (long) Texts.getLength(row.getText(0)))
-                .setKernel((_, _, _) -> TextKernels.createLength());
+        library.defineUnboxedLong("length(text) int4", row -> row.getText(0).countCodePoints());
         library.defineAlias("char_length", "length");
         library.defineAlias("character_length", "length");
-        library.define("octet_length(text) int4", row -> (long) Utf8.encodedLength(row.getText(0)));
+        library.defineUnboxedLong("octet_length(text) int4", row -> row.getText(0).getByteCount());
         library.define("octet_length(bpchar) int4", row -> (long) Utf8.encodedLength(row.formatValue(0)));
-        library.define("bit_length(text) int4", row -> 8L * Utf8.encodedLength(row.getText(0)));
-        library.define("strpos(text,text) int4", row -> {
-            int index = row.getText(0).indexOf(row.getText(1));
-            return index < 0 ? 0L : row.getText(0).codePointCount(0, index) + 1L;
-        });
-        library.defineAlias("position", "strpos");
-        library.define("starts_with(text,text) bool", row -> row.getText(0).startsWith(row.getText(1)));
-        library.defineAlias("^@", "starts_with");
+        library.defineUnboxedLong("bit_length(text) int4", row -> 8L * row.getText(0).getByteCount());
+        
         library.define(
                 "ascii(text) int4",
                 row -> row.getText(0).isEmpty() ? 0L : (long) row.getText(0).codePointAt(0));
     }
 
-    private static void defineSubstrings(FunctionLibrary library) {
-        library.define(
-                        "substring(text,int4,int4?) text",
-                        row -> row.getCount() == 2
-                                ? Texts.getSlice(row.getText(0), row.getLong(1) - 1, Long.MAX_VALUE)
-                                : getSubstring(row.getText(0), row.getLong(1), row.getLong(2)))
-                .setKernel((call, _, boxed) -> FunctionLibrary.findConstant(call, 1) instanceof Long start
-                                && start >= 1
-                                && FunctionLibrary.findConstant(call, 2) instanceof Long count
-                                && count >= 0
-                        ? TextKernels.createSlice(start - 1, count)
-                        : boxed);
-        library.defineAlias("substr", "substring");
-        library.define(
-                        "left(text,int4) text",
-                        row -> Texts.getSlice(
-                                row.getText(0),
-                                0,
-                                row.getLong(1) + (row.getLong(1) < 0 ? Texts.getLength(row.getText(0)) : 0)))
-                .setKernel((call, _, boxed) -> FunctionLibrary.findConstant(call, 1) instanceof Long count && count >= 0
-                        ? TextKernels.createSlice(0, count)
-                        : boxed);
-        library.define(
-                "right(text,int4) text",
-                row -> Texts.getSlice(
-                        row.getText(0),
-                        (row.getLong(1) < 0 ? 0 : Texts.getLength(row.getText(0))) - row.getLong(1),
-                        Long.MAX_VALUE));
-        library.define(
-                "overlay(text,text,int4,int4?) text",
-                row -> getSubstring(row.getText(0), 1, row.getLong(2) - 1)
-                        + row.getText(1)
-                        + Texts.getSlice(
-                                row.getText(0),
-                                row.getLong(2) - 1 + row.getInt(3, Texts.getLength(row.getText(1))),
-                                Long.MAX_VALUE));
-        library.define(
-                "split_part(text,text,int4) text", row -> getPart(row.getText(0), row.getText(1), row.getInt(2)));
-        library.define("ltrim(text,text?) text", row -> trimStart(row.getText(0), row.getText(1, " ")));
-        library.define("rtrim(text,text?) text", row -> trimEnd(row.getText(0), row.getText(1, " ")));
-        library.define(
-                "btrim(text,text?) text",
-                row -> trimEnd(trimStart(row.getText(0), row.getText(1, " ")), row.getText(1, " ")));
-    }
-
     private static void defineTransformations(FunctionLibrary library) {
-        library.define("lower(text) text", row -> convertToLowerCase(row.getText(0)));
-        library.define(
-                "upper(text) text",
-                row -> CharMatcher.ascii().matchesAllOf(row.getText(0))
-                        ? Ascii.toUpperCase(row.getText(0))
-                        : mapCodePoints(row.getText(0), Character::toUpperCase));
+        library.defineUnboxedText("lower(text) text", (row, output) -> convertCase(row.getText(0), 'A', Character::toLowerCase, output));
+library.defineUnboxedText("upper(text) text", (row, output) -> convertCase(row.getText(0), 'a', Character::toUpperCase, output));
         library.define("initcap(text) text", row -> capitalizeWords(row.getText(0)));
         library.define(
                 "reverse(text) text",
                 row -> new StringBuilder(row.getText(0)).reverse().toString());
-        library.define(
-                "replace(text,text,text) text", row -> replaceText(row.getText(0), row.getText(1), row.getText(2)));
+        
         library.define(
                 "translate(text,text,text) text", row -> translateText(row.getText(0), row.getText(1), row.getText(2)));
         library.define("chr(int4) text", row -> convertCodePoint(row.getInt(0)));
     }
 
-    private static String joinArguments(Row row, int firstIndex, String separator) {
-        StringJoiner result = new StringJoiner(separator);
-        for (int index = firstIndex; index < row.getCount(); index++) {
-            if (!row.isNull(index)) {
-                Texts.checkResultLength(result.add(row.formatValue(index)).length());
-            }
-        }
-        return result.toString();
-    }
+    private static void joinArguments(UnboxedRow row, int firstIndex, Utf8Slice separator, OutputBuffer output) {
+int start = output.getLength();
+Utf8Slice prefix = EMPTY;
+for (int index = firstIndex; index < row.getCount(); index++) {
+if (!row.isNull(index)) {
+prefix.writeTo(output);
+prefix = separator;
+row.formatValue(index, output);
+if (output.getLength() - start > Texts.MAX_RESULT_LENGTH) {
+Texts.checkResultLength(Utf8Text.countCodePoints(output.getBytes(), start, output.getLength()));
+}}}}
+
+/** Inverts the case of the 26 letters from {@code firstLetter} in ASCII text, and applies {@code mapper} to other text. */
+private static void convertCase(Utf8Slice text, char firstLetter, IntUnaryOperator mapper, OutputBuffer output) {
+int start = output.getLength();
+text.writeTo(output);
+if (!Utf8Text.invertAsciiCase(output.getBytes(), start, output.getLength(), firstLetter)) {
+output.truncate(start);
+output.writeUtf8(mapCodePoints(text.toString(), mapper));
+}}
 
     private static String repeatText(String text, int count) {
         Texts.checkResultLength((long) text.length() * count);
@@ -173,46 +135,17 @@ final class StringFunctions {
                 : Texts.getSlice(repeatText(fill, Math.ceilDiv((int) length, Texts.getLength(fill))), 0, length);
     }
 
-    private static String getSubstring(String text, long start, long count) {
-        if (count < 0) {
-            throw new SqlException(SqlState.SUBSTRING_ERROR, "negative substring length not allowed");
-        }
-        return Texts.getSlice(text, start - 1, start - 1 + count);
-    }
-
-    private static String getPart(String text, String delimiter, int position) {
-        if (position == 0) {
-            throw ValueErrors.createInvalidParameter("field position must not be zero");
-        }
-        List<String> parts =
-                delimiter.isEmpty() ? List.of(text) : Splitter.on(delimiter).splitToList(text);
-        int index = position > 0 ? position - 1 : parts.size() + position;
-        return index >= 0 && index < parts.size() ? parts.get(index) : "";
-    }
-
-    private static String trimStart(String text, String characters) {
-        int start = 0;
-        while (start < text.length() && characters.indexOf(text.codePointAt(start)) >= 0) {
-            start = text.offsetByCodePoints(start, 1);
-        }
-        return text.substring(start);
-    }
-
-    private static String trimEnd(String text, String characters) {
-        int end = text.length();
-        while (end > 0 && characters.indexOf(text.codePointBefore(end)) >= 0) {
-            end = text.offsetByCodePoints(end, -1);
-        }
-        return text.substring(0, end);
-    }
-
     /** Replaces each code point by the result of {@code mapper}, or removes it if that is negative. */
     private static String mapCodePoints(String text, IntUnaryOperator mapper) {
-        int[] codePoints = text.codePoints()
-                .map(mapper)
-                .filter(codePoint -> codePoint >= 0)
-                .toArray();
-        return new String(codePoints, 0, codePoints.length);
+        int[] codePoints = new int[text.length()];
+int count = 0;
+for (int offset = 0; offset < text.length(); ) {
+int codePoint = text.codePointAt(offset);
+offset += Character.charCount(codePoint);
+codePoints[count] = mapper.applyAsInt(codePoint);
+count += codePoints[count] >= 0 ? 1 : 0;
+}
+return new String(codePoints, 0, count);
     }
 
     private static String capitalizeWords(String text) {
@@ -223,17 +156,6 @@ final class StringFunctions {
             isInWord = Character.isLetterOrDigit(codePoint);
         }
         return result.toString();
-    }
-
-    private static String replaceText(String text, String target, String replacement) {
-        if (target.isEmpty()) {
-            return text;
-        }
-        if (replacement.length() > target.length()) {
-            long matchCount = Iterables.size(Splitter.on(target).split(text)) - 1L;
-            Texts.checkResultLength(text.length() + matchCount * (replacement.length() - target.length()));
-        }
-        return text.replace(target, replacement);
     }
 
     private static String translateText(String text, String from, String to) {

@@ -1,5 +1,7 @@
 package gangway.expression.text;
 
+import org.jspecify.annotations.Nullable;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -9,40 +11,58 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Scans JSON. Values stay source text, because the json type preserves white space, key order and duplicate keys. */
+/** Takes JSON apart. Values stay source text, because the json type preserves white space, key order and duplicate keys. */
 public final class JsonText {
-    private static final int MAX_DEPTH = 500;
-    private static final Pattern STRING =
-            Pattern.compile("\"(?:[^\"\\\\\\x00-\\x1f]++|\\\\[\"\\\\/bfnrt]|\\\\u[0-9a-fA-F]{4})*+\"");
-    private static final Pattern LITERAL =
-            Pattern.compile("true|false|null|-?(?:0|[1-9]\\d*+)(?:\\.\\d++)?(?:[eE][+-]?\\d++)?");
     private static final String ESCAPE_LETTERS = "\"\\bfnrt";
     private static final String ESCAPED_CHARACTERS = "\"\\\b\f\n\r\t";
 
     /** A member of an object, or an element of an array, whose key is then empty. {@code value} is JSON text. */
     public record Member(String key, String value) {}
 
-    private final String text;
-    private final List<Member> members = new ArrayList<>();
-    private int position;
+    private JsonText() {}
 
-    private JsonText(String text) {
-        this.text = text;
-    }
+/** Throws 22P02 unless {@code json} is one JSON value. */
+public static void validate(Utf8Slice json) {
+JsonScanner.scanDocument(json, (_, _, _, _) -> {});
+}
 
-    /** Throws 22P02 unless {@code text} is one JSON value. */
-    public static void validate(String text) {
-        new JsonText(text).scanDocument();
-    }
+/** Returns the members of an object or the elements of an array, and nothing for a scalar. */
+public static List<Member> getMembers(String json) {
+Utf8Slice text = Utf8Slice.of(json);
+byte[] bytes = text.getBytes();
+List<Member> members = new ArrayList<>();
+JsonScanner.scanDocument(text, (keyStart, keyEnd, valueStart, valueEnd) -> members.add(new Member(
+keyStart == keyEnd ? "" : unquoteString(new String(bytes, keyStart, keyEnd - keyStart, UTF_8)),
+new String(bytes, valueStart, valueEnd - valueStart, UTF_8))));
+return members;
+}
 
-    /** Returns the members of an object or the elements of an array, and nothing for a scalar. */
-    public static List<Member> getMembers(String json) {
-        JsonText scanner = new JsonText(json);
-        scanner.scanDocument();
-        return scanner.members;
-    }
+/** Narrows {@code json} to the value of its last member with {@code key}, or returns false if it has none. */
+public static boolean selectField(Utf8Slice json, Utf8Slice key) {
+byte[] bytes = json.getBytes();
+int documentStart = json.getStart();
+Utf8Slice candidate = new Utf8Slice();
+JsonScanner.scanDocument(json, (keyStart, keyEnd, valueStart, valueEnd) -> {
+// An escape is longer than the character that it stands for.
+if (keyEnd - keyStart >= key.getByteCount() + 2) {
+Utf8Slice name = unquoteString(candidate.setRange(bytes, keyStart, keyEnd));
+if (name.getByteCount() == key.getByteCount() && name.hasTextAt(key, name.getStart())) {
+json.setRange(bytes, valueStart, valueEnd);
+}}
+});
+return json.getStart() != documentStart;
+}
 
-    /** Returns the result of {@code json_typeof}. */
+/** Returns the text of a JSON value, which may reuse {@code json}: a string's content, and null for JSON's null. */
+public static @Nullable Utf8Slice convertToText(Utf8Slice json) {
+return switch (json.getBytes()[json.getStart()]) {
+case 'n' -> null;
+case '"' -> unquoteString(json);
+default -> json;
+};
+}
+
+/** Returns the result of {@code json_typeof}. */
     public static String getTypeName(String json) {
         return switch (json.stripLeading().charAt(0)) {
             case '{' -> "object";
@@ -72,8 +92,8 @@ public final class JsonText {
 
     /** Returns the value of a valid JSON string literal. */
     public static String unquoteString(String literal) {
-        StringBuilder value = new StringBuilder();
-        int index = 1;
+        if (literal.indexOf('\\') < 0) { return literal.substring(1, literal.length() - 1); }
+StringBuilder value = new StringBuilder(); int index = 1;
         while (index < literal.length() - 1) {
             char character = literal.charAt(index++);
             if (character != '\\') {
@@ -95,74 +115,11 @@ public final class JsonText {
         return value.toString();
     }
 
-    private void scanDocument() {
-        skipWhitespace();
-        scanValue(0);
-        skipWhitespace();
-        requireSyntax(position == text.length());
-    }
-
-    private void scanValue(int depth) {
-        if (depth > MAX_DEPTH) {
-            throw new SqlException(
-                    SqlState.STATEMENT_TOO_COMPLEX, "JSON nesting exceeds the maximum depth of " + MAX_DEPTH);
-        }
-        if (acceptCharacter('{')) {
-            scanMembers(depth, '}');
-        } else if (acceptCharacter('[')) {
-            scanMembers(depth, ']');
-        } else {
-            scanToken(text.startsWith("\"", position) ? STRING : LITERAL);
-        }
-    }
-
-    private void scanMembers(int depth, char terminator) {
-        if (acceptCharacter(terminator)) {
-            return;
-        }
-        do {
-            skipWhitespace();
-            String key = "";
-            if (terminator == '}') {
-                int keyStart = position;
-                scanToken(STRING);
-                key = depth == 0 ? unquoteString(text.substring(keyStart, position)) : "";
-                requireSyntax(acceptCharacter(':'));
-                skipWhitespace();
-            }
-            int valueStart = position;
-            scanValue(depth + 1);
-            if (depth == 0) {
-                members.add(new Member(key, text.substring(valueStart, position)));
-            }
-        } while (acceptCharacter(','));
-        requireSyntax(acceptCharacter(terminator));
-    }
-
-    private void scanToken(Pattern pattern) {
-        Matcher matcher = pattern.matcher(text).region(position, text.length());
-        requireSyntax(matcher.lookingAt());
-        position = matcher.end();
-    }
-
-    private boolean acceptCharacter(char expected) {
-        skipWhitespace();
-        boolean isPresent = position < text.length() && text.charAt(position) == expected;
-        position += isPresent ? 1 : 0;
-        return isPresent;
-    }
-
-    private void skipWhitespace() {
-        while (position < text.length() && " \t\r\n".indexOf(text.charAt(position)) >= 0) {
-            position++;
-        }
-    }
-
-    private void requireSyntax(boolean isValid) {
-        if (!isValid) {
-            throw new SqlException(
-                    new SqlError(SqlState.INVALID_TEXT_REPRESENTATION, "invalid input syntax for type json")
-                            .withDetail("The syntax error is at character %s.".formatted(position + 1)));
-        }
-    }
+    private static Utf8Slice unquoteString(Utf8Slice literal) {
+for (int offset = literal.getStart(); offset < literal.getEnd(); offset++) {
+if (literal.getBytes()[offset] == '\\') {
+return Utf8Slice.of(unquoteString(literal.toString()));
+}}
+return literal.setRange(literal.getBytes(), literal.getStart() + 1, literal.getEnd() - 1);
+}
 }

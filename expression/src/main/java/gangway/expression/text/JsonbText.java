@@ -24,7 +24,7 @@ public final class JsonbText {
 
     /** Converts JSON text to jsonb, or throws 22P02. */
     public static String normalizeJson(String json) {
-        JsonText.validate(json);
+        JsonText.validate(Utf8Slice.of(json));
         return normalizeValue(json.strip());
     }
 

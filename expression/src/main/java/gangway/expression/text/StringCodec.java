@@ -1,5 +1,7 @@
 package gangway.expression.text;
 
+import java.util.HexFormat;
+import java.util.UUID;
 import com.google.common.base.Ascii;
 import gangway.columnar.DataType;
 import gangway.columnar.TypeKind;
@@ -11,7 +13,8 @@ import java.util.regex.Pattern;
 
 /** The types that are held as text: the string types, and uuid, bytea and json in their canonical forms. */
 final class StringCodec extends TextCodec {
-    private static final Pattern UUID = Pattern.compile("(?:[0-9a-f]{4}-?){7}[0-9a-f]{4}");
+    private static final String UUID_LAYOUT = "xxxxxxxx-xxxx-xxxx-xxxx-xxxxxxxxxxxx";
+private static final Pattern UUID = Pattern.compile("(?:[0-9a-f]{4}-?){7}[0-9a-f]{4}");
 
     /** Input of at most this many bytes is stored unchanged. */
     private final int maxVerbatimLength;
@@ -30,7 +33,7 @@ final class StringCodec extends TextCodec {
             case UUID -> parseUuid(text);
             case BYTEA -> ByteaText.formatBytes(ByteaText.parseBytes(text));
             case JSON -> {
-                JsonText.validate(text);
+                JsonText.validate(Utf8Slice.of(text));
                 yield text;
             }
             case JSONB -> JsonbText.normalizeJson(text);
@@ -40,11 +43,7 @@ final class StringCodec extends TextCodec {
 
     @Override
     public void parseInto(byte[] bytes, int start, int end, VectorBuilder target) {
-        if (end - start > maxVerbatimLength || (type.kind() == TypeKind.CHAR && end > start && bytes[end - 1] == ' ')) {
-            super.parseInto(bytes, start, end, target);
-        } else {
-            target.appendText(bytes, start, end - start);
-        }
+        if (isCanonical(bytes, start, end)) { target.appendText(bytes, start, end - start); } else { super.parseInto(bytes, start, end, target); }
     }
 
     @Override
@@ -64,7 +63,30 @@ final class StringCodec extends TextCodec {
         }
     }
 
-    private static String parseUuid(String text) {
+    /** Returns true only if the input is valid and already has its stored form. */
+private boolean isCanonical(byte[] bytes, int start, int end) {
+return switch (type.kind()) {
+case JSON -> {
+JsonText.validate(new Utf8Slice().setRange(bytes, start, end));
+yield true;
+}
+case UUID -> isCanonicalUuid(bytes, start, end);
+case CHAR -> end - start <= maxVerbatimLength && (end == start || bytes[end - 1] != ' ');
+default -> end - start <= maxVerbatimLength;
+};
+}
+
+private static boolean isCanonicalUuid(byte[] bytes, int start, int end) {
+boolean isCanonical = end - start == UUID_LAYOUT.length();
+for (int index = 0; isCanonical && index < UUID_LAYOUT.length(); index++) {
+byte value = bytes[start + index];
+// Of the hexadecimal digits, only the upper-case letters lack the bit 0x20.
+isCanonical = UUID_LAYOUT.charAt(index) == '-' ? value == '-' : HexFormat.isHexDigit(value) && (value & 0x20) != 0;
+}
+return isCanonical;
+}
+
+private static String parseUuid(String text) {
         String digits = Ascii.toLowerCase(
                 text.startsWith("{") && text.endsWith("}") ? text.substring(1, text.length() - 1) : text);
         if (!UUID.matcher(digits).matches()) {

@@ -1,0 +1,40 @@
+package gangway.expression.evaluation;
+
+import gangway.columnar.Batch;
+import java.util.Arrays;
+import gangway.columnar.Values;
+import gangway.expression.library.FunctionDefinition;
+import gangway.expression.library.FunctionCatalog;
+import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
+import gangway.expression.EvaluationContext;
+import gangway.columnar.Vector;
+import gangway.expression.Expression.Call;
+import gangway.expression.kernel.Row;
+
+/** Computes the rows of a set-returning call for each row of a batch. Confined to one driver. */
+public final class SetEvaluator {
+    private final FunctionDefinition definition;
+    private final Row row;
+    private final Evaluator[] arguments;
+    private final Vector[] vectors;
+
+    public SetEvaluator(Call call, EvaluationContext context) {
+        definition = FunctionCatalog.getDefinition(call.signature());
+        row = new Row(call.arguments(), context);
+        arguments = call.arguments().stream().map(argument -> Evaluator.compile(argument, context)).toArray(Evaluator[]::new);
+        vectors = new Vector[arguments.length];
+    }
+
+    public void evaluateArguments(Batch batch) {
+        Arrays.setAll(vectors, index -> arguments[index].evaluate(batch));
+    }
+
+    /** Returns the boxed rows for one row of the last batch, lazily. They are valid until the next call. */
+    public Iterator<@Nullable Object> generateRows(int rowIndex) {
+        for (int index = 0; index < vectors.length; index++) {
+            row.setValue(index, Values.getValue(row.getType(index), vectors[index], rowIndex));
+        }
+        return definition.generateRows(row);
+    }
+}

@@ -1,0 +1,74 @@
+package gangway.expression.kernel;
+
+import java.util.function.ToDoubleFunction;
+import java.util.function.ToLongFunction;
+import gangway.columnar.LongVector;
+import gangway.expression.text.OutputBuffer;
+import gangway.columnar.DoubleVector;
+import gangway.columnar.TextVector;
+import gangway.columnar.Vector;
+
+/** Kernels that apply a function row by row without allocating, at the cost of one virtual call per row. */
+public final class UnboxedKernels {
+    /** A function that appends its UTF-8 result to {@code output}. */
+    @FunctionalInterface
+    public interface TextFunction {
+        void writeResult(UnboxedRow row, OutputBuffer output);
+    }
+
+    private UnboxedKernels() {}
+
+    public static Kernel createLongKernel(UnboxedRow row, ToLongFunction<UnboxedRow> function) {
+        Buffers buffers = new Buffers();
+        return (arguments, rowCount, nulls) -> {
+            row.setVectors(arguments);
+            long[] results = buffers.getLongs(rowCount);
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                if (nulls == null || !nulls[rowIndex]) {
+                    row.moveToRow(rowIndex);
+                    results[rowIndex] = function.applyAsLong(row);
+                }
+            }
+            return new LongVector(results, nulls);
+        };
+    }
+
+    public static Kernel createDoubleKernel(UnboxedRow row, ToDoubleFunction<UnboxedRow> function) {
+        Buffers buffers = new Buffers();
+        return (arguments, rowCount, nulls) -> {
+            row.setVectors(arguments);
+            double[] results = buffers.getDoubles(rowCount);
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                if (nulls == null || !nulls[rowIndex]) {
+                    row.moveToRow(rowIndex);
+                    results[rowIndex] = function.applyAsDouble(row);
+                }
+            }
+            return new DoubleVector(results, nulls);
+        };
+    }
+
+    public static Kernel createTextKernel(UnboxedRow row, TextFunction function) {
+        Buffers buffers = new Buffers();
+        OutputBuffer output = new OutputBuffer();
+        return (arguments, rowCount, nulls) -> {
+            row.setVectors(arguments);
+            int[] offsets = buffers.getInts(rowCount + 1);
+            boolean[] resultNulls = buffers.getFlags(rowCount);
+            boolean hasNewNulls = false;
+            output.truncate(0);
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                resultNulls[rowIndex] = nulls != null && nulls[rowIndex];
+                if (!resultNulls[rowIndex]) {
+                    row.moveToRow(rowIndex);
+                    function.writeResult(row, output);
+                    BoxedKernel.checkBatchTextLength(output.getLength());
+                    resultNulls[rowIndex] = row.isResultNull;
+                    hasNewNulls |= row.isResultNull;
+                }
+                offsets[rowIndex + 1] = output.getLength();
+            }
+            return new TextVector(output.getBytes(), offsets, hasNewNulls ? resultNulls : nulls);
+        };
+    }
+}

@@ -1,0 +1,155 @@
+package gangway.expression.library;
+
+import gangway.expression.text.OutputBuffer;
+import gangway.columnar.SqlState;
+import gangway.expression.text.Utf8Slice;
+import gangway.expression.value.ValueErrors;
+import gangway.expression.text.Utf8Text;
+import gangway.expression.kernel.UnboxedRow;
+import gangway.columnar.SqlException;
+import gangway.expression.value.Texts;
+
+/** The functions that find, cut out or replace parts of a string. Positions count code points from 1. */
+final class SubstringFunctions {
+    private static final Utf8Slice SPACE = Utf8Slice.of(" ");
+
+    private SubstringFunctions() {}
+
+    static void defineFunctions(FunctionLibrary library) {
+        library.defineUnboxedLong("strpos(text,text) int4", row -> {
+            Utf8Slice text = row.getText(0);
+            int offset = text.findText(row.getText(1), text.getStart());
+            return offset < 0 ? 0 : text.countCodePointsBefore(offset) + 1L;
+        });
+        library.defineAlias("position", "strpos");
+        library.defineUnboxedLong("starts_with(text,text) bool", row -> {
+            Utf8Slice text = row.getText(0);
+            return text.hasTextAt(row.getText(1), text.getStart()) ? 1 : 0;
+        });
+        library.defineAlias("^@", "starts_with");
+        library.defineUnboxedText("substring(text,int4,int4?) text", (row, output) -> {
+            long start = row.getLong(1) - 1;
+            long end = row.getCount() == 2 ? Long.MAX_VALUE : start + checkLength(row.getLong(2));
+            row.getText(0).writeCodePoints(start, end, output);
+        });
+        library.defineAlias("substr", "substring");
+        library.defineUnboxedText("left(text,int4) text", (row, output) -> {
+            Utf8Slice text = row.getText(0);
+            long count = row.getLong(1);
+            text.writeCodePoints(0, count < 0 ? text.countCodePoints() + count : count, output);
+        });
+        library.defineUnboxedText("right(text,int4) text", (row, output) -> {
+            Utf8Slice text = row.getText(0);
+            long count = row.getLong(1);
+            text.writeCodePoints(count < 0 ? -count : text.countCodePoints() - count, Long.MAX_VALUE, output);
+        });
+        library.defineUnboxedText("overlay(text,text,int4,int4?) text", (row, output) -> {
+            long start = checkLength(row.getLong(2) - 1);
+            long count = row.getCount() == 3 ? row.getText(1).countCodePoints() : row.getLong(3);
+            row.getText(0).writeCodePoints(0, start, output);
+            row.getText(1).writeTo(output);
+            row.getText(0).writeCodePoints(start + count, Long.MAX_VALUE, output);
+        });
+        library.defineUnboxedText("split_part(text,text,int4) text", SubstringFunctions::writePart);
+        library.defineUnboxedText("replace(text,text,text) text", SubstringFunctions::replaceText);
+        library.defineUnboxedText("ltrim(text,text?) text", (row, output) -> {
+            Utf8Slice text = row.getText(0);
+            text.writeRange(trimStart(text, row), text.getEnd(), output);
+        });
+        library.defineUnboxedText("rtrim(text,text?) text", (row, output) -> {
+            Utf8Slice text = row.getText(0);
+            text.writeRange(text.getStart(), trimEnd(text, row), output);
+        });
+        library.defineUnboxedText("btrim(text,text?) text", (row, output) -> {
+            Utf8Slice text = row.getText(0);
+            int start = trimStart(text, row);
+            text.writeRange(start, Math.max(start, trimEnd(text, row)), output);
+        });
+    }
+
+    private static long checkLength(long length) {
+        if (length < 0) {
+            throw new SqlException(SqlState.SUBSTRING_ERROR, "negative substring length not allowed");
+        }
+        return length;
+    }
+
+    private static void writePart(UnboxedRow row, OutputBuffer output) {
+        Utf8Slice text = row.getText(0);
+        Utf8Slice delimiter = row.getText(1);
+        long position = row.getLong(2);
+        if (position == 0) {
+            throw ValueErrors.createInvalidParameter("field position must not be zero");
+        }
+        long remainingCount = position > 0 ? position - 1 : countParts(text, delimiter) + position;
+        int start = text.getStart();
+        int end = findPartEnd(text, delimiter, start);
+        for (; remainingCount > 0 && end < text.getEnd(); remainingCount--) {
+            start = end + delimiter.getByteCount();
+            end = findPartEnd(text, delimiter, start);
+        }
+        if (remainingCount == 0) {
+            text.writeRange(start, end, output);
+        }
+    }
+
+    private static void replaceText(UnboxedRow row, OutputBuffer output) {
+        Utf8Slice text = row.getText(0);
+        Utf8Slice target = row.getText(1);
+        Utf8Slice replacement = row.getText(2);
+        long growth = (long) replacement.countCodePoints() - target.countCodePoints();
+        if (growth > 0) {
+            Texts.checkResultLength(text.countCodePoints() + growth * (countParts(text, target) - 1));
+        }
+        int start = text.getStart();
+        for (int end = findPartEnd(text, target, start); end < text.getEnd(); end = findPartEnd(text, target, start)) {
+            text.writeRange(start, end, output);
+            replacement.writeTo(output);
+            start = end + target.getByteCount();
+        }
+        text.writeRange(start, text.getEnd(), output);
+    }
+
+    /** Returns the offset of the next delimiter, or the end of the text. An empty delimiter occurs nowhere. */
+    private static int findPartEnd(Utf8Slice text, Utf8Slice delimiter, int partStart) {
+        int offset = delimiter.getByteCount() == 0 ? -1 : text.findText(delimiter, partStart);
+        return offset < 0 ? text.getEnd() : offset;
+    }
+
+    private static int countParts(Utf8Slice text, Utf8Slice delimiter) {
+        int count = 1;
+        for (int end = findPartEnd(text, delimiter, text.getStart()); end < text.getEnd(); count++) {
+            end = findPartEnd(text, delimiter, end + delimiter.getByteCount());
+        }
+        return count;
+    }
+
+    /** Returns the offset of the first code point that the call keeps. */
+    private static int trimStart(Utf8Slice text, UnboxedRow row) {
+        Utf8Slice characters = getTrimmedCharacters(row);
+        int start = text.getStart();
+        while (start < text.getEnd() && characters.containsCodePoint(text, start)) {
+            start += Utf8Text.getSequenceLength(text.getBytes()[start]);
+        }
+        return start;
+    }
+
+    /** Returns the offset after the last code point that the call keeps. */
+    private static int trimEnd(Utf8Slice text, UnboxedRow row) {
+        Utf8Slice characters = getTrimmedCharacters(row);
+        int end = text.getEnd();
+        for (int offset = end - 1; offset >= text.getStart(); offset--) {
+            if (!Utf8Text.isContinuationByte(text.getBytes()[offset])) {
+                if (!characters.containsCodePoint(text, offset)) {
+                    break;
+                }
+                end = offset;
+            }
+        }
+        return end;
+    }
+
+    private static Utf8Slice getTrimmedCharacters(UnboxedRow row) {
+        return row.getCount() == 1 ? SPACE : row.getText(1);
+    }
+}

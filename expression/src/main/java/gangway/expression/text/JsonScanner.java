@@ -1,0 +1,164 @@
+package gangway.expression.text;
+
+import gangway.columnar.SqlState;
+import java.util.HexFormat;
+import gangway.columnar.SqlError;
+import gangway.columnar.SqlException;
+
+/** Validates one UTF-8 JSON document, and reports the byte ranges of its top-level members. */
+final class JsonScanner {
+    private static final int MAX_DEPTH = 500;
+
+    /** Receives a member of an object, whose key range includes the quotes, or an element of an array, whose key range is empty. */
+    @FunctionalInterface
+    interface MemberConsumer {
+        void acceptMember(int keyStart, int keyEnd, int valueStart, int valueEnd);
+    }
+
+    private final byte[] bytes;
+    private final int start;
+    private final int end;
+    private final MemberConsumer consumer;
+    private int position;
+
+    private JsonScanner(Utf8Slice json, MemberConsumer consumer) {
+        bytes = json.getBytes();
+        start = json.getStart();
+        end = json.getEnd();
+        this.consumer = consumer;
+        position = start;
+    }
+
+    /** Throws 22P02 unless {@code json} is one JSON value. */
+    static void scanDocument(Utf8Slice json, MemberConsumer consumer) {
+        JsonScanner scanner = new JsonScanner(json, consumer);
+        scanner.skipWhitespace();
+        scanner.scanValue(0);
+        scanner.skipWhitespace();
+        scanner.requireSyntax(scanner.position == scanner.end);
+    }
+
+    private void scanValue(int depth) {
+        if (depth > MAX_DEPTH) {
+            throw new SqlException(
+                    SqlState.STATEMENT_TOO_COMPLEX, "JSON nesting exceeds the maximum depth of " + MAX_DEPTH);
+        }
+        switch (peekByte()) {
+            case '{' -> scanMembers(depth, '}');
+            case '[' -> scanMembers(depth, ']');
+            case '"' -> scanString();
+            case 't' -> scanKeyword("true");
+            case 'f' -> scanKeyword("false");
+            case 'n' -> scanKeyword("null");
+            default -> scanNumber();
+        }
+    }
+
+    private void scanMembers(int depth, char terminator) {
+        position++;
+        skipWhitespace();
+        if (acceptByte(terminator)) {
+            return;
+        }
+        do {
+            skipWhitespace();
+            int keyStart = position;
+            int keyEnd = position;
+            if (terminator == '}') {
+                scanString();
+                keyEnd = position;
+                skipWhitespace();
+                requireSyntax(acceptByte(':'));
+                skipWhitespace();
+            }
+            int valueStart = position;
+            scanValue(depth + 1);
+            if (depth == 0) {
+                consumer.acceptMember(keyStart, keyEnd, valueStart, position);
+            }
+            skipWhitespace();
+        } while (acceptByte(','));
+        requireSyntax(acceptByte(terminator));
+    }
+
+    private void scanString() {
+        requireSyntax(acceptByte('"'));
+        for (skipUnescapedText(); !acceptByte('"'); skipUnescapedText()) {
+            requireSyntax(acceptByte('\\'));
+            if (acceptByte('u')) {
+                for (int digitIndex = 0; digitIndex < 4; digitIndex++, position++) {
+                    requireSyntax(HexFormat.isHexDigit(peekByte()));
+                }
+            } else {
+                requireSyntax("\"\\/bfnrt".indexOf(peekByte()) >= 0);
+                position++;
+            }
+        }
+    }
+
+    private void skipUnescapedText() {
+        int offset = position;
+        while (offset < end && bytes[offset] != '"' && bytes[offset] != '\\' && (bytes[offset] & 0xFF) >= ' ') {
+            offset++;
+        }
+        position = offset;
+    }
+
+    private void scanKeyword(String keyword) {
+        for (int index = 0; index < keyword.length(); index++) {
+            requireSyntax(acceptByte(keyword.charAt(index)));
+        }
+    }
+
+    private void scanNumber() {
+        position += peekByte() == '-' ? 1 : 0;
+        if (!acceptByte('0')) {
+            scanDigits();
+        }
+        if (acceptByte('.')) {
+            scanDigits();
+        }
+        if (acceptByte('e') || acceptByte('E')) {
+            position += peekByte() == '+' || peekByte() == '-' ? 1 : 0;
+            scanDigits();
+        }
+    }
+
+    private void scanDigits() {
+        int offset = position;
+        while (offset < end && bytes[offset] >= '0' && bytes[offset] <= '9') {
+            offset++;
+        }
+        requireSyntax(offset > position);
+        position = offset;
+    }
+
+    private void skipWhitespace() {
+        for (int next = peekByte(); next == ' ' || next == '\n' || next == '\t' || next == '\r'; next = peekByte()) {
+            position++;
+        }
+    }
+
+    /** Returns the next byte, or 0 at the end. */
+    private int peekByte() {
+        return position < end ? bytes[position] & 0xFF : 0;
+    }
+
+    private boolean acceptByte(char expected) {
+        boolean isPresent = peekByte() == expected;
+        position += isPresent ? 1 : 0;
+        return isPresent;
+    }
+
+    private void requireSyntax(boolean isValid) {
+        if (!isValid) {
+            throw createSyntaxError();
+        }
+    }
+
+    private SqlException createSyntaxError() {
+        return new SqlException(
+                new SqlError(SqlState.INVALID_TEXT_REPRESENTATION, "invalid input syntax for type json")
+                        .withDetail("The syntax error is at character %s.".formatted(Utf8Text.countCodePoints(bytes, start, position) + 1)));
+    }
+}

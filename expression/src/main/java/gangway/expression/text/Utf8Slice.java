@@ -1,0 +1,95 @@
+package gangway.expression.text;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.util.Arrays;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+/** A reusable view of one well-formed UTF-8 string. All offsets index {@link #getBytes}. Not thread-safe. */
+public final class Utf8Slice {
+    private byte[] bytes = {};
+    private int start;
+    private int end;
+
+    public static Utf8Slice of(String text) {
+        byte[] encoded = text.getBytes(UTF_8);
+        return new Utf8Slice().setRange(encoded, 0, encoded.length);
+    }
+
+    @CanIgnoreReturnValue
+    public Utf8Slice setRange(byte[] newBytes, int newStart, int newEnd) {
+        bytes = newBytes;
+        start = newStart;
+        end = newEnd;
+        return this;
+    }
+
+    public byte[] getBytes() {
+        return bytes;
+    }
+
+    public int getStart() {
+        return start;
+    }
+
+    public int getEnd() {
+        return end;
+    }
+
+    public int getByteCount() {
+        return end - start;
+    }
+
+    public int countCodePoints() {
+        return countCodePointsBefore(end);
+    }
+
+    public int countCodePointsBefore(int offset) {
+        return Utf8Text.countCodePoints(bytes, start, offset);
+    }
+
+    /** Returns the offset of the first occurrence of {@code target} from {@code fromOffset} on, or -1. */
+    public int findText(Utf8Slice target, int fromOffset) {
+        if (target.start == target.end) {
+            return fromOffset;
+        }
+        byte firstByte = target.bytes[target.start];
+        int lastOffset = end - target.getByteCount();
+        for (int offset = fromOffset; offset <= lastOffset; offset++) {
+            if (bytes[offset] == firstByte && hasTextAt(target, offset)) {
+                return offset;
+            }
+        }
+        return -1;
+    }
+
+    public boolean hasTextAt(Utf8Slice target, int offset) {
+        int length = target.getByteCount();
+        return length <= end - offset && Arrays.equals(bytes, offset, offset + length, target.bytes, target.start, target.end);
+    }
+
+    /** Returns whether this string contains the code point that starts at {@code sourceOffset} of {@code source}. */
+    public boolean containsCodePoint(Utf8Slice source, int sourceOffset) {
+        int sourceEnd = sourceOffset + Utf8Text.getSequenceLength(source.bytes[sourceOffset]);
+        return findText(new Utf8Slice().setRange(source.bytes, sourceOffset, sourceEnd), start) >= 0;
+    }
+
+    public void writeTo(OutputBuffer output) {
+        writeRange(start, end, output);
+    }
+
+    public void writeRange(int fromOffset, int toOffset, OutputBuffer output) {
+        output.writeBytes(bytes, fromOffset, toOffset - fromOffset);
+    }
+
+    /** Writes the code points from the 0-based {@code fromIndex} up to {@code toIndex}, both clamped to the string. */
+    public void writeCodePoints(long fromIndex, long toIndex, OutputBuffer output) {
+        long skippedCount = Math.max(fromIndex, 0);
+        int fromOffset = Utf8Text.skipCodePoints(bytes, start, end, skippedCount);
+        writeRange(fromOffset, Utf8Text.skipCodePoints(bytes, fromOffset, end, toIndex - skippedCount), output);
+    }
+
+    @Override
+    public String toString() {
+        return new String(bytes, start, end - start, UTF_8);
+    }
+}
