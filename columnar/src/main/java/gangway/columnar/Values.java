@@ -60,7 +60,11 @@ public final class Values {
 
     /** Returns a long whose signed order and equality are those of {@link #compareDoubles}. */
     public static long toSortableBits(double value) {
-        long bits = Double.doubleToLongBits(value + 0.0);
+        return invertNegativeBits(Double.doubleToLongBits(value + 0.0));
+    }
+
+    /** Converts between the bits of a double and a long with the same order. It is its own inverse. */
+    public static long invertNegativeBits(long bits) {
         return bits ^ ((bits >> 63) >>> 1);
     }
 

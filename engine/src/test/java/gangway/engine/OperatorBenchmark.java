@@ -4,16 +4,11 @@ import gangway.columnar.Batch;
 import gangway.columnar.DataType;
 import gangway.columnar.KeyHash;
 import gangway.columnar.LongVector;
-import gangway.columnar.SqlState;
 import gangway.engine.context.BatchSource;
-import gangway.engine.context.DriverContext;
-import gangway.engine.context.Quota;
-import gangway.engine.context.TaskContext;
 import gangway.engine.pipeline.RangeReader;
 import gangway.expression.AggregateFunction;
 import gangway.expression.ComparisonOperator;
 import gangway.expression.Expression;
-import gangway.expression.SessionValues;
 import gangway.expression.WindowFunction;
 import gangway.plan.Partitioning;
 import gangway.plan.node.AggregateCall;
@@ -24,18 +19,16 @@ import gangway.plan.node.SortKey;
 import gangway.plan.node.WindowCall;
 import gangway.plan.node.WindowFrame;
 import java.lang.management.ManagementFactory;
-import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.concurrent.CountDownLatch;
 
 /**
  * Prints the CPU time per input row of each operator on one driver, at two input sizes, with and without enough memory.
  * An operator that scales linearly has the same figure at both sizes.
  */
-final class OperatorBenchmark implements TaskContext, DriverContext {
+final class OperatorBenchmark extends TestHost {
     private static final int SMALL_ROW_COUNT = 1_000_000;
     private static final long SPILLING_MEMORY_BYTES = 16 << 20;
     private static final int RUN_COUNT = 3;
@@ -52,11 +45,10 @@ final class OperatorBenchmark implements TaskContext, DriverContext {
     private static final AggregateCall SUM =
             new AggregateCall(AggregateFunction.SUM, List.of(DENSE_KEY), List.of(DataType.INTEGER), DataType.BIGINT);
 
-    private final TestHost.TestQuota memory = new TestHost.TestQuota(SqlState.OUT_OF_MEMORY);
-    private final TestHost.TestQuota disk = new TestHost.TestQuota(SqlState.DISK_FULL);
     private final int rowCount;
 
     private OperatorBenchmark(int rowCount, long memoryBytes) {
+        super(Mode.ONE_DRIVER);
         this.rowCount = rowCount;
         memory.softLimit = memoryBytes;
     }
@@ -91,6 +83,19 @@ final class OperatorBenchmark implements TaskContext, DriverContext {
                 AggregateCall.NO_FILTER,
                 List.of(),
                 DataType.BIGINT);
+        PlanNode withFraction = new PlanNode.Project(
+                INPUT,
+                List.of(
+                        new Expression.ColumnReference(SPARSE_KEY, DataType.BIGINT),
+                        new Expression.Constant(0.5, DataType.DOUBLE)));
+        AggregateCall median = new AggregateCall(
+                AggregateFunction.PERCENTILE_DISC,
+                List.of(0, 1),
+                withFraction.getOutputTypes(),
+                false,
+                AggregateCall.NO_FILTER,
+                List.of(new SortKey(0, false, false)),
+                DataType.BIGINT);
         WindowCall rank = new WindowCall.Builtin(WindowFunction.RANK, List.of(), WindowFrame.DEFAULT, DataType.BIGINT);
         Map<String, PlanNode> plans = new LinkedHashMap<>();
         plans.put("input only", INPUT);
@@ -104,6 +109,7 @@ final class OperatorBenchmark implements TaskContext, DriverContext {
                 "aggregate, unique sparse key",
                 AggregationTest.createSingleStep(INPUT, List.of(SPARSE_KEY), List.of(SUM)));
         plans.put("count distinct", AggregationTest.createSingleStep(INPUT, List.of(CATEGORY), List.of(countDistinct)));
+        plans.put("median", AggregationTest.createSingleStep(withFraction, List.of(), List.of(median)));
         plans.put("self-join, dense key", createSelfJoin(DENSE_KEY));
         plans.put("self-join, sparse key", createSelfJoin(SPARSE_KEY));
         plans.put("sort", new PlanNode.Sort(INPUT, order));
@@ -131,7 +137,7 @@ final class OperatorBenchmark implements TaskContext, DriverContext {
         for (int runIndex = 0; runIndex < RUN_COUNT; runIndex++) {
             long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
             try (TaskExecution task = new TaskExecution(plan, new Partitioning.Result(), this)) {
-                task.runDriver(this, (_, _) -> {});
+                task.runDriver(new TestDriver(), (_, _) -> {});
             }
             bestNanos = Math.min(bestNanos, ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos);
         }
@@ -158,30 +164,5 @@ final class OperatorBenchmark implements TaskContext, DriverContext {
                     new LongVector(sparseKeys, null),
                     new LongVector(categories, null));
         });
-    }
-
-    @Override
-    public Quota getMemoryQuota() {
-        return memory;
-    }
-
-    @Override
-    public Quota getDiskQuota() {
-        return disk;
-    }
-
-    @Override
-    public Path getSpillDirectory() {
-        return Path.of(System.getProperty("java.io.tmpdir"));
-    }
-
-    @Override
-    public SessionValues getSession() {
-        return SessionValues.DEFAULT;
-    }
-
-    @Override
-    public void awaitLatch(CountDownLatch latch) {
-        throw new IllegalStateException("a single driver never waits");
     }
 }

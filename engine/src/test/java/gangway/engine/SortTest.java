@@ -40,7 +40,7 @@ class SortTest {
                 expected.stream().limit(rowLimit).toList());
     }
 
-    /** Without memory this makes more runs than one merge takes. */
+    /** This makes several runs in memory, and without memory more runs than one merge takes. */
     @ParameterizedTest
     @EnumSource
     void sortsALargeInput(TestHost.Mode mode) {
@@ -58,6 +58,23 @@ class SortTest {
                         List.of(new Expression.ColumnReference(0, DataType.BIGINT)))),
                 TestRows.createRows(rowCount - 5, index -> List.of(index + 5)));
         host.assertSpilledOnlyWithoutMemory();
+    }
+
+    /** The strings leave their common prefix at every length, also beyond the depth at which the sort starts to compare. */
+    @Test
+    void sortsStringsWithLongCommonPrefixes() {
+        Random random = new Random(1);
+        List<List<Object>> rows = TestRows.createRows(
+                5000,
+                index -> List.of(
+                        "m".repeat(random.nextInt(300)) + TestRows.drawElement(random, List.of("", "a", "é")), index));
+        List<SortKey> keys = List.of(new SortKey(0, true, false), new SortKey(1, true, false));
+        TestHost host = new TestHost(TestHost.Mode.ONE_DRIVER);
+        PlanNode input = host.addTable(List.of(DataType.TEXT, DataType.BIGINT), rows);
+
+        TestRows.assertSameRows(
+                host.runPlan(new PlanNode.Sort(input, keys)),
+                rows.stream().sorted(TestRows.createComparator(keys)).toList());
     }
 
     @Test

@@ -37,7 +37,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 
 /** Runs plans over in-memory tables, and checks after each task that its quotas are back to zero. */
-final class TestHost implements TaskContext {
+class TestHost implements TaskContext {
     /** The driver count and memory limit of a run. A limit of 0 makes every large structure spill. */
     enum Mode {
         ONE_DRIVER(1, Long.MAX_VALUE),
@@ -93,7 +93,7 @@ final class TestHost implements TaskContext {
         }
     }
 
-    private static final class TestDriver implements DriverContext {
+    static final class TestDriver implements DriverContext {
         @Override
         public SessionValues getSession() {
             return SessionValues.DEFAULT;

@@ -56,6 +56,14 @@ class PlanShapeTest {
     }
 
     @Test
+    void scansOnceForEachDistinctArgumentAndOnceForPlainAggregates() {
+        DistributedPlan plan = planQuery(
+                "SELECT count(DISTINCT lane_id), count(DISTINCT ship_day), max(ship_day), count(*) FROM shipments");
+
+        assertThat(findNodes(plan, TableScan.class)).hasSize(3);
+    }
+
+    @Test
     void broadcastsSmallBuildSide() {
         DistributedPlan plan = planQuery(
                 "SELECT name, ship_day FROM customers JOIN shipments USING (customer_id) WHERE country = 'DE'");

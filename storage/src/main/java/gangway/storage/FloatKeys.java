@@ -1,18 +1,16 @@
 package gangway.storage;
 
+import gangway.columnar.Values;
+
 /** Maps doubles to longs of the same order, reversibly: the key of -0.0 is one below that of 0.0, and NaN's is last. */
 final class FloatKeys {
     private FloatKeys() {}
 
     static long toKey(double value) {
-        return invertNegative(Double.doubleToLongBits(value));
+        return Values.invertNegativeBits(Double.doubleToLongBits(value));
     }
 
     static double toDouble(long key) {
-        return Double.longBitsToDouble(invertNegative(key));
-    }
-
-    private static long invertNegative(long bits) {
-        return bits ^ ((bits >> 63) >>> 1);
+        return Double.longBitsToDouble(Values.invertNegativeBits(key));
     }
 }

@@ -48,7 +48,7 @@ public final class Accumulators {
         };
     }
 
-    private static MergeableAccumulator createSum(DataType type) {
+    static MergeableAccumulator createSum(DataType type) {
         return switch (type.getRepresentation()) {
             case LONG -> new ExactSumAccumulator(type);
             case NUMERIC ->

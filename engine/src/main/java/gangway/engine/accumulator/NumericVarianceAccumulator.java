@@ -1,8 +1,10 @@
 package gangway.engine.accumulator;
 
 import gangway.columnar.DataType;
+import gangway.columnar.LongVector;
 import gangway.columnar.Values;
 import gangway.columnar.Vector;
+import gangway.columnar.VectorBuilder;
 import gangway.expression.AggregateFunction;
 import gangway.expression.value.Numerics;
 import gangway.plan.node.AggregateCall;
@@ -14,26 +16,40 @@ import org.jspecify.annotations.Nullable;
 final class NumericVarianceAccumulator extends CompositeAccumulator {
     private final AggregateFunction function;
     private final DataType argumentType;
+    private final VectorBuilder squares;
 
     NumericVarianceAccumulator(AggregateCall call) {
         super(
                 call,
                 new CountAccumulator(),
-                ExactSumAccumulator.createBoxedSum(DataType.NUMERIC),
-                ExactSumAccumulator.createBoxedSum(DataType.NUMERIC));
+                Accumulators.createSum(call.getStateTypes().get(1)),
+                Accumulators.createSum(call.getStateTypes().get(2)));
         function = call.function();
+        squares = new VectorBuilder(call.getStateTypes().get(2));
         argumentType = call.argumentTypes().getFirst();
     }
 
     @Override
     public void addValues(int[] groups, Vector[] arguments, int rowCount) {
         parts[0].addValues(groups, arguments, rowCount);
+        parts[1].addValues(groups, arguments, rowCount);
+        parts[2].addValues(groups, new Vector[] {computeSquares(arguments[0], rowCount)}, rowCount);
+    }
+
+    private Vector computeSquares(Vector values, int rowCount) {
+        squares.clear();
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            if (Values.getValue(argumentType, arguments[0], rowIndex) instanceof BigDecimal value) {
-                ((FoldAccumulator) parts[1]).addValue(groups[rowIndex], value);
-                ((FoldAccumulator) parts[2]).addValue(groups[rowIndex], value.multiply(value));
+            if (values instanceof LongVector(long[] unscaled, boolean[] _)
+                    && unscaled[rowIndex] == (int) unscaled[rowIndex]) {
+                squares.appendLong(unscaled[rowIndex] * unscaled[rowIndex]);
+            } else {
+                squares.appendValue(
+                        Values.getValue(argumentType, values, rowIndex) instanceof BigDecimal value
+                                ? value.multiply(value)
+                                : null);
             }
         }
+        return squares.build().withNulls(values.nulls());
     }
 
     @Override

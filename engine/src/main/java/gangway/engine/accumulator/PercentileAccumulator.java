@@ -15,9 +15,9 @@ import gangway.expression.value.Intervals;
 import org.jspecify.annotations.Nullable;
 
 /** Computes {@code percentile_cont} or {@code percentile_disc} from sorted rows of (value, fraction, group size). */
-final class PercentileAccumulator extends ObjectStateAccumulator<PercentileAccumulator.State> {
+public final class PercentileAccumulator extends ObjectStateAccumulator<PercentileAccumulator.State> {
     static final class State {
-        /** The 0-based, possibly fractional, position of the result among the group's values. */
+
         double position;
 
         long valueCount;
@@ -54,19 +54,25 @@ final class PercentileAccumulator extends ObjectStateAccumulator<PercentileAccum
     }
 
     private State createState(Vector[] arguments, int rowIndex) {
-        double fraction = ((DoubleVector) arguments[1]).values()[rowIndex];
+        State state = new State();
+        state.position = computePosition(
+                ((DoubleVector) arguments[1]).values()[rowIndex],
+                ((LongVector) arguments[2]).values()[rowIndex],
+                isContinuous);
+        return state;
+    }
+
+    /** Returns the 0-based, possibly fractional, position of a percentile among {@code groupSize} sorted values. */
+    public static double computePosition(double fraction, long groupSize, boolean isContinuous) {
         if (!(fraction >= 0 && fraction <= 1)) {
             throw new SqlException(
                     SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
                     "percentile value %s is not between 0 and 1".formatted(fraction));
         }
-        long groupSize = ((LongVector) arguments[2]).values()[rowIndex];
-        State state = new State();
-        state.position = isContinuous ? fraction * (groupSize - 1) : Math.max(0, Math.ceil(fraction * groupSize) - 1);
-        return state;
+        return isContinuous ? fraction * (groupSize - 1) : Math.max(0, Math.ceil(fraction * groupSize) - 1);
     }
 
-    private static Object interpolateValues(Object lower, Object upper, double proportion) {
+    public static Object interpolateValues(Object lower, Object upper, double proportion) {
         if (lower instanceof Interval interval) {
             return Intervals.add(
                     interval, Intervals.multiply(Intervals.subtract((Interval) upper, interval), proportion));

@@ -39,7 +39,7 @@ final class GroupTable {
             bindings[callIndex] = new ArgumentBinding(call, layout.inputTypes);
             accumulators[callIndex] = call.isDecomposable()
                     ? Accumulators.create(call)
-                    : new SortedInputAccumulator(call, bindings[callIndex].getArgumentTypes(), driver);
+                    : BufferingAccumulator.create(call, bindings[callIndex].getArgumentTypes(), driver);
             accumulators[callIndex].growGroups(getGroupCount());
         }
     }
@@ -141,9 +141,9 @@ final class GroupTable {
     /** Frees the reservations and files. The table must not be used again. */
     void release() {
         memory.release();
-        for (Accumulator accumulator : accumulators) {
-            if (accumulator instanceof SortedInputAccumulator) {
-                accumulator.clear();
+        for (int callIndex = 0; callIndex < accumulators.length; callIndex++) {
+            if (!layout.calls.get(callIndex).isDecomposable()) {
+                accumulators[callIndex].clear();
             }
         }
     }

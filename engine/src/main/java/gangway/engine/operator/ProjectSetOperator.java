@@ -1,10 +1,8 @@
 package gangway.engine.operator;
 
-import gangway.expression.evaluation.SetEvaluator;
 import com.google.common.collect.Lists;
 import gangway.columnar.Batch;
 import gangway.columnar.BatchBuilder;
-import gangway.columnar.DataType;
 import gangway.columnar.Vector;
 import gangway.engine.pipeline.Driver;
 import gangway.engine.pipeline.Operator;
@@ -12,7 +10,7 @@ import gangway.engine.pipeline.StreamingOperator;
 import gangway.engine.vector.BatchGatherer;
 import gangway.engine.vector.Columns;
 import gangway.expression.Expression;
-import gangway.expression.evaluation.Evaluator;
+import gangway.expression.evaluation.SetEvaluator;
 import gangway.plan.node.PlanNode;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -21,11 +19,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Repeats each input row beside the rows that set-returning calls produce for it. */
 public final class ProjectSetOperator extends StreamingOperator {
-    
+
     private final Driver driver;
     private final SetEvaluator[] evaluators;
-private final List<Iterator<@Nullable Object>> generators = new ArrayList<>();
-private final List<@Nullable Object> values = new ArrayList<>();
+    private final List<Iterator<@Nullable Object>> generators = new ArrayList<>();
+    private final List<@Nullable Object> values = new ArrayList<>();
     private final BatchGatherer inputGatherer;
     private final BatchBuilder generatedRows;
     private final int[] inputRows = new int[Batch.MAX_ROW_COUNT];
@@ -34,18 +32,24 @@ private final List<@Nullable Object> values = new ArrayList<>();
         super(downstream);
         List<Expression.Call> calls = node.calls();
         this.driver = driver;
-        evaluators = calls.stream().map(call -> new SetEvaluator(call, driver.context())).toArray(SetEvaluator[]::new);
+        evaluators = calls.stream()
+                .map(call -> new SetEvaluator(call, driver.context()))
+                .toArray(SetEvaluator[]::new);
         inputGatherer = new BatchGatherer(node.input().getOutputTypes());
         generatedRows = new BatchBuilder(Lists.transform(calls, Expression::type));
     }
 
     @Override
     public void processBatch(Batch batch) {
-        for (SetEvaluator evaluator : evaluators) { evaluator.evaluateArguments(batch); }
-for (int rowIndex = 0; rowIndex < batch.rowCount() && needsInput(); rowIndex++) {
-generators.clear();
-for (SetEvaluator evaluator : evaluators) { generators.add(evaluator.generateRows(rowIndex)); }
-expandRow(batch, rowIndex);
+        for (SetEvaluator evaluator : evaluators) {
+            evaluator.evaluateArguments(batch);
+        }
+        for (int rowIndex = 0; rowIndex < batch.rowCount() && needsInput(); rowIndex++) {
+            generators.clear();
+            for (SetEvaluator evaluator : evaluators) {
+                generators.add(evaluator.generateRows(rowIndex));
+            }
+            expandRow(batch, rowIndex);
         }
         flushRows(batch);
     }

@@ -44,6 +44,7 @@ final class RunMerger implements BatchReader {
     private final List<SortKey> keys;
     private final RowComparator comparator;
     private final Runnable checkpoint;
+    private final BatchBuilder rows;
     private final List<Cursor> cursors = new ArrayList<>();
     private BatchReader round = () -> null;
 
@@ -51,6 +52,7 @@ final class RunMerger implements BatchReader {
         this.types = types;
         this.keys = keys;
         this.checkpoint = checkpoint;
+        rows = new BatchBuilder(types);
         comparator = new RowComparator(types, keys);
         runs.forEach(run -> cursors.add(new Cursor(run)));
     }
@@ -76,7 +78,7 @@ final class RunMerger implements BatchReader {
                 bound = cursor;
             }
         }
-        BatchBuilder rows = new BatchBuilder(types);
+        rows.clear();
         boolean takesTies = true;
         for (Cursor cursor : cursors) {
             int endRow = findEndRow(cursor, bound, takesTies);
@@ -89,17 +91,28 @@ final class RunMerger implements BatchReader {
 
     private int findEndRow(Cursor cursor, Cursor bound, boolean takesTies) {
         int low = cursor.rowIndex;
-        int high = cursor.batch.rowCount();
+        int high = low;
+        // A round takes few rows from most cursors, so the search starts with growing steps.
+        for (int step = 8;
+                high < cursor.batch.rowCount() && isBounded(cursor.batch, high, bound, takesTies);
+                step *= 4) {
+            low = high + 1;
+            high = Math.min(low + step, cursor.batch.rowCount());
+        }
         while (low < high) {
             int middle = (low + high) >>> 1;
-            int order = compareWithBound(cursor.batch, middle, bound);
-            if (order < 0 || (order == 0 && takesTies)) {
+            if (isBounded(cursor.batch, middle, bound, takesTies)) {
                 low = middle + 1;
             } else {
                 high = middle;
             }
         }
         return low;
+    }
+
+    private boolean isBounded(Batch batch, int rowIndex, Cursor bound, boolean takesTies) {
+        int order = compareWithBound(batch, rowIndex, bound);
+        return order < 0 || (order == 0 && takesTies);
     }
 
     private int compareWithBound(Batch batch, int rowIndex, Cursor bound) {

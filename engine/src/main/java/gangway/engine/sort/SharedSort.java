@@ -8,6 +8,7 @@ import gangway.engine.pipeline.Driver;
 import gangway.engine.pipeline.Operator;
 import gangway.engine.pipeline.OperatorFactory;
 import gangway.engine.pipeline.Pipeline;
+import gangway.engine.vector.Selections;
 import gangway.plan.node.SortKey;
 import java.util.List;
 import java.util.Queue;
@@ -74,7 +75,10 @@ public final class SharedSort {
     private final class Collector implements Operator {
         private final Driver driver;
         private ExternalSorter sorter;
+
+        /** The rows that the last truncation kept, and those that have passed the filter since. */
         private long rowCount;
+
         private @Nullable ThresholdFilter filter;
         private int[] selection = {};
 
@@ -85,11 +89,11 @@ public final class SharedSort {
 
         @Override
         public void processBatch(Batch batch) {
-            if (filter == null) {
+            if (filter == null && batch.rowCount() / 2 <= rowLimit) {
                 addRows(batch, null, batch.rowCount());
             } else {
                 selection = Buffers.ensureCapacity(selection, batch.rowCount());
-                addRows(batch, selection, filter.selectRows(batch, selection));
+                addRows(batch, selection, selectCandidates(batch));
             }
             if (rowCount >= MIN_TRUNCATED_ROW_COUNT && rowCount / 2 > rowLimit) {
                 truncateRows();
@@ -104,6 +108,23 @@ public final class SharedSort {
         @Override
         public void finish() {
             finishedSorters.add(sorter);
+        }
+
+        /** Writes the rows that may be among the first to {@link #selection}, and returns their count. */
+        private int selectCandidates(Batch batch) {
+            int count = batch.rowCount();
+            if (filter == null) {
+                System.arraycopy(Selections.getIdentity(), 0, selection, 0, count);
+            } else {
+                count = filter.selectRows(batch, selection);
+            }
+            if (count / 2 <= rowLimit) {
+                return count;
+            }
+            // Input in the opposite order, such as a log that is asked for its latest rows, passes every threshold.
+            BatchSorter.sortRows(types, keys, batch, selection, count, driver::checkpoint);
+            rowCount += count - rowLimit;
+            return (int) rowLimit;
         }
 
         private void addRows(Batch batch, int @Nullable [] rows, int count) {

@@ -1,8 +1,10 @@
 package gangway.engine.sort;
 
 import gangway.columnar.Batch;
+import gangway.columnar.Buffers;
 import gangway.columnar.DataType;
-import gangway.columnar.LongVector;
+import gangway.columnar.ObjectVector;
+import gangway.columnar.Vector;
 import gangway.engine.vector.BatchBuffer;
 import gangway.engine.vector.Selections;
 import gangway.plan.node.SortKey;
@@ -13,6 +15,7 @@ final class ThresholdFilter {
     private final SortKey firstKey;
     private final RowComparator comparator;
     private final Batch threshold;
+    private long[] images = new long[1];
 
     /** Copies the row at {@code rowIndex} of {@code batch} as the threshold. */
     ThresholdFilter(List<DataType> types, List<SortKey> keys, Batch batch, int rowIndex) {
@@ -32,20 +35,23 @@ final class ThresholdFilter {
         return selectedCount;
     }
 
-    /** Selects a superset of the result, by a primitive comparison of the first key where possible. */
+    /** Selects a superset of the result, by the images of the first key where it has them. */
     private int selectCandidates(Batch batch, int[] selection) {
-        if (!(batch.getColumn(firstKey.column()) instanceof LongVector column
-                && threshold.getColumn(firstKey.column()) instanceof LongVector bound
-                && !bound.isNull(0))) {
+        Vector column = batch.getColumn(firstKey.column());
+        Vector bound = threshold.getColumn(firstKey.column());
+        if (column instanceof ObjectVector || bound instanceof ObjectVector || bound.isNull(0)) {
             System.arraycopy(Selections.getIdentity(), 0, selection, 0, batch.rowCount());
             return batch.rowCount();
         }
-        long inversion = firstKey.isDescending() ? -1 : 0;
-        long maximum = bound.values()[0] ^ inversion;
-        long[] values = column.values();
+        long inversion = KeyImages.getInversion(firstKey);
+        images = Buffers.ensureCapacity(images, batch.rowCount());
+        KeyImages.computeImages(bound, Selections.getIdentity(), 0, 1, 0, inversion, images);
+        long maximum = images[0];
+        KeyImages.computeImages(column, Selections.getIdentity(), 0, batch.rowCount(), 0, inversion, images);
+        boolean[] nulls = column.nulls();
         int candidateCount = 0;
         for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
-            if ((values[rowIndex] ^ inversion) <= maximum || column.isNull(rowIndex)) {
+            if (images[rowIndex] <= maximum || (nulls != null && nulls[rowIndex])) {
                 selection[candidateCount++] = rowIndex;
             }
         }

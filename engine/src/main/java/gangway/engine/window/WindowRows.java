@@ -50,11 +50,11 @@ record WindowRows(PagedRows pages, BitSet partitionStarts, BitSet peerStarts) {
 
     /** Marks the position that each row of {@code batch} is about to take, if the row differs from its predecessor. */
     private void markChanges(RowComparator order, @Nullable Batch previousRow, Batch batch, BitSet starts) {
-        if (previousRow == null || order.compareRows(previousRow, 0, batch, 0) != 0) {
-            starts.set(pages.getRowCount());
-        }
-        for (int rowIndex = 1; rowIndex < batch.rowCount(); rowIndex++) {
-            if (order.compareRows(batch, rowIndex - 1, batch, rowIndex) != 0) {
+        boolean[] isChanged = new boolean[batch.rowCount()];
+        isChanged[0] = previousRow == null || order.compareRows(previousRow, 0, batch, 0) != 0;
+        order.markChanges(batch, isChanged);
+        for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
+            if (isChanged[rowIndex]) {
                 starts.set(pages.getRowCount() + rowIndex);
             }
         }

@@ -1,12 +1,12 @@
 package gangway.expression.evaluation;
 
-import gangway.expression.kernel.Row;
 import gangway.columnar.Batch;
 import gangway.columnar.Values;
 import gangway.columnar.Vector;
 import gangway.expression.EvaluationContext;
 import gangway.expression.Expression;
 import gangway.expression.Expression.Call;
+import gangway.expression.kernel.Row;
 import gangway.expression.library.FunctionCatalog;
 import java.util.Iterator;
 import java.util.List;
@@ -35,8 +35,10 @@ public final class Evaluator {
     public static Iterator<@Nullable Object> generateRows(
             Call call, List<@Nullable Object> arguments, EvaluationContext context) {
         Row row = new Row(call.arguments(), context);
-for (int index = 0; index < arguments.size(); index++) { row.setValue(index, arguments.get(index)); }
-return FunctionCatalog.getDefinition(call.signature()).generateRows(row);
+        for (int index = 0; index < arguments.size(); index++) {
+            row.setValue(index, arguments.get(index));
+        }
+        return FunctionCatalog.getDefinition(call.signature()).generateRows(row);
     }
 
     /** Returns a borrowed vector that may share arrays with {@code batch} and is valid until the next call. */

@@ -1,16 +1,16 @@
 package gangway.expression.evaluation;
 
 import gangway.columnar.Batch;
-import java.util.Arrays;
 import gangway.columnar.Values;
-import gangway.expression.library.FunctionDefinition;
-import gangway.expression.library.FunctionCatalog;
-import java.util.Iterator;
-import org.jspecify.annotations.Nullable;
-import gangway.expression.EvaluationContext;
 import gangway.columnar.Vector;
+import gangway.expression.EvaluationContext;
 import gangway.expression.Expression.Call;
 import gangway.expression.kernel.Row;
+import gangway.expression.library.FunctionCatalog;
+import gangway.expression.library.FunctionDefinition;
+import java.util.Arrays;
+import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
 
 /** Computes the rows of a set-returning call for each row of a batch. Confined to one driver. */
 public final class SetEvaluator {
@@ -22,7 +22,9 @@ public final class SetEvaluator {
     public SetEvaluator(Call call, EvaluationContext context) {
         definition = FunctionCatalog.getDefinition(call.signature());
         row = new Row(call.arguments(), context);
-        arguments = call.arguments().stream().map(argument -> Evaluator.compile(argument, context)).toArray(Evaluator[]::new);
+        arguments = call.arguments().stream()
+                .map(argument -> Evaluator.compile(argument, context))
+                .toArray(Evaluator[]::new);
         vectors = new Vector[arguments.length];
     }
 

@@ -21,7 +21,7 @@ public final class BoxedKernel implements Kernel {
     private final RowFunction function;
     private final Row row;
     private final boolean[] isConstant;
-private final DataType[] types;
+    private final DataType[] types;
     private final VectorBuilder results;
 
     public BoxedKernel(
@@ -30,7 +30,7 @@ private final DataType[] types;
         row = new Row(arguments, context);
         results = new VectorBuilder(resultType);
         types = arguments.stream().map(Expression::type).toArray(DataType[]::new);
-isConstant = new boolean[arguments.size()];
+        isConstant = new boolean[arguments.size()];
         for (int index = 0; index < isConstant.length; index++) {
             isConstant[index] = arguments.get(index) instanceof Constant;
         }

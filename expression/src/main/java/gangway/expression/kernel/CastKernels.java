@@ -1,9 +1,5 @@
 package gangway.expression.kernel;
 
-import gangway.expression.text.TextCodec;
-import gangway.expression.text.TextRows;
-import gangway.columnar.VectorBuilder;
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import gangway.columnar.DataType;
@@ -11,21 +7,25 @@ import gangway.columnar.DoubleVector;
 import gangway.columnar.LongVector;
 import gangway.columnar.TypeKind;
 import gangway.columnar.TypeKind.Representation;
+import gangway.columnar.VectorBuilder;
 import gangway.expression.EvaluationContext;
 import gangway.expression.Expression.Cast;
+import gangway.expression.text.TextCodec;
+import gangway.expression.text.TextRows;
 import gangway.expression.value.DateTimes;
 import gangway.expression.value.Integers;
 import gangway.expression.value.Numerics;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Kernels for casts, with unboxed loops between integers, fixed-scale numerics, floats, dates and timestamps. */
 public final class CastKernels {
     private static final long MAX_EXACT_DOUBLE = 1L << 53;
 
-/** Exceeds the relative error of rounding a double to 15 digits and scaling it. */
-private static final double MAX_CONVERSION_ERROR = 1e-14;
+    /** Exceeds the relative error of rounding a double to 15 digits and scaling it. */
+    private static final double MAX_CONVERSION_ERROR = 1e-14;
 
     private CastKernels() {}
 
@@ -35,7 +35,10 @@ private static final double MAX_CONVERSION_ERROR = 1e-14;
         return source.equals(target)
                 || switch (target.kind()) {
                     case TEXT, VARCHAR, NAME -> isUnlimited && source.getRepresentation() == Representation.TEXT;
-                    case INTEGER, BIGINT -> source.kind() == TypeKind.BOOLEAN || (Integers.isInteger(source.kind()) && Integers.getMaxValue(source.kind()) <= Integers.getMaxValue(target.kind()));
+                    case INTEGER, BIGINT ->
+                        source.kind() == TypeKind.BOOLEAN
+                                || (Integers.isInteger(source.kind())
+                                        && Integers.getMaxValue(source.kind()) <= Integers.getMaxValue(target.kind()));
                     case DOUBLE -> source.kind() == TypeKind.REAL;
                     case NUMERIC -> isUnlimited && isScaled(source) && getScale(source) == target.scale();
                     default -> false;
@@ -57,8 +60,10 @@ private static final double MAX_CONVERSION_ERROR = 1e-14;
                     : general;
         }
         Kernel unboxed = createUnboxedKernel(cast, context);
-if (unboxed != null) { return unboxed; }
-UnaryOperator<Object> converter =
+        if (unboxed != null) {
+            return unboxed;
+        }
+        UnaryOperator<Object> converter =
                 Casts.createConverter(source, target, cast.isExplicit(), context.getSession());
         Kernel boxed = new BoxedKernel(
                 row -> converter.apply(requireNonNull(row.getValue(0))), List.of(cast.operand()), target, context);
@@ -70,60 +75,73 @@ UnaryOperator<Object> converter =
                 return createScaledToDouble(getScale(source), boxed);
             }
         }
-        if (source.kind() == TypeKind.DOUBLE && target.hasFixedScale() && target.scale() <= Numerics.MAX_LONG_EXPONENT) {
-return createDoubleToScaled(target, converter);
-}
-return boxed; }
+        if (source.kind() == TypeKind.DOUBLE
+                && target.hasFixedScale()
+                && target.scale() <= Numerics.MAX_LONG_EXPONENT) {
+            return createDoubleToScaled(target, converter);
+        }
+        return boxed;
+    }
 
-/** Returns a kernel for a cast that needs no boxed fallback, or null. */
-private static @Nullable Kernel createUnboxedKernel(Cast cast, EvaluationContext context) {
-TypeKind from = cast.operand().type().kind();
-TypeKind to = cast.type().kind();
-if (Casts.isString(from)) {
-return Casts.isString(to) ? null : createParser(cast.type(), context);
-}
-if (from.getRepresentation() == Representation.DOUBLE && Integers.isInteger(to)) {
-return UnboxedKernels.createLongKernel(new UnboxedRow(List.of(cast.operand()), context), row -> Integers.roundDouble(row.getDouble(0), to));
-}
-if (from != TypeKind.BOOLEAN && (to == TypeKind.TEXT || cast.type().equals(DataType.of(TypeKind.VARCHAR)))) {
-return UnboxedKernels.createTextKernel(new UnboxedRow(List.of(cast.operand()), context), (row, output) -> row.formatValue(0, output));
-}
-return null;
-}
+    /** Returns a kernel for a cast that needs no boxed fallback, or null. */
+    private static @Nullable Kernel createUnboxedKernel(Cast cast, EvaluationContext context) {
+        TypeKind from = cast.operand().type().kind();
+        TypeKind to = cast.type().kind();
+        if (Casts.isString(from)) {
+            return Casts.isString(to) ? null : createParser(cast.type(), context);
+        }
+        if (from.getRepresentation() == Representation.DOUBLE && Integers.isInteger(to)) {
+            return UnboxedKernels.createLongKernel(
+                    new UnboxedRow(List.of(cast.operand()), context),
+                    row -> Integers.roundDouble(row.getDouble(0), to));
+        }
+        if (from != TypeKind.BOOLEAN && (to == TypeKind.TEXT || cast.type().equals(DataType.of(TypeKind.VARCHAR)))) {
+            return UnboxedKernels.createTextKernel(
+                    new UnboxedRow(List.of(cast.operand()), context), (row, output) -> row.formatValue(0, output));
+        }
+        return null;
+    }
 
-private static Kernel createParser(DataType target, EvaluationContext context) {
-TextCodec codec = TextCodec.forType(target, context.getSession());
-VectorBuilder results = new VectorBuilder(target);
-return (arguments, rowCount, nulls) -> {
-TextRows rows = TextRows.of(arguments[0]);
-results.clear();
-for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-if (nulls != null && nulls[rowIndex]) { results.appendNull(); } else {
-codec.parseInto(rows.bytes(), rows.getStart(rowIndex), rows.getEnd(rowIndex), results);
-}}
-return results.build();
-};
-}
+    private static Kernel createParser(DataType target, EvaluationContext context) {
+        TextCodec codec = TextCodec.forType(target, context.getSession());
+        VectorBuilder results = new VectorBuilder(target);
+        return (arguments, rowCount, nulls) -> {
+            TextRows rows = TextRows.of(arguments[0]);
+            results.clear();
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                if (nulls != null && nulls[rowIndex]) {
+                    results.appendNull();
+                } else {
+                    codec.parseInto(rows.bytes(), rows.getStart(rowIndex), rows.getEnd(rowIndex), results);
+                }
+            }
+            return results.build();
+        };
+    }
 
-/** PostgreSQL first rounds to 15 digits. That changes only results near a tie, which {@code converter} computes. */
-private static Kernel createDoubleToScaled(DataType target, UnaryOperator<Object> converter) {
-double factor = (double) Numerics.getPowerOfTen(target.scale());
-double max = (double) Numerics.getMaxUnscaledValue(target);
-VectorBuilder results = new VectorBuilder(target);
-return (arguments, rowCount, nulls) -> {
-double[] values = ((DoubleVector) arguments[0]).values();
-results.clear();
-for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-double scaled = values[rowIndex] * factor;
-double rounded = Math.rint(scaled);
-if (nulls != null && nulls[rowIndex]) { results.appendNull();
-} else if (Math.abs(rounded) <= max && 0.5 - Math.abs(scaled - rounded) > Math.abs(scaled) * MAX_CONVERSION_ERROR) {
-results.appendLong((long) rounded);
-} else { results.appendValue(converter.apply(values[rowIndex])); }
-}
-return results.build();
-};
-}
+    /** PostgreSQL first rounds to 15 digits. That changes only results near a tie, which {@code converter} computes. */
+    private static Kernel createDoubleToScaled(DataType target, UnaryOperator<Object> converter) {
+        double factor = (double) Numerics.getPowerOfTen(target.scale());
+        double max = (double) Numerics.getMaxUnscaledValue(target);
+        VectorBuilder results = new VectorBuilder(target);
+        return (arguments, rowCount, nulls) -> {
+            double[] values = ((DoubleVector) arguments[0]).values();
+            results.clear();
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                double scaled = values[rowIndex] * factor;
+                double rounded = Math.rint(scaled);
+                if (nulls != null && nulls[rowIndex]) {
+                    results.appendNull();
+                } else if (Math.abs(rounded) <= max
+                        && 0.5 - Math.abs(scaled - rounded) > Math.abs(scaled) * MAX_CONVERSION_ERROR) {
+                    results.appendLong((long) rounded);
+                } else {
+                    results.appendValue(converter.apply(values[rowIndex]));
+                }
+            }
+            return results.build();
+        };
+    }
 
     private static Kernel createTimestampToDate() {
         Buffers buffers = new Buffers();

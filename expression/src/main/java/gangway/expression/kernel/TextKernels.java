@@ -1,15 +1,10 @@
 package gangway.expression.kernel;
 
-import gangway.columnar.DataType;
 import gangway.columnar.Dictionary;
 import gangway.columnar.DictionaryVector;
 import gangway.columnar.LongVector;
-import gangway.columnar.TextVector;
-import gangway.columnar.VectorBuilder;
 import gangway.expression.pattern.LikePattern;
-import gangway.expression.text.OutputBuffer;
 import gangway.expression.text.TextRows;
-import gangway.expression.text.Utf8Text;
 
 /** String kernels that work on UTF-8 bytes without decoding them. */
 public final class TextKernels {
@@ -36,6 +31,4 @@ public final class TextKernels {
             return new DictionaryVector(codes, dictionary, nulls);
         };
     }
-
-    
 }

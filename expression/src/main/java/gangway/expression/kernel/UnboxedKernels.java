@@ -1,12 +1,11 @@
 package gangway.expression.kernel;
 
+import gangway.columnar.DoubleVector;
+import gangway.columnar.LongVector;
+import gangway.columnar.TextVector;
+import gangway.expression.text.OutputBuffer;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
-import gangway.columnar.LongVector;
-import gangway.expression.text.OutputBuffer;
-import gangway.columnar.DoubleVector;
-import gangway.columnar.TextVector;
-import gangway.columnar.Vector;
 
 /** Kernels that apply a function row by row without allocating, at the cost of one virtual call per row. */
 public final class UnboxedKernels {

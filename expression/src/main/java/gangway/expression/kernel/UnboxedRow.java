@@ -1,17 +1,17 @@
 package gangway.expression.kernel;
 
+import gangway.columnar.DoubleVector;
 import gangway.columnar.LongVector;
+import gangway.columnar.Vector;
+import gangway.expression.EvaluationContext;
+import gangway.expression.Expression;
 import gangway.expression.text.OutputBuffer;
 import gangway.expression.text.TextCodec;
-import gangway.expression.text.Utf8Slice;
 import gangway.expression.text.TextRows;
-import java.util.List;
-import gangway.columnar.DoubleVector;
+import gangway.expression.text.Utf8Slice;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
-import gangway.expression.Expression;
-import gangway.expression.EvaluationContext;
-import gangway.columnar.Vector;
 
 /** The arguments of one row, read in place from their vectors. One instance serves all rows of a call site. */
 public final class UnboxedRow {

@@ -1,6 +1,5 @@
 package gangway.expression.library;
 
-import gangway.expression.kernel.UnboxedRow;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterators;
@@ -16,6 +15,7 @@ import gangway.expression.kernel.Kernel;
 import gangway.expression.kernel.LongKernels;
 import gangway.expression.kernel.Row;
 import gangway.expression.kernel.RowFunction;
+import gangway.expression.kernel.UnboxedRow;
 import gangway.expression.value.DateTimes;
 import java.util.Collections;
 import java.util.Iterator;
@@ -43,7 +43,7 @@ public final class FunctionDefinition {
     private final int[] dateIndexes;
 
     private @Nullable KernelFactory kernelFactory;
-private @Nullable Function<UnboxedRow, Kernel> unboxedKernelFactory;
+    private @Nullable Function<UnboxedRow, Kernel> unboxedKernelFactory;
     private @Nullable Function<Call, Expression> rewriter;
     private @Nullable RowFunction infinityRule;
     private Volatility volatility = Volatility.IMMUTABLE;
@@ -88,9 +88,9 @@ private @Nullable Function<UnboxedRow, Kernel> unboxedKernelFactory;
                     "set-returning function %s in this context".formatted(signature.name()));
         }
         if (unboxedKernelFactory != null) {
-return unboxedKernelFactory.apply(new UnboxedRow(call.arguments(), context));
-}
-RowFunction finite = requireNonNull(function, signature.id());
+            return unboxedKernelFactory.apply(new UnboxedRow(call.arguments(), context));
+        }
+        RowFunction finite = requireNonNull(function, signature.id());
         Kernel boxed = new BoxedKernel(
                 dateIndexes.length == 0 ? finite : row -> applyToDates(finite, row, call.type()),
                 call.arguments(),
@@ -135,10 +135,11 @@ RowFunction finite = requireNonNull(function, signature.id());
 
     @SuppressWarnings("unchecked") // RowFunction defines the result of a set-returning function.
     public Iterator<@Nullable Object> generateRows(Row row) {
-for (int index = 0; isStrict && index < row.getCount(); index++) {
-if (row.isNull(index)) {
-return Collections.<@Nullable Object>emptyIterator();
-}}
+        for (int index = 0; isStrict && index < row.getCount(); index++) {
+            if (row.isNull(index)) {
+                return Collections.<@Nullable Object>emptyIterator();
+            }
+        }
         return (Iterator<@Nullable Object>)
                 requireNonNull(requireNonNull(function).apply(row));
     }
@@ -150,12 +151,12 @@ return Collections.<@Nullable Object>emptyIterator();
     }
 
     @CanIgnoreReturnValue
-FunctionDefinition setUnboxedKernel(Function<UnboxedRow, Kernel> factory) {
-unboxedKernelFactory = factory;
-return this;
-}
+    FunctionDefinition setUnboxedKernel(Function<UnboxedRow, Kernel> factory) {
+        unboxedKernelFactory = factory;
+        return this;
+    }
 
-/** Sets a step that runs at resolution, to refine the result type or to express the call by other functions. */
+    /** Sets a step that runs at resolution, to refine the result type or to express the call by other functions. */
     @CanIgnoreReturnValue
     FunctionDefinition setRewriter(Function<Call, Expression> callRewriter) {
         rewriter = callRewriter;

@@ -1,9 +1,5 @@
 package gangway.expression.library;
 
-import java.util.function.ToDoubleFunction;
-import java.util.function.ToLongFunction;
-import gangway.expression.kernel.UnboxedRow;
-import gangway.expression.kernel.UnboxedKernels;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -12,11 +8,15 @@ import gangway.expression.Expression.Call;
 import gangway.expression.Expression.Constant;
 import gangway.expression.kernel.LongKernels;
 import gangway.expression.kernel.RowFunction;
+import gangway.expression.kernel.UnboxedKernels;
+import gangway.expression.kernel.UnboxedRow;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.LongBinaryOperator;
+import java.util.function.ToDoubleFunction;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The definitions of one group of related functions. */
@@ -43,23 +43,22 @@ final class FunctionLibrary {
     }
 
     /** Defines a function that reads its arguments in place, and whose result is held in a long. */
-void defineUnboxedLong(String declaration, ToLongFunction<UnboxedRow> function) {
-declareFunction(declaration).setUnboxedKernel(row -> UnboxedKernels.createLongKernel(row, function));
-}
+    void defineUnboxedLong(String declaration, ToLongFunction<UnboxedRow> function) {
+        declareFunction(declaration).setUnboxedKernel(row -> UnboxedKernels.createLongKernel(row, function));
+    }
 
-void defineUnboxedDouble(String declaration, ToDoubleFunction<UnboxedRow> function) {
-declareFunction(declaration).setUnboxedKernel(row -> UnboxedKernels.createDoubleKernel(row, function));
-}
+    void defineUnboxedDouble(String declaration, ToDoubleFunction<UnboxedRow> function) {
+        declareFunction(declaration).setUnboxedKernel(row -> UnboxedKernels.createDoubleKernel(row, function));
+    }
 
-@CanIgnoreReturnValue
-FunctionDefinition defineUnboxedText(String declaration, UnboxedKernels.TextFunction function) {
-return declareFunction(declaration).setUnboxedKernel(row -> UnboxedKernels.createTextKernel(row, function));
-}
+    @CanIgnoreReturnValue
+    FunctionDefinition defineUnboxedText(String declaration, UnboxedKernels.TextFunction function) {
+        return declareFunction(declaration).setUnboxedKernel(row -> UnboxedKernels.createTextKernel(row, function));
+    }
 
-/** Defines a function whose calls are replaced at resolution. */
+    /** Defines a function whose calls are replaced at resolution. */
     void defineRewrite(String declaration, Function<Call, Expression> rewriter) {
-        declareFunction(declaration)
-                .setRewriter(rewriter);
+        declareFunction(declaration).setRewriter(rewriter);
     }
 
     /** Defines an operator as the operator {@code targetId} with swapped operands. */
@@ -98,10 +97,10 @@ return declareFunction(declaration).setUnboxedKernel(row -> UnboxedKernels.creat
     }
 
     private FunctionDefinition declareFunction(String declaration) {
-return addDefinition(new FunctionDefinition(FunctionSignature.parseDeclaration(declaration), null));
-}
+        return addDefinition(new FunctionDefinition(FunctionSignature.parseDeclaration(declaration), null));
+    }
 
-private FunctionDefinition addDefinition(FunctionDefinition definition) {
+    private FunctionDefinition addDefinition(FunctionDefinition definition) {
         String id = definition.getSignature().id();
         checkArgument(definitionsById.put(id, definition) == null, "function %s is defined twice", id);
         return definition;

@@ -1,9 +1,5 @@
 package gangway.expression.library;
 
-import gangway.expression.text.OutputBuffer;
-import gangway.expression.text.Utf8Slice;
-import gangway.expression.kernel.UnboxedRow;
-import java.util.Objects;
 import static gangway.expression.text.JsonText.getTypeName;
 
 import com.google.common.primitives.Ints;
@@ -17,12 +13,16 @@ import gangway.expression.SessionValues;
 import gangway.expression.Volatility;
 import gangway.expression.kernel.Row;
 import gangway.expression.kernel.RowFunction;
+import gangway.expression.kernel.UnboxedRow;
 import gangway.expression.text.JsonText;
+import gangway.expression.text.OutputBuffer;
 import gangway.expression.text.TextCodec;
+import gangway.expression.text.Utf8Slice;
 import gangway.expression.value.ValueErrors;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -42,7 +42,7 @@ final class JsonFunctions {
     private static void defineAccessors(FunctionLibrary library, TypeKind kind) {
         UnaryOperator<String> declare = template -> ArithmeticFunctions.declareFor(kind, template);
         library.defineUnboxedText(declare.apply("->(T,text) T"), (row, output) -> writeField(row, false, output));
-library.defineUnboxedText(declare.apply("->>(T,text) text"), (row, output) -> writeField(row, true, output));
+        library.defineUnboxedText(declare.apply("->>(T,text) text"), (row, output) -> writeField(row, true, output));
         defineAccessor(
                 library,
                 kind,
@@ -144,18 +144,22 @@ library.defineUnboxedText(declare.apply("->>(T,text) text"), (row, output) -> wr
     }
 
     private static void writeField(UnboxedRow row, boolean convertsToText, OutputBuffer output) {
-Utf8Slice json = row.getText(0);
-Utf8Slice result = null;
-if (JsonText.selectField(json, row.getText(1))) {
-result = convertsToText ? JsonText.convertToText(json) : json;
-}
-if (result == null) { row.setResultNull(); } else { result.writeTo(output); }
-}
+        Utf8Slice json = row.getText(0);
+        Utf8Slice result = null;
+        if (JsonText.selectField(json, row.getText(1))) {
+            result = convertsToText ? JsonText.convertToText(json) : json;
+        }
+        if (result == null) {
+            row.setResultNull();
+        } else {
+            result.writeTo(output);
+        }
+    }
 
-private static @Nullable String findField(String json, String key) {
-Utf8Slice field = Utf8Slice.of(json);
-return JsonText.selectField(field, Utf8Slice.of(key)) ? field.toString() : null;
-}
+    private static @Nullable String findField(String json, String key) {
+        Utf8Slice field = Utf8Slice.of(json);
+        return JsonText.selectField(field, Utf8Slice.of(key)) ? field.toString() : null;
+    }
 
     private static @Nullable String findElement(String json, int index) {
         List<JsonText.Member> elements = getTypeName(json).equals("array") ? JsonText.getMembers(json) : List.of();

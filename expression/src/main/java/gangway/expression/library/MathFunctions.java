@@ -156,7 +156,8 @@ final class MathFunctions {
                 library,
                 "radians",
                 value -> ArithmeticOperator.MULTIPLY.applyToFloats(value, Math.PI / 180, TypeKind.DOUBLE));
-        library.defineUnboxedDouble("atan2(float8,float8) float8", row -> Math.atan2(row.getDouble(0), row.getDouble(1)));
+        library.defineUnboxedDouble(
+                "atan2(float8,float8) float8", row -> Math.atan2(row.getDouble(0), row.getDouble(1)));
         library.define("pi() float8", _ -> Math.PI);
     }
 

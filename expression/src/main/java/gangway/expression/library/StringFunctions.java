@@ -1,14 +1,8 @@
 package gangway.expression.library;
 
-import gangway.expression.text.OutputBuffer;
-import gangway.expression.text.Utf8Slice;
-import gangway.expression.text.Utf8Text;
-import gangway.expression.kernel.UnboxedRow;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
-import com.google.common.base.Splitter;
 import com.google.common.base.Utf8;
-import com.google.common.collect.Iterables;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -17,11 +11,12 @@ import gangway.expression.Expression.Call;
 import gangway.expression.Expression.Cast;
 import gangway.expression.Volatility;
 import gangway.expression.kernel.Row;
-import gangway.expression.kernel.TextKernels;
+import gangway.expression.kernel.UnboxedRow;
+import gangway.expression.text.OutputBuffer;
+import gangway.expression.text.Utf8Slice;
+import gangway.expression.text.Utf8Text;
 import gangway.expression.value.Texts;
 import gangway.expression.value.ValueErrors;
-import java.util.List;
-import java.util.StringJoiner;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
 
@@ -29,12 +24,12 @@ import java.util.function.IntUnaryOperator;
 final class StringFunctions {
     private static final Utf8Slice EMPTY = Utf8Slice.of("");
 
-private StringFunctions() {}
+    private StringFunctions() {}
 
     static void defineFunctions(FunctionLibrary library) {
         defineConcatenation(library);
         defineMeasures(library);
-        
+
         defineTransformations(library);
     }
 
@@ -46,9 +41,9 @@ private StringFunctions() {}
 
     private static void defineConcatenation(FunctionLibrary library) {
         library.defineUnboxedText("||(text,text) text", (row, output) -> {
-row.getText(0).writeTo(output);
-row.getText(1).writeTo(output);
-});
+            row.getText(0).writeTo(output);
+            row.getText(1).writeTo(output);
+        });
         Function<Call, Expression> castOperands = call -> new Call(
                 "||(text,text)",
                 call.arguments().stream()
@@ -57,13 +52,18 @@ row.getText(1).writeTo(output);
                 DataType.TEXT);
         library.defineRewrite("||(anynonarray,text) text", castOperands);
         library.defineRewrite("||(text,anynonarray) text", castOperands);
-        library.defineUnboxedText("output_text(any) text", (row, output) -> row.formatValue(0, output)).setVolatility(Volatility.STABLE);
+        library.defineUnboxedText("output_text(any) text", (row, output) -> row.formatValue(0, output))
+                .setVolatility(Volatility.STABLE);
         library.defineUnboxedText("concat(any...) text", (row, output) -> joinArguments(row, 0, EMPTY, output))
                 .acceptNulls()
                 .setVolatility(Volatility.STABLE);
         library.defineUnboxedText("concat_ws(text,any...) text", (row, output) -> {
-if (row.isNull(0)) { row.setResultNull(); } else { joinArguments(row, 1, row.getText(0), output); }
-})
+                    if (row.isNull(0)) {
+                        row.setResultNull();
+                    } else {
+                        joinArguments(row, 1, row.getText(0), output);
+                    }
+                })
                 .acceptNulls()
                 .setVolatility(Volatility.STABLE);
         library.define("repeat(text,int4) text", row -> repeatText(row.getText(0), Math.max(row.getInt(1), 0)));
@@ -79,48 +79,56 @@ if (row.isNull(0)) { row.setResultNull(); } else { joinArguments(row, 1, row.get
         library.defineUnboxedLong("length(text) int4", row -> row.getText(0).countCodePoints());
         library.defineAlias("char_length", "length");
         library.defineAlias("character_length", "length");
-        library.defineUnboxedLong("octet_length(text) int4", row -> row.getText(0).getByteCount());
+        library.defineUnboxedLong(
+                "octet_length(text) int4", row -> row.getText(0).getByteCount());
         library.define("octet_length(bpchar) int4", row -> (long) Utf8.encodedLength(row.formatValue(0)));
-        library.defineUnboxedLong("bit_length(text) int4", row -> 8L * row.getText(0).getByteCount());
-        
+        library.defineUnboxedLong(
+                "bit_length(text) int4", row -> 8L * row.getText(0).getByteCount());
+
         library.define(
                 "ascii(text) int4",
                 row -> row.getText(0).isEmpty() ? 0L : (long) row.getText(0).codePointAt(0));
     }
 
     private static void defineTransformations(FunctionLibrary library) {
-        library.defineUnboxedText("lower(text) text", (row, output) -> convertCase(row.getText(0), 'A', Character::toLowerCase, output));
-library.defineUnboxedText("upper(text) text", (row, output) -> convertCase(row.getText(0), 'a', Character::toUpperCase, output));
+        library.defineUnboxedText(
+                "lower(text) text", (row, output) -> convertCase(row.getText(0), 'A', Character::toLowerCase, output));
+        library.defineUnboxedText(
+                "upper(text) text", (row, output) -> convertCase(row.getText(0), 'a', Character::toUpperCase, output));
         library.define("initcap(text) text", row -> capitalizeWords(row.getText(0)));
         library.define(
                 "reverse(text) text",
                 row -> new StringBuilder(row.getText(0)).reverse().toString());
-        
+
         library.define(
                 "translate(text,text,text) text", row -> translateText(row.getText(0), row.getText(1), row.getText(2)));
         library.define("chr(int4) text", row -> convertCodePoint(row.getInt(0)));
     }
 
     private static void joinArguments(UnboxedRow row, int firstIndex, Utf8Slice separator, OutputBuffer output) {
-int start = output.getLength();
-Utf8Slice prefix = EMPTY;
-for (int index = firstIndex; index < row.getCount(); index++) {
-if (!row.isNull(index)) {
-prefix.writeTo(output);
-prefix = separator;
-row.formatValue(index, output);
-if (output.getLength() - start > Texts.MAX_RESULT_LENGTH) {
-Texts.checkResultLength(Utf8Text.countCodePoints(output.getBytes(), start, output.getLength()));
-}}}}
+        int start = output.getLength();
+        Utf8Slice prefix = EMPTY;
+        for (int index = firstIndex; index < row.getCount(); index++) {
+            if (!row.isNull(index)) {
+                prefix.writeTo(output);
+                prefix = separator;
+                row.formatValue(index, output);
+                if (output.getLength() - start > Texts.MAX_RESULT_LENGTH) {
+                    Texts.checkResultLength(Utf8Text.countCodePoints(output.getBytes(), start, output.getLength()));
+                }
+            }
+        }
+    }
 
-/** Inverts the case of the 26 letters from {@code firstLetter} in ASCII text, and applies {@code mapper} to other text. */
-private static void convertCase(Utf8Slice text, char firstLetter, IntUnaryOperator mapper, OutputBuffer output) {
-int start = output.getLength();
-text.writeTo(output);
-if (!Utf8Text.invertAsciiCase(output.getBytes(), start, output.getLength(), firstLetter)) {
-output.truncate(start);
-output.writeUtf8(mapCodePoints(text.toString(), mapper));
-}}
+    /** Inverts the case of the 26 letters from {@code firstLetter} in ASCII text, and applies {@code mapper} to other text. */
+    private static void convertCase(Utf8Slice text, char firstLetter, IntUnaryOperator mapper, OutputBuffer output) {
+        int start = output.getLength();
+        text.writeTo(output);
+        if (!Utf8Text.invertAsciiCase(output.getBytes(), start, output.getLength(), firstLetter)) {
+            output.truncate(start);
+            output.writeUtf8(mapCodePoints(text.toString(), mapper));
+        }
+    }
 
     private static String repeatText(String text, int count) {
         Texts.checkResultLength((long) text.length() * count);
@@ -138,14 +146,14 @@ output.writeUtf8(mapCodePoints(text.toString(), mapper));
     /** Replaces each code point by the result of {@code mapper}, or removes it if that is negative. */
     private static String mapCodePoints(String text, IntUnaryOperator mapper) {
         int[] codePoints = new int[text.length()];
-int count = 0;
-for (int offset = 0; offset < text.length(); ) {
-int codePoint = text.codePointAt(offset);
-offset += Character.charCount(codePoint);
-codePoints[count] = mapper.applyAsInt(codePoint);
-count += codePoints[count] >= 0 ? 1 : 0;
-}
-return new String(codePoints, 0, count);
+        int count = 0;
+        for (int offset = 0; offset < text.length(); ) {
+            int codePoint = text.codePointAt(offset);
+            offset += Character.charCount(codePoint);
+            codePoints[count] = mapper.applyAsInt(codePoint);
+            count += codePoints[count] >= 0 ? 1 : 0;
+        }
+        return new String(codePoints, 0, count);
     }
 
     private static String capitalizeWords(String text) {

@@ -1,13 +1,13 @@
 package gangway.expression.library;
 
-import gangway.expression.text.OutputBuffer;
-import gangway.columnar.SqlState;
-import gangway.expression.text.Utf8Slice;
-import gangway.expression.value.ValueErrors;
-import gangway.expression.text.Utf8Text;
-import gangway.expression.kernel.UnboxedRow;
 import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.expression.kernel.UnboxedRow;
+import gangway.expression.text.OutputBuffer;
+import gangway.expression.text.Utf8Slice;
+import gangway.expression.text.Utf8Text;
 import gangway.expression.value.Texts;
+import gangway.expression.value.ValueErrors;
 
 /** The functions that find, cut out or replace parts of a string. Positions count code points from 1. */
 final class SubstringFunctions {

@@ -1,9 +1,9 @@
 package gangway.expression.text;
 
-import gangway.columnar.SqlState;
-import java.util.HexFormat;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import java.util.HexFormat;
 
 /** Validates one UTF-8 JSON document, and reports the byte ranges of its top-level members. */
 final class JsonScanner {
@@ -157,8 +157,8 @@ final class JsonScanner {
     }
 
     private SqlException createSyntaxError() {
-        return new SqlException(
-                new SqlError(SqlState.INVALID_TEXT_REPRESENTATION, "invalid input syntax for type json")
-                        .withDetail("The syntax error is at character %s.".formatted(Utf8Text.countCodePoints(bytes, start, position) + 1)));
+        return new SqlException(new SqlError(SqlState.INVALID_TEXT_REPRESENTATION, "invalid input syntax for type json")
+                .withDetail("The syntax error is at character %s."
+                        .formatted(Utf8Text.countCodePoints(bytes, start, position) + 1)));
     }
 }

@@ -1,15 +1,13 @@
 package gangway.expression.text;
 
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import gangway.columnar.SqlError;
+
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Takes JSON apart. Values stay source text, because the json type preserves white space, key order and duplicate keys. */
 public final class JsonText {
@@ -21,48 +19,51 @@ public final class JsonText {
 
     private JsonText() {}
 
-/** Throws 22P02 unless {@code json} is one JSON value. */
-public static void validate(Utf8Slice json) {
-JsonScanner.scanDocument(json, (_, _, _, _) -> {});
-}
+    /** Throws 22P02 unless {@code json} is one JSON value. */
+    public static void validate(Utf8Slice json) {
+        JsonScanner.scanDocument(json, (_, _, _, _) -> {});
+    }
 
-/** Returns the members of an object or the elements of an array, and nothing for a scalar. */
-public static List<Member> getMembers(String json) {
-Utf8Slice text = Utf8Slice.of(json);
-byte[] bytes = text.getBytes();
-List<Member> members = new ArrayList<>();
-JsonScanner.scanDocument(text, (keyStart, keyEnd, valueStart, valueEnd) -> members.add(new Member(
-keyStart == keyEnd ? "" : unquoteString(new String(bytes, keyStart, keyEnd - keyStart, UTF_8)),
-new String(bytes, valueStart, valueEnd - valueStart, UTF_8))));
-return members;
-}
+    /** Returns the members of an object or the elements of an array, and nothing for a scalar. */
+    public static List<Member> getMembers(String json) {
+        Utf8Slice text = Utf8Slice.of(json);
+        byte[] bytes = text.getBytes();
+        List<Member> members = new ArrayList<>();
+        JsonScanner.scanDocument(
+                text,
+                (keyStart, keyEnd, valueStart, valueEnd) -> members.add(new Member(
+                        keyStart == keyEnd ? "" : unquoteString(new String(bytes, keyStart, keyEnd - keyStart, UTF_8)),
+                        new String(bytes, valueStart, valueEnd - valueStart, UTF_8))));
+        return members;
+    }
 
-/** Narrows {@code json} to the value of its last member with {@code key}, or returns false if it has none. */
-public static boolean selectField(Utf8Slice json, Utf8Slice key) {
-byte[] bytes = json.getBytes();
-int documentStart = json.getStart();
-Utf8Slice candidate = new Utf8Slice();
-JsonScanner.scanDocument(json, (keyStart, keyEnd, valueStart, valueEnd) -> {
-// An escape is longer than the character that it stands for.
-if (keyEnd - keyStart >= key.getByteCount() + 2) {
-Utf8Slice name = unquoteString(candidate.setRange(bytes, keyStart, keyEnd));
-if (name.getByteCount() == key.getByteCount() && name.hasTextAt(key, name.getStart())) {
-json.setRange(bytes, valueStart, valueEnd);
-}}
-});
-return json.getStart() != documentStart;
-}
+    /** Narrows {@code json} to the value of its last member with {@code key}, or returns false if it has none. */
+    public static boolean selectField(Utf8Slice json, Utf8Slice key) {
+        byte[] bytes = json.getBytes();
+        int documentStart = json.getStart();
+        Utf8Slice candidate = new Utf8Slice();
+        JsonScanner.scanDocument(json, (keyStart, keyEnd, valueStart, valueEnd) -> {
+            // An escape is longer than the character that it stands for.
+            if (keyEnd - keyStart >= key.getByteCount() + 2) {
+                Utf8Slice name = unquoteString(candidate.setRange(bytes, keyStart, keyEnd));
+                if (name.getByteCount() == key.getByteCount() && name.hasTextAt(key, name.getStart())) {
+                    json.setRange(bytes, valueStart, valueEnd);
+                }
+            }
+        });
+        return json.getStart() != documentStart;
+    }
 
-/** Returns the text of a JSON value, which may reuse {@code json}: a string's content, and null for JSON's null. */
-public static @Nullable Utf8Slice convertToText(Utf8Slice json) {
-return switch (json.getBytes()[json.getStart()]) {
-case 'n' -> null;
-case '"' -> unquoteString(json);
-default -> json;
-};
-}
+    /** Returns the text of a JSON value, which may reuse {@code json}: a string's content, and null for JSON's null. */
+    public static @Nullable Utf8Slice convertToText(Utf8Slice json) {
+        return switch (json.getBytes()[json.getStart()]) {
+            case 'n' -> null;
+            case '"' -> unquoteString(json);
+            default -> json;
+        };
+    }
 
-/** Returns the result of {@code json_typeof}. */
+    /** Returns the result of {@code json_typeof}. */
     public static String getTypeName(String json) {
         return switch (json.stripLeading().charAt(0)) {
             case '{' -> "object";
@@ -92,8 +93,11 @@ default -> json;
 
     /** Returns the value of a valid JSON string literal. */
     public static String unquoteString(String literal) {
-        if (literal.indexOf('\\') < 0) { return literal.substring(1, literal.length() - 1); }
-StringBuilder value = new StringBuilder(); int index = 1;
+        if (literal.indexOf('\\') < 0) {
+            return literal.substring(1, literal.length() - 1);
+        }
+        StringBuilder value = new StringBuilder();
+        int index = 1;
         while (index < literal.length() - 1) {
             char character = literal.charAt(index++);
             if (character != '\\') {
@@ -116,10 +120,11 @@ StringBuilder value = new StringBuilder(); int index = 1;
     }
 
     private static Utf8Slice unquoteString(Utf8Slice literal) {
-for (int offset = literal.getStart(); offset < literal.getEnd(); offset++) {
-if (literal.getBytes()[offset] == '\\') {
-return Utf8Slice.of(unquoteString(literal.toString()));
-}}
-return literal.setRange(literal.getBytes(), literal.getStart() + 1, literal.getEnd() - 1);
-}
+        for (int offset = literal.getStart(); offset < literal.getEnd(); offset++) {
+            if (literal.getBytes()[offset] == '\\') {
+                return Utf8Slice.of(unquoteString(literal.toString()));
+            }
+        }
+        return literal.setRange(literal.getBytes(), literal.getStart() + 1, literal.getEnd() - 1);
+    }
 }

@@ -1,8 +1,9 @@
 package gangway.expression.text;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.Arrays;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 /** A reusable view of one well-formed UTF-8 string. All offsets index {@link #getBytes}. Not thread-safe. */
 public final class Utf8Slice {
@@ -64,7 +65,8 @@ public final class Utf8Slice {
 
     public boolean hasTextAt(Utf8Slice target, int offset) {
         int length = target.getByteCount();
-        return length <= end - offset && Arrays.equals(bytes, offset, offset + length, target.bytes, target.start, target.end);
+        return length <= end - offset
+                && Arrays.equals(bytes, offset, offset + length, target.bytes, target.start, target.end);
     }
 
     /** Returns whether this string contains the code point that starts at {@code sourceOffset} of {@code source}. */

@@ -1,24 +1,24 @@
 package gangway.expression.text;
 
-import java.nio.ByteOrder;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Utf8;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.HexFormat;
 
 /** Validation and traversal of UTF-8 byte ranges. */
 public final class Utf8Text {
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
-private static final long LOW_BITS = 0x0101_0101_0101_0101L;
-private static final long HIGH_BITS = LOW_BITS << 7;
-private static final int LETTER_COUNT = 26;
-private static final int CASE_BIT = 0x20;
+    private static final long LOW_BITS = 0x0101_0101_0101_0101L;
+    private static final long HIGH_BITS = LOW_BITS << 7;
+    private static final int LETTER_COUNT = 26;
+    private static final int CASE_BIT = 0x20;
 
-private Utf8Text() {}
+    private Utf8Text() {}
 
     /** Returns the string of the bytes from {@code start} up to {@code end}, after {@link #validate}. */
     public static String decode(byte[] bytes, int start, int end) {
@@ -49,51 +49,55 @@ private Utf8Text() {}
 
     public static int countCodePoints(byte[] bytes, int start, int end) {
         int count = end - start;
-int offset = start;
-for (; offset <= end - Long.BYTES; offset += Long.BYTES) {
-long word = (long) WORDS.get(bytes, offset);
-count -= Long.bitCount(word & ~(word << 1) & HIGH_BITS);
-}
-for (; offset < end; offset++) {
-count -= isContinuationByte(bytes[offset]) ? 1 : 0;
-}
-return count;
+        int offset = start;
+        for (; offset <= end - Long.BYTES; offset += Long.BYTES) {
+            long word = (long) WORDS.get(bytes, offset);
+            count -= Long.bitCount(word & ~(word << 1) & HIGH_BITS);
+        }
+        for (; offset < end; offset++) {
+            count -= isContinuationByte(bytes[offset]) ? 1 : 0;
+        }
+        return count;
     }
 
     /** Returns the offset that is {@code count} code points after {@code start}, or {@code end} if there are fewer. */
     public static int skipCodePoints(byte[] bytes, int start, int end, long count) {
-        if (count >= end - start) { return end; }
-int offset = start; for (long index = 0; index < count && offset < end; index++) {
+        if (count >= end - start) {
+            return end;
+        }
+        int offset = start;
+        for (long index = 0; index < count && offset < end; index++) {
             offset += getSequenceLength(bytes[offset]);
         }
         return offset;
     }
 
     /** Inverts the case of the 26 letters from {@code firstLetter} in place. Returns false, with undefined bytes, unless the range is ASCII. */
-public static boolean invertAsciiCase(byte[] bytes, int start, int end, char firstLetter) {
-long allBits = 0;
-int offset = start;
-for (; offset <= end - Long.BYTES; offset += Long.BYTES) {
-long word = (long) WORDS.get(bytes, offset);
-// A byte's high bit is set in the first sum from firstLetter on, and in the second after the last letter.
-long sum = word + LOW_BITS * (0x80 - firstLetter);
-long letterBits = sum & ~(sum - LOW_BITS * LETTER_COUNT) & HIGH_BITS;
-WORDS.set(bytes, offset, word ^ (letterBits >>> 2));
-allBits |= word;
-}
-for (; offset < end; offset++) {
-byte value = bytes[offset];
-bytes[offset] = (byte) (Integer.compareUnsigned(value - firstLetter, LETTER_COUNT) < 0 ? value ^ CASE_BIT : value);
-allBits |= value;
-}
-return (allBits & HIGH_BITS) == 0;
-}
+    public static boolean invertAsciiCase(byte[] bytes, int start, int end, char firstLetter) {
+        long allBits = 0;
+        int offset = start;
+        for (; offset <= end - Long.BYTES; offset += Long.BYTES) {
+            long word = (long) WORDS.get(bytes, offset);
+            // A byte's high bit is set in the first sum from firstLetter on, and in the second after the last letter.
+            long sum = word + LOW_BITS * (0x80 - firstLetter);
+            long letterBits = sum & ~(sum - LOW_BITS * LETTER_COUNT) & HIGH_BITS;
+            WORDS.set(bytes, offset, word ^ (letterBits >>> 2));
+            allBits |= word;
+        }
+        for (; offset < end; offset++) {
+            byte value = bytes[offset];
+            bytes[offset] =
+                    (byte) (Integer.compareUnsigned(value - firstLetter, LETTER_COUNT) < 0 ? value ^ CASE_BIT : value);
+            allBits |= value;
+        }
+        return (allBits & HIGH_BITS) == 0;
+    }
 
-public static boolean isContinuationByte(byte value) {
-return (value & 0xC0) == 0x80;
-}
+    public static boolean isContinuationByte(byte value) {
+        return (value & 0xC0) == 0x80;
+    }
 
-/** Returns the byte length of the code point that starts with {@code leadByte}. */
+    /** Returns the byte length of the code point that starts with {@code leadByte}. */
     public static int getSequenceLength(byte leadByte) {
         return leadByte >= 0 ? 1 : Math.min(Integer.numberOfLeadingZeros(~leadByte << 24), 4);
     }

@@ -130,12 +130,15 @@ public final class Numerics {
 
     private static int getLeadingGroup(BigDecimal value) {
         int droppedDigitCount = value.scale() + DIGITS_PER_GROUP * getWeight(value);
-BigDecimal unscaled = value.scaleByPowerOfTen(value.scale());
-if (value.signum() == 0 || value.precision() > MAX_LONG_EXPONENT) {
-return Math.abs(unscaled.scaleByPowerOfTen(-droppedDigitCount).intValue());
-}
-long digits = Math.abs(unscaled.longValue());
-return (int) (droppedDigitCount < 0 ? digits * getPowerOfTen(-droppedDigitCount) : digits / getPowerOfTen(droppedDigitCount));
+        BigDecimal unscaled = value.scaleByPowerOfTen(value.scale());
+        if (value.signum() == 0 || value.precision() > MAX_LONG_EXPONENT) {
+            return Math.abs(unscaled.scaleByPowerOfTen(-droppedDigitCount).intValue());
+        }
+        long digits = Math.abs(unscaled.longValue());
+        return (int)
+                (droppedDigitCount < 0
+                        ? digits * getPowerOfTen(-droppedDigitCount)
+                        : digits / getPowerOfTen(droppedDigitCount));
     }
 
     private static void checkDivisor(BigDecimal divisor) {

@@ -43,10 +43,10 @@ public record AggregateCall(
     public List<DataType> getStateTypes() {
         return switch (function) {
             case COUNT, SUM, MIN, MAX, ANY_VALUE, BOOL_AND, BOOL_OR, BIT_AND, BIT_OR, BIT_XOR -> List.of(resultType);
-            case AVG -> List.of(getAverageSumType(), DataType.BIGINT);
+            case AVG -> List.of(getSumType(), DataType.BIGINT);
             case VAR_SAMP, VAR_POP, STDDEV_SAMP, STDDEV_POP ->
                 resultType.kind() == TypeKind.NUMERIC
-                        ? List.of(DataType.BIGINT, DataType.NUMERIC, DataType.NUMERIC)
+                        ? List.of(DataType.BIGINT, getSumType(), getSquareSumType())
                         : Collections.nCopies(3, DataType.DOUBLE);
             case CORR,
                     COVAR_POP,
@@ -64,7 +64,12 @@ public record AggregateCall(
         };
     }
 
-    private DataType getAverageSumType() {
+    private DataType getSquareSumType() {
+        DataType sumType = getSumType();
+        return sumType.hasFixedScale() ? DataType.ofNumeric(DataType.UNSPECIFIED, 2 * sumType.scale()) : sumType;
+    }
+
+    private DataType getSumType() {
         DataType argumentType = argumentTypes.getFirst();
         return switch (argumentType.kind()) {
             case SMALLINT, INTEGER -> DataType.BIGINT;

@@ -23,6 +23,13 @@ record Aggregation(List<Expression> keys, List<Measure> measures) {
         return measures.stream().allMatch(Measure::isDecomposable);
     }
 
+    /** Returns measures whose results are the states of all measures, in order. */
+    List<Measure> getStateMeasures() {
+        return measures.stream()
+                .flatMap(measure -> measure.getStateMeasures().stream())
+                .toList();
+    }
+
     List<Expression> getCallInputs() {
         return measures.stream().flatMap(Measure::streamInputs).distinct().toList();
     }

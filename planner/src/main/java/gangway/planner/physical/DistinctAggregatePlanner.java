@@ -41,7 +41,7 @@ final class DistinctAggregatePlanner {
                 : expandByArguments(input, aggregation, argumentLists, groupCount);
     }
 
-    private static List<List<Expression>> findDistinctArguments(Aggregation aggregation) {
+    static List<List<Expression>> findDistinctArguments(Aggregation aggregation) {
         return aggregation.measures().stream()
                 .filter(Measure::isDistinct)
                 .map(Measure::arguments)
@@ -65,12 +65,10 @@ final class DistinctAggregatePlanner {
                 .distinct()
                 .toList();
         Subplan partitioned = input.colocateGroups(partitionKeys);
-        List<Measure> stateMeasures = aggregation.measures().stream()
-                .flatMap(measure -> measure.getStateMeasures().stream())
-                .toList();
+
         double stateCount = Cardinality.estimatePartialGroups(
                 groupCount, input.rowCount(), partitioned.locality().taskCount());
-        Subplan states = new Aggregation(aggregation.keys(), stateMeasures)
+        Subplan states = new Aggregation(aggregation.keys(), aggregation.getStateMeasures())
                 .addStep(partitioned, Aggregate.Step.SINGLE, stateCount);
         return AggregatePlanner.mergeStates(states, aggregation, groupCount);
     }

@@ -53,12 +53,7 @@ final class GroupingSetPlanner {
             return null;
         }
         Subplan groups = planner.planAggregation(
-                expand.getInput(),
-                new Aggregation(
-                        allKeys,
-                        measures.stream()
-                                .flatMap(measure -> measure.getStateMeasures().stream())
-                                .toList()));
+                expand.getInput(), new Aggregation(allKeys, copies.getFirst().getStateMeasures()));
 
         List<List<Expression>> valuesByColumn = new ArrayList<>();
         for (int keyIndex = 0; keyIndex < aggregation.keys().size(); keyIndex++) {

@@ -162,6 +162,10 @@ final class RelPlanner {
 
     /** Plans an aggregation whose column references are fields of {@code input}. */
     Subplan planAggregation(RelNode input, Aggregation overFields) {
+        Subplan separateScans = SeparateScanPlanner.planIfApplicable(this, input, overFields);
+        if (separateScans != null) {
+            return separateScans;
+        }
         List<Integer> fields =
                 findFields(overFields.getInputs()).stream().boxed().toList();
         JoinGraph graph = new JoinGraphBuilder(this).buildGraph(input, fields);
