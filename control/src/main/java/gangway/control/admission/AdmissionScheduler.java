@@ -1,9 +1,10 @@
 package gangway.control.admission;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSortedMap;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.Team;
@@ -53,11 +54,11 @@ public final class AdmissionScheduler {
     public record Snapshot(Map<String, Long> lastSequenceByTeam, long agedTicketId, long nextAgingAtMillis) {}
 
     private final CapacityLedger ledger = new CapacityLedger();
-    private final Map<String, TeamQueue> teamsByName = new TreeMap<>();
-    private final ThreadCounts earmarkedThreads = new ThreadCounts();
+
+    /** In name order. */
+    private ImmutableMap<String, TeamQueue> teamsByName = ImmutableMap.of();
 
     private @Nullable AdmissionRequest earmarkHolder;
-    private ResourceVector earmarkedVector = ResourceVector.EMPTY;
     private long oldestBlockedSinceMillis;
     private int queuedCount;
     private long agedTicketId;
@@ -70,9 +71,13 @@ public final class AdmissionScheduler {
 
     /** Adds, updates and removes teams. A removed team must have no request. */
     public void setTeams(Map<String, Team> teams) {
-        teamsByName.keySet().retainAll(teams.keySet());
-        teams.forEach((name, team) ->
-                teamsByName.computeIfAbsent(name, _ -> new TeamQueue(team)).setDefinition(team));
+        ImmutableMap.Builder<String, TeamQueue> queues = ImmutableMap.builder();
+        new TreeMap<>(teams).forEach((name, team) -> {
+            TeamQueue queue = requireNonNullElseGet(teamsByName.get(name), () -> new TeamQueue(team));
+            queue.setDefinition(team);
+            queues.put(name, queue);
+        });
+        teamsByName = queues.buildOrThrow();
     }
 
     /** Appends a request without a vector to the team's queue. */
@@ -88,7 +93,7 @@ public final class AdmissionScheduler {
         queuedCount++;
         request.isQueued = true;
         request.setVector(null);
-        request.team.requestsBySequence.put(request.sequence, request);
+        request.team.addRequest(request);
     }
 
     /** Removes the request from its queue, or frees its threads. */
@@ -97,7 +102,7 @@ public final class AdmissionScheduler {
             queuedCount--;
             request.isQueued = false;
             request.headSinceMillis = AdmissionRequest.NOT_HEAD;
-            request.team.requestsBySequence.remove(request.sequence);
+            request.team.removeRequest(request);
         } else if (request.grantIndex != 0) {
             ledger.releaseThreads(request);
             request.team.releaseThreads(request);
@@ -173,7 +178,7 @@ public final class AdmissionScheduler {
 
     /** Returns the first request of the team's queue, or null. */
     public @Nullable AdmissionRequest findHead(String teamName) {
-        return Iterables.getFirst(getTeam(teamName).requestsBySequence.values(), null);
+        return getTeam(teamName).head;
     }
 
     /** Returns false while grants that predate a lowered limit keep the team above it. */
@@ -184,8 +189,7 @@ public final class AdmissionScheduler {
 
     /** Returns an explainer for the result of the latest pass, valid until the next change. */
     public QueueExplainer createExplainer(Catalog catalog) {
-        return new QueueExplainer(
-                catalog, ledger, earmarkedThreads, earmarkHolder == null ? 0 : earmarkHolder.ticketId);
+        return new QueueExplainer(catalog, ledger, earmarkHolder == null ? 0 : earmarkHolder.ticketId);
     }
 
     public Snapshot createSnapshot() {
@@ -224,7 +228,7 @@ public final class AdmissionScheduler {
 
     /** Returns whether the candidate lacks capacity, and records its age if so. */
     private boolean isBlocked(AdmissionRequest candidate) {
-        if (ledger.fitsCapacity(candidate, earmarkedThreads)) {
+        if (ledger.fitsCapacity(candidate)) {
             return false;
         }
         oldestBlockedSinceMillis = Math.min(oldestBlockedSinceMillis, candidate.headSinceMillis);
@@ -294,7 +298,7 @@ public final class AdmissionScheduler {
      */
     private boolean canOvertake(AdmissionRequest request, AdmissionRequest head) {
         TeamQueue team = head.team;
-        if (request.vector == null || !team.fitsLimit(request) || !ledger.fitsCapacity(request, earmarkedThreads)) {
+        if (request.vector == null || !team.fitsLimit(request) || !ledger.fitsCapacity(request)) {
             return false;
         }
         ThreadCounts countedThreads = team.fitsLimit(head) ? team.reservedThreads : team.backfilledThreads;
@@ -324,10 +328,8 @@ public final class AdmissionScheduler {
     }
 
     private void setEarmark(@Nullable AdmissionRequest holder) {
-        earmarkedThreads.subtract(earmarkedVector);
         earmarkHolder = holder;
-        earmarkedVector = holder == null ? ResourceVector.EMPTY : holder.requireVector();
-        earmarkedThreads.add(earmarkedVector);
+        ledger.setEarmark(holder == null ? ResourceVector.EMPTY : holder.requireVector());
     }
 
     private TeamQueue getTeam(String teamName) {

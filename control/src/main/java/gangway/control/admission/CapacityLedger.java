@@ -1,74 +1,62 @@
 package gangway.control.admission;
 
+import static java.util.Objects.requireNonNull;
+
 import gangway.control.protocol.ReadResult;
 import gangway.plan.ResourceVector;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Each worker's capacity, reserved threads, live grants and fence. */
+/** Each worker's capacity, reserved and earmarked threads, live grants and fence. */
 public final class CapacityLedger {
-    private static final class WorkerGrants {
-        /** Ascending, because grants are added in index order. */
-        long[] grantIndexes = new long[4];
-
-        int grantCount;
-        long fence;
-
-        void addGrant(long grantIndex) {
-            if (grantCount == grantIndexes.length) {
-                grantIndexes = Arrays.copyOf(grantIndexes, 2 * grantCount);
-            }
-            grantIndexes[grantCount++] = grantIndex;
-        }
-
-        void removeGrant(long grantIndex) {
-            int position = Arrays.binarySearch(grantIndexes, 0, grantCount, grantIndex);
-            grantCount--;
-            System.arraycopy(grantIndexes, position + 1, grantIndexes, position, grantCount - position);
-        }
-    }
-
     private final ThreadCounts capacities = new ThreadCounts();
-    private final ThreadCounts reservedThreads = new ThreadCounts();
-    private final List<WorkerGrants> workers = new ArrayList<>();
+    /** Reserved threads minus capacity, so a worker with free threads has a negative count. */
+    private final ThreadCounts excessThreads = new ThreadCounts();
+    /** {@link #excessThreads} plus {@link #earmark}. */
+    private final ThreadCounts excessThreadsWithEarmark = new ThreadCounts();
+
+    private final GrantTable grants = new GrantTable();
     private final Map<Long, AdmissionRequest> requestsByGrantIndex = new LinkedHashMap<>();
+    private long[] fences = new long[0];
+    private ResourceVector earmark = ResourceVector.EMPTY;
 
     /** Sets the capacity of an existing worker or of the next new one. */
     public void setCapacity(int workerIndex, int threadCapacity) {
-        if (workerIndex == workers.size()) {
-            workers.add(new WorkerGrants());
+        if (workerIndex == fences.length) {
+            fences = Arrays.copyOf(fences, workerIndex + 1);
         }
-        capacities.set(workerIndex, threadCapacity);
+        int addedThreads = threadCapacity - capacities.get(workerIndex);
+        capacities.add(workerIndex, addedThreads);
+        excessThreads.add(workerIndex, -addedThreads);
+        excessThreadsWithEarmark.add(workerIndex, -addedThreads);
     }
 
     public long getFence(int workerIndex) {
-        return workers.get(workerIndex).fence;
+        return fences[workerIndex];
     }
 
     public void raiseFence(int workerIndex, long stateIndex) {
-        workers.get(workerIndex).fence = stateIndex;
+        fences[workerIndex] = stateIndex;
     }
 
     /** Returns the fence of each worker of {@code vector}, in ascending worker order. */
     public long[] getFences(ResourceVector vector) {
-        long[] fences = new long[vector.getWorkerCount()];
+        long[] selectedFences = new long[vector.getWorkerCount()];
         int position = 0;
         for (ResourceVector.Run run : vector.runs()) {
-            for (int workerIndex = run.firstWorker(); workerIndex < run.getEndWorker(); workerIndex++) {
-                fences[position++] = getFence(workerIndex);
-            }
+            System.arraycopy(fences, run.firstWorker(), selectedFences, position, run.workerCount());
+            position += run.workerCount();
         }
-        return fences;
+        return selectedFences;
     }
 
     /** Returns the indexes of the worker's live grants, in ascending order. */
     public long[] listGrantIndexes(int workerIndex) {
-        WorkerGrants worker = workers.get(workerIndex);
-        return Arrays.copyOf(worker.grantIndexes, worker.grantCount);
+        return grants.listGrantIndexes(workerIndex);
     }
 
     public @Nullable AdmissionRequest findGrantHolder(long grantIndex) {
@@ -86,52 +74,59 @@ public final class CapacityLedger {
         return capacities.get(workerIndex);
     }
 
-    int getFreeThreads(int workerIndex) {
-        return capacities.get(workerIndex) - reservedThreads.get(workerIndex);
+    int getReservedThreads(int workerIndex) {
+        return capacities.get(workerIndex) + excessThreads.get(workerIndex);
     }
 
-    /** Returns whether the request fits on each of its workers, with {@code earmarkedThreads} left free. */
-    boolean fitsCapacity(AdmissionRequest request, ThreadCounts earmarkedThreads) {
-        int cachedWorker = request.blockingWorker;
-        if (cachedWorker >= 0
-                && request.blockedThreadCount + earmarkedThreads.get(cachedWorker) > getFreeThreads(cachedWorker)) {
+    /** Returns the ticket of the worker's oldest grant that {@code filter} accepts, or 0. */
+    long findOldestHolder(int workerIndex, Predicate<AdmissionRequest> filter) {
+        AdmissionRequest holder = findGrantHolder(grants.findFirstGrant(
+                workerIndex, grantIndex -> filter.test(requireNonNull(findGrantHolder(grantIndex)))));
+        return holder == null ? 0 : holder.ticketId;
+    }
+
+    /** Replaces the threads that requests must leave free. */
+    void setEarmark(ResourceVector vector) {
+        excessThreadsWithEarmark.subtract(earmark);
+        earmark = vector;
+        excessThreadsWithEarmark.add(earmark);
+    }
+
+    /** Returns whether the request fits on each of its workers beside the earmark. */
+    boolean fitsCapacity(AdmissionRequest request) {
+        if (request.blockingWorker >= 0
+                && excessThreadsWithEarmark.get(request.blockingWorker) + request.blockedThreadCount > 0) {
             return false;
         }
         ResourceVector vector = request.requireVector();
-        request.blockingWorker = findFullWorker(vector, earmarkedThreads);
+        request.blockingWorker = findFullWorkerWithEarmark(vector);
         request.blockedThreadCount = vector.getThreads(request.blockingWorker);
         return request.blockingWorker < 0;
     }
 
-    /** Returns the first worker that lacks the capacity for {@code vector} beside {@code earmarkedThreads}, or -1. */
-    int findFullWorker(ResourceVector vector, ThreadCounts earmarkedThreads) {
-        for (ResourceVector.Run run : vector.runs()) {
-            for (int workerIndex = run.firstWorker(); workerIndex < run.getEndWorker(); workerIndex++) {
-                if (run.threadCount() + earmarkedThreads.get(workerIndex) > getFreeThreads(workerIndex)) {
-                    return workerIndex;
-                }
-            }
-        }
-        return -1;
+    /** Returns the first worker that lacks the free threads for {@code vector}, or -1. */
+    int findFullWorker(ResourceVector vector) {
+        return excessThreads.findWorkerAbove(0, vector);
+    }
+
+    /** Returns the first worker that lacks the free threads for {@code vector} and the earmark together, or -1. */
+    int findFullWorkerWithEarmark(ResourceVector vector) {
+        return excessThreadsWithEarmark.findWorkerAbove(0, vector);
     }
 
     void reserveThreads(AdmissionRequest request) {
+        ResourceVector vector = request.requireVector();
         requestsByGrantIndex.put(request.grantIndex, request);
-        reservedThreads.add(request.requireVector());
-        for (ResourceVector.Run run : request.requireVector().runs()) {
-            for (int workerIndex = run.firstWorker(); workerIndex < run.getEndWorker(); workerIndex++) {
-                workers.get(workerIndex).addGrant(request.grantIndex);
-            }
-        }
+        grants.addGrant(request.grantIndex, vector);
+        excessThreads.add(vector);
+        excessThreadsWithEarmark.add(vector);
     }
 
     void releaseThreads(AdmissionRequest request) {
+        ResourceVector vector = request.requireVector();
         requestsByGrantIndex.remove(request.grantIndex);
-        reservedThreads.subtract(request.requireVector());
-        for (ResourceVector.Run run : request.requireVector().runs()) {
-            for (int workerIndex = run.firstWorker(); workerIndex < run.getEndWorker(); workerIndex++) {
-                workers.get(workerIndex).removeGrant(request.grantIndex);
-            }
-        }
+        grants.removeGrant(request.grantIndex, vector);
+        excessThreads.subtract(vector);
+        excessThreadsWithEarmark.subtract(vector);
     }
 }

@@ -8,20 +8,17 @@ import gangway.plan.ResourceVector;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.function.Predicate;
 
 /** Says why queued tickets wait. It changes nothing. */
 public final class QueueExplainer {
     private final Catalog catalog;
     private final CapacityLedger ledger;
-    private final ThreadCounts earmarkedThreads;
     private final long earmarkTicketId;
     private final Map<TeamQueue, QueueStatus> headStatuses = new HashMap<>();
 
-    QueueExplainer(Catalog catalog, CapacityLedger ledger, ThreadCounts earmarkedThreads, long earmarkTicketId) {
+    QueueExplainer(Catalog catalog, CapacityLedger ledger, long earmarkTicketId) {
         this.catalog = catalog;
         this.ledger = ledger;
-        this.earmarkedThreads = earmarkedThreads;
         this.earmarkTicketId = earmarkTicketId;
     }
 
@@ -34,7 +31,7 @@ public final class QueueExplainer {
 
     /** Explains a queued request whose {@code position} the caller has counted. */
     public QueueStatus explainRequest(AdmissionRequest request, int position) {
-        AdmissionRequest head = request.team.requestsBySequence.firstEntry().getValue();
+        AdmissionRequest head = requireNonNull(request.team.head);
         QueueStatus headStatus = headStatuses.computeIfAbsent(request.team, _ -> explainHead(head));
         return position == 1
                 ? headStatus
@@ -59,16 +56,16 @@ public final class QueueExplainer {
             String reason = "thread_limit: " + describeDemand(vector, workerIndex) + ", where team \""
                     + team.definition.name() + "\" has reserved " + team.reservedThreads.get(workerIndex) + " of "
                     + team.getThreadLimit();
-            return new QueueStatus(1, reason, findOldestHolder(workerIndex, holder -> holder.team.equals(team)));
+            return new QueueStatus(1, reason, ledger.findOldestHolder(workerIndex, holder -> holder.team.equals(team)));
         }
-        workerIndex = ledger.findFullWorker(vector, new ThreadCounts());
+        workerIndex = ledger.findFullWorker(vector);
         if (workerIndex >= 0) {
-            int capacity = ledger.getCapacity(workerIndex);
             String reason = "worker capacity: " + describeDemand(vector, workerIndex) + ", where "
-                    + (capacity - ledger.getFreeThreads(workerIndex)) + " of " + capacity + " are reserved";
-            return new QueueStatus(1, reason, findOldestHolder(workerIndex, _ -> true));
+                    + ledger.getReservedThreads(workerIndex) + " of " + ledger.getCapacity(workerIndex)
+                    + " are reserved";
+            return new QueueStatus(1, reason, ledger.findOldestHolder(workerIndex, _ -> true));
         }
-        workerIndex = ledger.findFullWorker(vector, earmarkedThreads);
+        workerIndex = ledger.findFullWorkerWithEarmark(vector);
         // The earmark is not in a snapshot, so a manager that has just restored one knows only that there is one.
         String reason = workerIndex < 0
                 ? "earmark: the free threads are kept for another ticket"
@@ -81,15 +78,5 @@ public final class QueueExplainer {
         int threadCount = vector.getThreads(workerIndex);
         return "needs " + threadCount + (threadCount == 1 ? " thread" : " threads") + " on worker \""
                 + catalog.getWorker(workerIndex).getName() + "\"";
-    }
-
-    private long findOldestHolder(int workerIndex, Predicate<AdmissionRequest> filter) {
-        for (long grantIndex : ledger.listGrantIndexes(workerIndex)) {
-            AdmissionRequest holder = requireNonNull(ledger.findGrantHolder(grantIndex));
-            if (filter.test(holder)) {
-                return holder.ticketId;
-            }
-        }
-        return 0;
     }
 }

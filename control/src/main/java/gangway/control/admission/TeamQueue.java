@@ -13,6 +13,10 @@ final class TeamQueue {
     /** The part of {@link #reservedThreads} whose grants overtook a head. */
     final ThreadCounts backfilledThreads = new ThreadCounts();
 
+    /** Cache: the first of {@link #requestsBySequence}, which every pass reads. */
+    @Nullable
+    AdmissionRequest head;
+
     Team definition;
     long lastSequence;
     int grantCount;
@@ -41,11 +45,17 @@ final class TeamQueue {
     /** Returns the first request, or null if there is none, it has no vector or the team is paused. */
     @Nullable
     AdmissionRequest getRunnableHead() {
-        if (requestsBySequence.isEmpty() || definition.isPaused()) {
-            return null;
-        }
-        AdmissionRequest head = requestsBySequence.firstEntry().getValue();
-        return head.vector == null ? null : head;
+        return head == null || head.vector == null || definition.isPaused() ? null : head;
+    }
+
+    void addRequest(AdmissionRequest request) {
+        requestsBySequence.put(request.sequence, request);
+        updateHead();
+    }
+
+    void removeRequest(AdmissionRequest request) {
+        requestsBySequence.remove(request.sequence);
+        updateHead();
     }
 
     boolean fitsLimit(AdmissionRequest request) {
@@ -58,15 +68,7 @@ final class TeamQueue {
 
     /** Returns the first worker on which {@code vector} would exceed the team's limit, or -1. */
     int findWorkerOverLimit(ResourceVector vector) {
-        for (ResourceVector.Run run : vector.runs()) {
-            int maxReservedThreads = getThreadLimit() - run.threadCount();
-            for (int workerIndex = run.firstWorker(); workerIndex < run.getEndWorker(); workerIndex++) {
-                if (reservedThreads.get(workerIndex) > maxReservedThreads) {
-                    return workerIndex;
-                }
-            }
-        }
-        return -1;
+        return reservedThreads.findWorkerAbove(getThreadLimit(), vector);
     }
 
     void reserveThreads(AdmissionRequest request) {
@@ -85,6 +87,12 @@ final class TeamQueue {
         }
         grantCount--;
         onLedgerChanged();
+    }
+
+    private void updateHead() {
+        head = requestsBySequence.isEmpty()
+                ? null
+                : requestsBySequence.firstEntry().getValue();
     }
 
     private void onLedgerChanged() {

@@ -24,8 +24,22 @@ final class ThreadCounts {
         return ResourceVector.of(counts);
     }
 
-    void set(int workerIndex, int threadCount) {
-        addRange(workerIndex, workerIndex + 1, threadCount - get(workerIndex));
+    /** Returns the first worker of {@code vector} whose count would exceed {@code limit} with it added, or -1. */
+    int findWorkerAbove(int limit, ResourceVector vector) {
+        for (ResourceVector.Run run : vector.runs()) {
+            ensureLength(run.getEndWorker());
+            int maxCount = limit - run.threadCount();
+            for (int workerIndex = run.firstWorker(); workerIndex < run.getEndWorker(); workerIndex++) {
+                if (counts[workerIndex] > maxCount) {
+                    return workerIndex;
+                }
+            }
+        }
+        return -1;
+    }
+
+    void add(int workerIndex, int threadCount) {
+        addRange(workerIndex, workerIndex + 1, threadCount);
     }
 
     void add(ResourceVector vector) {
@@ -40,10 +54,14 @@ final class ThreadCounts {
         }
     }
 
-    private void addRange(int firstWorker, int endWorker, int threadCount) {
-        if (endWorker > counts.length) {
-            counts = Arrays.copyOf(counts, endWorker);
+    private void ensureLength(int workerCount) {
+        if (workerCount > counts.length) {
+            counts = Arrays.copyOf(counts, workerCount);
         }
+    }
+
+    private void addRange(int firstWorker, int endWorker, int threadCount) {
+        ensureLength(endWorker);
         for (int workerIndex = firstWorker; workerIndex < endWorker; workerIndex++) {
             counts[workerIndex] += threadCount;
         }

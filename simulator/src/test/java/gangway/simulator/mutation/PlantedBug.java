@@ -75,7 +75,7 @@ enum PlantedBug {
                                         + ".getCatalog().teams().get(grant.team()).settings().threadLimit()"));
             case CHECK_AGAINST_OWN_LIMIT -> createEdit(LEDGER, "newestGrant.threadLimit()", "grant.threadLimit()");
             case TEAM_LIMIT_OFF_BY_ONE ->
-                createEdit("admission/TeamQueue", "> maxReservedThreads", "> maxReservedThreads + 1");
+                createEdit("admission/TeamQueue", "Above(getThreadLimit()", "Above(getThreadLimit() + 1");
             case LAST_IN_FIRST_OUT -> createEdit("admission/TeamQueue", "firstEntry()", "lastEntry()");
             case FENCES_MISSING_FROM_SNAPSHOT ->
                 createEdit("state/ClusterStateMachine", "getFence(worker.index())", "0L");
