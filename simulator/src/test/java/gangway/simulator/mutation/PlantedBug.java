@@ -82,8 +82,8 @@ enum PlantedBug {
             case ELECTION_RESTARTS_LEASES ->
                 createEdit(
                         "manager/CoordinatorMonitor",
-                        "progress.sentEventNumber = 0;",
-                        "progress.sentEventNumber = 0; progress.heardAtMillis = timeMillis;");
+                        "if (coordinator.hasLease()) {",
+                        "progress.heardAtMillis = timeMillis; if (coordinator.hasLease()) {");
             case NO_EARMARK -> createEdit("admission/AdmissionScheduler", "setEarmark(head);", "");
             case UNRESTRICTED_BACKFILL ->
                 createEdit("admission/AdmissionScheduler", "head.requireVector().getThreads(workerIndex)", "0");
