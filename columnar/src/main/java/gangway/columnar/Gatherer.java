@@ -5,7 +5,8 @@ import org.jspecify.annotations.Nullable;
 /** Copies selected rows of one column into reused buffers, and keeps dictionary encoding. Not thread-safe. */
 public final class Gatherer {
     private final VectorBuilder builder;
-    private int[] codes = {};
+    private long[] longs = {};
+private int[] codes = {};
     private boolean[] nulls = {};
 
     public Gatherer(DataType type) {
@@ -15,23 +16,45 @@ public final class Gatherer {
     /** Returns the rows at the first {@code count} indexes of {@code selection}, valid until the next call. */
     public Vector gather(Vector source, int[] selection, int count) {
         if (source instanceof DictionaryVector(int[] sourceCodes, Dictionary dictionary, boolean[] sourceNulls)) {
-            if (codes.length < count) {
-                codes = new int[Math.max(count, codes.length * 2)];
-                nulls = new boolean[codes.length];
-            }
+            codes = Buffers.ensureCapacity(codes, count);
             gatherInts(sourceCodes, selection, 0, count, codes, 0);
             return new DictionaryVector(codes, dictionary, gatherNulls(sourceNulls, selection, count));
         }
         builder.clear();
         builder.appendSelected(source, selection, 0, count);
-        return builder.build();
+        return builder.build(); }
+
+    /** Returns the selected rows, valid as long as {@code source} is and until the next call. */
+    public Vector gather(Vector source, RowSelection selection) {
+        if (selection.isWholeBatch()) {
+            return source;
+        }
+        if (source instanceof LongVector integers && !selection.isSparse()) {
+            longs = Buffers.ensureCapacity(longs, selection.getBatchRowCount());
+            selection.gatherLongs(integers.values(), longs);
+            return new LongVector(longs, gatherNulls(source.nulls(), selection));
+        }
+        if (source instanceof DictionaryVector encoded && !selection.isSparse()) {
+            codes = Buffers.ensureCapacity(codes, selection.getBatchRowCount());
+            selection.gatherInts(encoded.codes(), codes);
+            return new DictionaryVector(codes, encoded.dictionary(), gatherNulls(source.nulls(), selection));
+        }
+        return gather(source, selection.getRows(), selection.getCount());
     }
 
     private boolean @Nullable [] gatherNulls(boolean @Nullable [] source, int[] selection, int count) {
         if (source == null) {
             return null;
         }
-        gatherFlags(source, selection, 0, count, nulls, 0);
+        nulls = Buffers.ensureCapacity(nulls, count);
+gatherFlags(source, selection, 0, count, nulls, 0); return nulls; }
+
+    private boolean @Nullable [] gatherNulls(boolean @Nullable [] source, RowSelection selection) {
+        if (source == null) {
+            return null;
+        }
+        nulls = Buffers.ensureCapacity(nulls, selection.getBatchRowCount());
+        selection.gatherFlags(source, nulls);
         return nulls;
     }
 

@@ -54,4 +54,9 @@ public enum AggregateFunction {
     public boolean isOrderedSet() {
         return this == PERCENTILE_CONT || this == PERCENTILE_DISC || this == MODE;
     }
+
+    /** Returns whether a row whose first argument is NULL has no effect. */
+    public boolean ignoresNulls() {
+        return this != ARRAY_AGG;
+    }
 }

@@ -1,5 +1,6 @@
 package gangway.storage;
 
+import gangway.columnar.RowSelection;
 import com.google.common.io.ByteStreams;
 import gangway.columnar.Buffers;
 import gangway.columnar.DataType;
@@ -103,7 +104,7 @@ final class ColumnReader {
     }
 
     private TextVector readPayload(SegmentFile file, IntegerBlock lengthBlock, Payload source, RowSelection selection) {
-        int blockRowCount = selection.getBlockRowCount();
+        int blockRowCount = selection.getBatchRowCount();
         boolean[] nulls = null;
         offsets = Buffers.ensureCapacity(offsets, blockRowCount + 1);
         if (lengthBlock.hasNulls() || lengthBlock.minimum() != lengthBlock.maximum()) {
@@ -120,7 +121,7 @@ final class ColumnReader {
         }
         payload = file.readExtent(source.extent(), payload);
         TextVector values = new TextVector(payload, offsets, nulls);
-        return selection.isWholeBlock()
+        return selection.isWholeBatch()
                 ? values
                 : (TextVector) payloadGatherer.gather(values, selection.getRows(), selection.getCount());
     }

@@ -1,5 +1,6 @@
 package gangway.storage;
 
+import gangway.columnar.RowSelection;
 import com.google.common.base.Suppliers;
 import gangway.columnar.DataType;
 import gangway.columnar.Dictionary;

@@ -1,5 +1,6 @@
 package gangway.storage;
 
+import gangway.columnar.RowSelection;
 import gangway.columnar.Buffers;
 import gangway.columnar.Gatherer;
 import gangway.columnar.PackedIntegers;
@@ -22,7 +23,8 @@ final class IntegerBlockReader {
             distances = Buffers.ensureCapacity(distances, selection.getCount());
             PackedIntegers.gatherDistances(packed, block.width(), selection.getRows(), selection.getCount(), distances);
         } else {
-            selection.compactValues(readBlockDistances(file, block, selection.getBlockRowCount()));
+            int[] blockDistances = readBlockDistances(file, block, selection.getBatchRowCount());
+if (!selection.isWholeBatch()) { selection.gatherInts(blockDistances, blockDistances); }
         }
         return distances;
     }
@@ -38,13 +40,13 @@ final class IntegerBlockReader {
     /** Returns the values, with the block's marker for NULL. */
     long[] readValues(SegmentFile file, IntegerBlock block, RowSelection selection) {
         int count = selection.getCount();
-        if (block.isWide() || (selection.isWholeBlock() && block.step() == 1)) {
+        if (block.isWide() || (selection.isWholeBatch() && block.step() == 1)) {
             loadBlock(file, block);
-            values = Buffers.ensureCapacity(values, selection.getBlockRowCount());
+            values = Buffers.ensureCapacity(values, selection.getBatchRowCount());
             PackedIntegers.unpackValues(
-                    packed, 0, block.width(), block.minimum(), selection.getBlockRowCount(), values);
-            if (!selection.isWholeBlock()) {
-                Gatherer.gatherLongs(values, selection.getRows(), 0, count, values, 0);
+                    packed, 0, block.width(), block.minimum(), selection.getBatchRowCount(), values);
+            if (!selection.isWholeBatch()) {
+                selection.gatherLongs(values, values);
             }
         } else {
             values = Buffers.ensureCapacity(values, count);

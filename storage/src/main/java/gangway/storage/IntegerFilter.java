@@ -1,5 +1,6 @@
 package gangway.storage;
 
+import gangway.columnar.RowSelection;
 import java.util.Arrays;
 
 /** Evaluates an {@link IntegerDomain} on a block's stored distances, without decoding them. Not thread-safe. */
@@ -28,7 +29,7 @@ final class IntegerFilter {
                 ? members.length
                 : IntegerDomain.findFirstAtLeast(members, block.maximum() + 1);
         if (!block.isWide() && end - start <= MAX_COMPARED_MEMBER_COUNT) {
-            int[] distances = reader.readBlockDistances(file, block, selection.getBlockRowCount());
+            int[] distances = reader.readBlockDistances(file, block, selection.getBatchRowCount());
             for (int index = start; index < end; index++) {
                 markRange(distances, block, members[index], members[index], selection);
             }
@@ -37,7 +38,9 @@ final class IntegerFilter {
         }
         if (!block.isWide() && end - start <= FLAG_COUNT) {
             setFlags(block, members, start, end, (byte) 1);
-            selection.retainFlagged(reader.readDistances(file, block, selection), flags);
+            int[] distances = reader.readDistances(file, block, selection);
+replaceByFlags(distances, selection.getCount(), flags);
+selection.retainAccepted(distances);
             setFlags(block, members, start, end, (byte) 0);
             if (block.getDistance(block.nullMarker()) < FLAG_COUNT) {
                 return; // No two distances share a flag, so the flags were exact.
@@ -55,7 +58,7 @@ final class IntegerFilter {
             selection.retainIf(index -> values[index] == nullMarker);
         } else {
             markRange(
-                    reader.readBlockDistances(file, block, selection.getBlockRowCount()),
+                    reader.readBlockDistances(file, block, selection.getBatchRowCount()),
                     block,
                     nullMarker,
                     nullMarker,
@@ -75,7 +78,7 @@ final class IntegerFilter {
                     && !(spansNullMarker && values[index] == nullMarker));
         } else {
             markRange(
-                    reader.readBlockDistances(file, block, selection.getBlockRowCount()),
+                    reader.readBlockDistances(file, block, selection.getBatchRowCount()),
                     block,
                     first,
                     last,
@@ -88,7 +91,13 @@ final class IntegerFilter {
         selection.markBetween(distances, block.getDistance(first - 1) + 1, block.getDistance(last));
     }
 
-    private void setFlags(IntegerBlock block, long[] members, int start, int end, byte flag) {
+    private static void replaceByFlags(int[] distances, int count, byte[] flags) {
+        for (int index = 0; index < count; index++) {
+            distances[index] = flags[distances[index] & (flags.length - 1)];
+        }
+    }
+
+private void setFlags(IntegerBlock block, long[] members, int start, int end, byte flag) {
         if (flags.length == 0) {
             flags = new byte[FLAG_COUNT];
         }

@@ -1,5 +1,6 @@
 package gangway.storage;
 
+import gangway.columnar.RowSelection;
 import gangway.columnar.Batch;
 import gangway.columnar.Vector;
 import gangway.storage.TableScan.Morsel;

@@ -1,5 +1,9 @@
 package gangway.columnar.simd;
 
+import java.nio.ByteOrder;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import static gangway.columnar.simd.Lanes.BYTES;
 import static gangway.columnar.simd.Lanes.INTS;
 import static gangway.columnar.simd.Lanes.LONGS;
 
@@ -10,7 +14,7 @@ import jdk.incubator.vector.VectorSpecies;
 
 /** Converts between one flag per row, such as a vector's NULL flags, and other representations. */
 public final class FlagLoops {
-    private static final VectorSpecies<Byte> OCTET = Lanes.getByteSpecies(Byte.SIZE);
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private FlagLoops() {}
 
@@ -77,10 +81,9 @@ public final class FlagLoops {
 
     /** Writes eight flags to each byte from {@code offset}, the first in the lowest bit. */
     public static void packFlags(boolean[] flags, int count, byte[] target, int offset) {
-        int bound = Lanes.getLoopBound(count);
-        for (int index = 0; index < bound; index += Byte.SIZE) {
-            target[offset + (index >>> 3)] =
-                    (byte) VectorMask.fromArray(OCTET, flags, index).toLong();
+        int bound = Lanes.getWordLoopBound(count);
+for (int index = 0; index < bound; index += Long.SIZE) {
+WORDS.set(target, offset + (index >>> 3), loadWord(flags, index));
         }
         for (int index = bound, bits = 0; index < count; index++) {
             int bitIndex = index & 7;
@@ -90,12 +93,25 @@ public final class FlagLoops {
     }
 
     public static void unpackFlags(byte[] source, int offset, int count, boolean[] flags) {
-        int bound = Lanes.getLoopBound(count);
-        for (int index = 0; index < bound; index += Byte.SIZE) {
-            VectorMask.fromLong(OCTET, source[offset + (index >>> 3)]).intoArray(flags, index);
+        int bound = Lanes.getWordLoopBound(count);
+for (int index = 0; index < bound; index += Long.SIZE) {
+storeWord((long) WORDS.get(source, offset + (index >>> 3)), flags, index);
         }
         for (int index = bound; index < count; index++) {
             flags[index] = ((source[offset + (index >>> 3)] >> (index & 7)) & 1) != 0;
+        }
+    }
+
+    /** Returns the 64 flags from {@code offset} as bits. */
+    static long loadWord(boolean[] flags, int offset) {
+        long bits = VectorMask.fromArray(BYTES, flags, offset).toLong();
+        return BYTES.length() == Long.SIZE ? bits : bits | (VectorMask.fromArray(BYTES, flags, offset + Integer.SIZE).toLong() << Integer.SIZE);
+    }
+
+    static void storeWord(long bits, boolean[] flags, int offset) {
+        VectorMask.fromLong(BYTES, bits).intoArray(flags, offset);
+        if (BYTES.length() < Long.SIZE) {
+            VectorMask.fromLong(BYTES, bits >>> Integer.SIZE).intoArray(flags, offset + Integer.SIZE);
         }
     }
 }

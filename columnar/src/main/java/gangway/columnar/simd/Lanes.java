@@ -12,12 +12,19 @@ final class Lanes {
     static final VectorSpecies<Integer> INTS = VectorShape.forBitSize(BIT_COUNT).withLanes(int.class);
     static final VectorSpecies<Long> LONGS = INTS.withLanes(long.class);
 
-    private Lanes() {}
+    static final VectorSpecies<Byte> BYTES = INTS.withLanes(byte.class);
+
+private Lanes() {}
 
     /** Returns how many of {@code count} elements a vector loop handles: a multiple of the lane count of {@link #INTS}. */
     static int getLoopBound(int count) {
         // Narrower vector units have no compress instruction, and its emulation is far slower than a scalar loop.
         return NATIVE_BIT_COUNT < MIN_BIT_COUNT ? 0 : Math.max(count, 0) & -(BIT_COUNT / Integer.SIZE);
+    }
+
+    /** Like {@link #getLoopBound}, for a loop that handles 64 elements at a time. */
+    static int getWordLoopBound(int count) {
+        return getLoopBound(count) & -Long.SIZE;
     }
 
     /** Returns the narrowest species that holds {@code byteCount} bytes. */

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds lists of selected rows. Each method may overwrite the rest of the first {@code count} target elements. */
 public final class SelectionLoops {
-    private static final IntVector LANE_INDEXES = IntVector.zero(INTS).addIndex(1);
+    
 
     private SelectionLoops() {}
 
@@ -37,28 +37,5 @@ public final class SelectionLoops {
         return offset;
     }
 
-    /** Writes the indexes of the non-null booleans that are true to {@code selection}, and returns their count. */
-    public static int selectTrue(long[] values, boolean @Nullable [] nulls, int count, int[] selection) {
-        int bound = Lanes.getLoopBound(count);
-        int selectedCount = 0;
-        for (int index = 0; index < bound; index += INTS.length()) {
-            long lowBits = LongVector.fromArray(LONGS, values, index)
-                    .compare(VectorOperators.NE, 0)
-                    .toLong();
-            long highBits = LongVector.fromArray(LONGS, values, index + LONGS.length())
-                    .compare(VectorOperators.NE, 0)
-                    .toLong();
-            long nullBits =
-                    nulls == null ? 0 : VectorMask.fromArray(INTS, nulls, index).toLong();
-            long bits = (lowBits | (highBits << LONGS.length())) & ~nullBits;
-            LANE_INDEXES.add(index).compress(VectorMask.fromLong(INTS, bits)).intoArray(selection, selectedCount);
-            selectedCount += Long.bitCount(bits);
-        }
-        for (int index = bound; index < count; index++) {
-            if (values[index] != 0 && (nulls == null || !nulls[index])) {
-                selection[selectedCount++] = index;
-            }
-        }
-        return selectedCount;
-    }
+
 }

@@ -78,14 +78,15 @@ class VectorLoopsTest {
     }
 
     @Test
-    void selectsTheTrueRowsThatAreNotNull() {
-        int[] selection = new int[count];
-        int selectedCount = SelectionLoops.selectTrue(longs, flags, count, selection);
+    void skipsNoOccurrenceOfALiteral() {
+        byte[] literal = {1, 2, 3, 4};
+        for (int position = 0; position + literal.length <= count; position += 1 + position / 9) {
+            byte[] bytes = new byte[count];
+            System.arraycopy(literal, 0, bytes, position, literal.length);
 
-        assertThat(Arrays.copyOf(selection, selectedCount))
-                .isEqualTo(getIndexes()
-                        .filter(index -> longs[index] != 0 && !flags[index])
-                        .toArray());
+            assertThat(TextLoops.skipToCandidate(bytes, position / 3, count, literal)).isEqualTo(position);
+            assertThat(TextLoops.skipToCandidate(bytes, position + 1, count, literal)).isEqualTo(count);
+        }
     }
 
     @Test

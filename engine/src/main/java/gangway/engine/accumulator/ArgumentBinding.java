@@ -1,5 +1,7 @@
 package gangway.engine.accumulator;
 
+import gangway.expression.AggregateFunction;
+import gangway.columnar.RowSelection;
 import com.google.common.primitives.Ints;
 import gangway.columnar.Batch;
 import gangway.columnar.Buffers;
@@ -15,13 +17,18 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Passes the argument columns of a call to an accumulator, and applies its {@code FILTER}. Not thread-safe. */
+/** Passes the argument columns of a call to an accumulator, without the rows that the call ignores. Not thread-safe. */
 public final class ArgumentBinding {
     private final List<DataType> inputTypes;
     private final int[] argumentColumns;
     private final int filterColumn;
+private final boolean ignoresNulls;
+
+/** Whether the call needs only the number of selected rows, and not their values. */
+private final boolean isCount;
+
     private @Nullable BatchGatherer gatherer;
-    private int[] selection = {};
+    private @Nullable RowSelection selection;
     private int[] selectedGroups = {};
 
     /** Binds the arguments of {@code call}, followed by its {@code ORDER BY} columns. */
@@ -31,6 +38,8 @@ public final class ArgumentBinding {
         call.orderBy().forEach(key -> columns.add(key.column()));
         argumentColumns = Ints.toArray(columns);
         filterColumn = call.filterColumn();
+ignoresNulls = !call.argumentColumns().isEmpty() && call.function().ignoresNulls();
+isCount = call.function() == AggregateFunction.COUNT && call.isDecomposable();
     }
 
     public List<DataType> getArgumentTypes() {
@@ -40,21 +49,26 @@ public final class ArgumentBinding {
     public void addRows(Accumulator accumulator, int[] groups, Batch batch) {
         Vector[] arguments = Columns.selectColumns(batch, argumentColumns);
         int rowCount = batch.rowCount();
-        if (filterColumn == AggregateCall.NO_FILTER) {
+        boolean[] nulls = ignoresNulls ? arguments[0].nulls() : null;
+        if (filterColumn == AggregateCall.NO_FILTER && nulls == null) {
             accumulator.addValues(groups, arguments, rowCount);
             return;
         }
-        if (gatherer == null) {
+        if (gatherer == null || selection == null) {
             gatherer = new BatchGatherer(getArgumentTypes());
+            selection = new RowSelection();
         }
-        selection = Buffers.ensureCapacity(selection, rowCount);
+        selection.selectAll(rowCount);
+        if (filterColumn != AggregateCall.NO_FILTER) {
+            selection.retainTrue((LongVector) batch.getColumn(filterColumn));
+        }
+        if (nulls != null) {
+            // Vector instructions drop a row faster than an accumulator's scalar loop skips it.
+            selection.retainFlags(nulls, false);
+            arguments[0] = arguments[0].withNulls(null);
+        }
         selectedGroups = Buffers.ensureCapacity(selectedGroups, rowCount);
-        LongVector condition = (LongVector) batch.getColumn(filterColumn);
-        int selectedCount = SelectionLoops.selectTrue(condition.values(), condition.nulls(), rowCount, selection);
-        Gatherer.gatherInts(groups, selection, 0, selectedCount, selectedGroups, 0);
-        accumulator.addValues(
-                selectedGroups,
-                gatherer.gatherRows(arguments, selection, selectedCount).columns(),
-                selectedCount);
+        selection.gatherInts(groups, selectedGroups);
+        accumulator.addValues(selectedGroups, isCount ? new Vector[0] : gatherer.gatherRows(arguments, selection).columns(), selection.getCount());
     }
 }

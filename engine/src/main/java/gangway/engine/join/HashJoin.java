@@ -1,5 +1,6 @@
 package gangway.engine.join;
 
+import gangway.columnar.RowSelection;
 import gangway.columnar.Batch;
 import gangway.columnar.Buffers;
 import gangway.columnar.ValueDomain;
@@ -142,7 +143,7 @@ public final class HashJoin {
         private final BuildBuffer buffer = new BuildBuffer(layout, resources);
         private final Pipeline spillWriter;
         private @Nullable BatchGatherer gatherer;
-        private int[] selection = {};
+        private final RowSelection selection = new RowSelection();
 
         BuildCollector(Driver driver) {
             spillWriter = createSpillWriter(driver);
@@ -178,9 +179,8 @@ public final class HashJoin {
             if (gatherer == null) {
                 gatherer = new BatchGatherer(layout.buildTypes);
             }
-            selection = Buffers.ensureCapacity(selection, batch.rowCount());
-            Batch rows = gatherer.gatherRows(
-                    batch.columns(), selection, Selections.selectFlags(nulls, batch.rowCount(), false, selection));
+            selection.selectAll(batch.rowCount()).retainFlags(nulls, false);
+Batch rows = gatherer.gatherRows(batch.columns(), selection);
             rows.columns()[key.buildColumn()] =
                     rows.getColumn(key.buildColumn()).withNulls(null);
             return rows;

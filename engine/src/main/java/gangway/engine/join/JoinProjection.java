@@ -37,24 +37,24 @@ final class JoinProjection {
         }
     }
 
-    /** A null {@code probeRows} stands for the first {@code count} rows. */
-    Batch projectPairs(Batch probe, int @Nullable [] probeRows, int[] buildRows, int count) {
+    
+    Batch projectPairs(ProbeRows probeRows, int[] buildRows, int count) {
         build.loadRows(buildRows, count);
         Vector[] vectors = new Vector[columns.length];
         for (int index = 0; index < columns.length; index++) {
             vectors[index] = columns[index] < probeColumnCount
-                    ? gatherProbeColumn(index, probe, probeRows, count)
+                    ? probeRows.gatherColumn(columns[index], gatherers[index], count)
                     : build.getColumn(columns[index] - probeColumnCount);
         }
         return new Batch(count, vectors);
     }
 
-    /** Pads the build columns with NULL. A null {@code probeRows} stands for the first {@code count} rows. */
-    Batch projectProbeRows(Batch probe, int @Nullable [] probeRows, @Nullable Vector marks, int count) {
+    /** Pads the build columns with NULL. */
+    Batch projectProbeRows(ProbeRows probeRows, @Nullable Vector marks, int count) {
         Vector[] vectors = new Vector[columns.length];
         for (int index = 0; index < columns.length; index++) {
             if (columns[index] < probeColumnCount) {
-                vectors[index] = gatherProbeColumn(index, probe, probeRows, count);
+                vectors[index] = probeRows.gatherColumn(columns[index], gatherers[index], count);
             } else {
                 vectors[index] = columns[index] == markColumn ? requireNonNull(marks) : getNullColumn(index, count);
             }
@@ -74,10 +74,7 @@ final class JoinProjection {
         return new Batch(count, vectors);
     }
 
-    private Vector gatherProbeColumn(int index, Batch probe, int @Nullable [] probeRows, int count) {
-        Vector column = probe.getColumn(columns[index]);
-        return probeRows == null ? column : gatherers[index].gather(column, probeRows, count);
-    }
+
 
     private Vector getNullColumn(int index, int count) {
         VectorBuilder builder = nullColumns[index];

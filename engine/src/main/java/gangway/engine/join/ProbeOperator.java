@@ -1,5 +1,7 @@
 package gangway.engine.join;
 
+import gangway.columnar.RowSelection;
+import gangway.columnar.simd.FlagLoops;
 import gangway.columnar.Batch;
 import gangway.columnar.Buffers;
 import gangway.columnar.LongVector;
@@ -36,6 +38,7 @@ final class ProbeOperator extends StreamingOperator {
     private @Nullable RowMatcher nullBuildKeyMatcher;
     private @Nullable RowMatcher nullProbeKeyMatcher;
     private final ProbeFlags reusedFlags;
+private final RowSelection emittedRows = new RowSelection();
     private int[] selection = {};
     private long[] marks = {};
 
@@ -88,15 +91,13 @@ final class ProbeOperator extends StreamingOperator {
         if (!layout.tracksProbeRows() || !downstream.needsInput()) {
             return;
         }
-        if (layout.type.hasMark()) {
-            downstream.processBatch(output.projectProbeRows(probe, null, createMarks(flags, rowCount), rowCount));
-            return;
-        }
-        selection = Buffers.ensureCapacity(selection, rowCount);
-        int count = Selections.selectFlags(flags.isMatched(), rowCount, layout.type == JoinType.SEMI, selection);
-        if (count > 0) {
-            downstream.processBatch(output.projectProbeRows(probe, count == rowCount ? null : selection, null, count));
-        }
+        ProbeRows rows = new ProbeRows.Selected(probe, emittedRows.selectAll(rowCount));
+if (layout.type.hasMark()) {
+downstream.processBatch(output.projectProbeRows(rows, createMarks(flags, rowCount), rowCount));
+return; }
+emittedRows.retainFlags(flags.isMatched(), layout.type == JoinType.SEMI);
+if (emittedRows.getCount() > 0) {
+downstream.processBatch(output.projectProbeRows(rows, null, emittedRows.getCount())); }
     }
 
     /** Emits the output that depends on the matches of build rows, after all probe rows have been matched. */
@@ -121,16 +122,14 @@ final class ProbeOperator extends StreamingOperator {
         }
     }
 
-    private boolean emitPairs(Batch probe, int @Nullable [] probeRows, int[] buildRows, int count) {
-        downstream.processBatch(output.projectPairs(probe, probeRows, buildRows, count));
+    private boolean emitPairs(ProbeRows probeRows, int[] buildRows, int count) {
+        downstream.processBatch(output.projectPairs( probeRows, buildRows, count));
         return downstream.needsInput();
     }
 
     private Vector createMarks(ProbeFlags flags, int rowCount) {
         marks = Buffers.ensureCapacity(marks, rowCount);
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            marks[rowIndex] = flags.isMatched()[rowIndex] ? 1 : 0;
-        }
+        FlagLoops.widenFlags(flags.isMatched(), rowCount, marks);
         if (layout.type == JoinType.MARK) {
             return new LongVector(marks, null);
         }

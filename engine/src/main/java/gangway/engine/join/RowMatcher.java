@@ -1,5 +1,6 @@
 package gangway.engine.join;
 
+import gangway.columnar.RowSelection;
 import gangway.columnar.Batch;
 import gangway.columnar.Buffers;
 import gangway.columnar.Gatherer;
@@ -19,8 +20,8 @@ final class RowMatcher {
     /** Receives up to one batch of matching pairs, ordered by probe row. */
     @FunctionalInterface
     interface PairConsumer {
-        /** Returns whether more pairs are needed. {@code probeRows} is null if every probe row occurs exactly once. */
-        boolean acceptPairs(Batch probe, int @Nullable [] probeRows, int[] buildRows, int count);
+        /** Returns whether more pairs are needed. */
+        boolean acceptPairs(ProbeRows probeRows, int[] buildRows, int count);
     }
 
     private final JoinLayout layout;
@@ -31,11 +32,13 @@ final class RowMatcher {
     private final KeyFinder finder;
     private final @Nullable Filter residual;
     private final JoinProjection residualInput;
+
+    /** The probe rows whose key is in the table. */
+    private final RowSelection candidates = new RowSelection();
+
     private int[] keyIds = {};
     private int[] probeRows = {};
     private int[] buildRows = {};
-    private int[] candidateRows = {};
-    private int[] acceptedPairs = {};
 
     RowMatcher(JoinLayout layout, JoinTable table, Driver driver, @Nullable PairConsumer consumer) {
         this.layout = layout;
@@ -55,41 +58,30 @@ final class RowMatcher {
      * @param eligibleFlags if not null, only the probe rows whose flag is set can match
      */
     void matchRows(Batch probe, boolean @Nullable [] probeFlags, boolean @Nullable [] eligibleFlags) {
-        int rowCount = probe.rowCount();
-        findKeys(probe);
-        for (int rowIndex = 0; eligibleFlags != null && rowIndex < rowCount; rowIndex++) {
-            keyIds[rowIndex] |= eligibleFlags[rowIndex] ? 0 : -1;
+        findCandidates(probe);
+        if (eligibleFlags != null) {
+            candidates.retainFlags(eligibleFlags, true);
         }
-        probeRows = Buffers.ensureCapacity(probeRows, rowCount);
-        buildRows = Buffers.ensureCapacity(buildRows, rowCount);
         if (table.keyOffsets != null) {
             matchDuplicateKeys(probe, probeFlags, table.keyOffsets);
             return;
         }
         // If pairs are not needed, a key id stands for all rows with that key.
-        int count = rowCount;
-        int[] matches = keyIds;
-        if (hasNegative(keyIds, rowCount)) {
-            count = Selections.selectNonNegative(keyIds, rowCount, probeRows);
-            matches = buildRows;
-            SelectionLoops.selectBetween(keyIds, keyIds, rowCount, 0, Integer.MAX_VALUE, matches, 0);
-        } else {
-            System.arraycopy(Selections.getIdentity(), 0, probeRows, 0, count);
+        if (!candidates.isWholeBatch()) {
+            candidates.gatherInts(keyIds, keyIds);
         }
-
-        processCandidates(probe, probeFlags, matches, count);
+        processPairs(new ProbeRows.Selected(probe, candidates), keyIds, candidates.getCount(), probeFlags);
     }
 
-    private void findKeys(Batch probe) {
-        int rowCount = probe.rowCount();
-        keyIds = Buffers.ensureCapacity(keyIds, rowCount);
-        int[] ids = keyIds;
+    private void findCandidates(Batch probe) {
+        keyIds = Buffers.ensureCapacity(keyIds, probe.rowCount());
         Vector[] keys = Columns.selectColumns(probe, probeKeyColumns);
-        finder.findKeys(keys, rowCount, ids);
+        finder.findKeys(keys, probe.rowCount(), keyIds);
+        candidates.selectAll(probe.rowCount()).retainAtLeast(keyIds, 0);
         for (int keyIndex = 0; keyIndex < keys.length; keyIndex++) {
             boolean[] nulls = keys[keyIndex].nulls();
             if (nulls != null && !table.keys.get(keyIndex).nullsEqual()) {
-                FlagLoops.replaceFlagged(ids, nulls, rowCount, -1, ids);
+                candidates.retainFlags(nulls, false);
             }
         }
     }
@@ -100,18 +92,18 @@ final class RowMatcher {
         int[] probeRows = this.probeRows;
         this.buildRows = Buffers.ensureCapacity(this.buildRows, capacity);
         int[] buildRows = this.buildRows;
-        candidateRows = Buffers.ensureCapacity(candidateRows, probe.rowCount());
-        int candidateCount = Selections.selectNonNegative(keyIds, probe.rowCount(), candidateRows);
+        ProbeRows listedRows = new ProbeRows.Listed(probe, probeRows);
+        int[] candidateRows = candidates.getRows();
         boolean needsAllMatches = consumer != null || layout.tracksBuildRows();
         int count = 0;
-        for (int index = 0; index < candidateCount; index++) {
+        for (int index = 0; index < candidates.getCount(); index++) {
             int probeRow = candidateRows[index];
             int endOffset = keyOffsets[keyIds[probeRow] + 1];
             for (int offset = keyOffsets[keyIds[probeRow]]; offset < endOffset; offset++) {
                 probeRows[count] = probeRow;
                 buildRows[count++] = offset;
                 if (count == capacity) {
-                    if (!processCandidates(probe, probeFlags, buildRows, count)) {
+                    if (!processPairs(listedRows, buildRows, count, probeFlags)) {
                         return;
                     }
                     count = 0;
@@ -122,40 +114,28 @@ final class RowMatcher {
                 }
             }
         }
-        processCandidates(probe, probeFlags, buildRows, count);
+        processPairs(listedRows, buildRows, count, probeFlags);
     }
 
-    /** Applies the residual to the pairs of {@link #probeRows} and {@code matches}; returns whether more are needed. */
-    private boolean processCandidates(Batch probe, boolean @Nullable [] probeFlags, int[] matches, int candidateCount) {
+    /** Applies the residual to the pairs of {@code candidateRows} and {@code matches}; returns whether more are needed. */
+    private boolean processPairs(ProbeRows candidateRows, int[] matches, int candidateCount, boolean @Nullable [] probeFlags) {
+        ProbeRows rows = candidateRows;
         int count = candidateCount;
         if (residual != null && count > 0) {
-            acceptedPairs = Buffers.ensureCapacity(acceptedPairs, count);
-            count = residual.selectRows(
-                    residualInput.projectPairs(probe, getProbeSelection(probe, count), matches, count), acceptedPairs);
-            Gatherer.gatherInts(probeRows, acceptedPairs, 0, count, probeRows, 0);
-            Gatherer.gatherInts(matches, acceptedPairs, 0, count, matches, 0);
+            RowSelection accepted = residual.selectRows(residualInput.projectPairs(rows, matches, count));
+            probeRows = Buffers.ensureCapacity(probeRows, count);
+            accepted.gatherInts(rows.indexes(), probeRows);
+            accepted.gatherInts(matches, matches);
+            rows = new ProbeRows.Listed(rows.batch(), probeRows);
+            count = accepted.getCount();
         }
         if (probeFlags != null) {
-            setFlags(probeFlags, probeRows, count);
+            setFlags(probeFlags, rows.indexes(), count);
         }
         if (layout.tracksBuildRows()) {
             setFlags(table.matchFlags, matches, count);
         }
-        return consumer == null
-                || count == 0
-                || consumer.acceptPairs(probe, getProbeSelection(probe, count), matches, count);
-    }
-
-    private int @Nullable [] getProbeSelection(Batch probe, int pairCount) {
-        return table.keyOffsets == null && pairCount == probe.rowCount() ? null : probeRows;
-    }
-
-    private static boolean hasNegative(int[] values, int count) {
-        int allBits = 0;
-        for (int index = 0; index < count; index++) {
-            allBits |= values[index];
-        }
-        return allBits < 0;
+        return consumer == null || count == 0 || consumer.acceptPairs(rows, matches, count);
     }
 
     private static void setFlags(boolean[] flags, int[] selection, int count) {

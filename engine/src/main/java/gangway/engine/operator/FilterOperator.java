@@ -1,5 +1,6 @@
 package gangway.engine.operator;
 
+import gangway.columnar.RowSelection;
 import gangway.columnar.Batch;
 import gangway.columnar.Buffers;
 import gangway.columnar.DataType;
@@ -18,7 +19,7 @@ public final class FilterOperator extends StreamingOperator {
     private final Filter filter;
     private final int[] outputColumns;
     private final BatchGatherer gatherer;
-    private int[] selection = {};
+    
 
     public FilterOperator(
             Expression condition, List<DataType> inputTypes, int[] outputColumns, Driver driver, Operator downstream) {
@@ -30,14 +31,9 @@ public final class FilterOperator extends StreamingOperator {
 
     @Override
     public void processBatch(Batch batch) {
-        selection = Buffers.ensureCapacity(selection, batch.rowCount());
-        int count = filter.selectRows(batch, selection);
-        if (count > 0) {
-            Vector[] columns = Columns.selectColumns(batch, outputColumns);
-            downstream.processBatch(
-                    count == batch.rowCount()
-                            ? new Batch(count, columns)
-                            : gatherer.gatherRows(columns, selection, count));
+        RowSelection selection = filter.selectRows(batch);
+        if (selection.getCount() > 0) {
+            downstream.processBatch(gatherer.gatherRows(Columns.selectColumns(batch, outputColumns), selection));
         }
     }
 }

@@ -1,5 +1,6 @@
 package gangway.engine.vector;
 
+import gangway.columnar.RowSelection;
 import gangway.columnar.Batch;
 import gangway.columnar.Buffers;
 import gangway.columnar.DataType;
@@ -26,6 +27,15 @@ public final class BatchGatherer {
             gathered[columnIndex] = gatherers[columnIndex].gather(columns[columnIndex], selection, count);
         }
         return new Batch(count, gathered);
+    }
+
+    /** Returns the selected rows, which may share the arrays of {@code columns}. */
+    public Batch gatherRows(Vector[] columns, RowSelection selection) {
+        Vector[] gathered = new Vector[gatherers.length];
+        for (int columnIndex = 0; columnIndex < gathered.length; columnIndex++) {
+            gathered[columnIndex] = gatherers[columnIndex].gather(columns[columnIndex], selection);
+        }
+        return new Batch(selection.getCount(), gathered);
     }
 
     public Batch gatherRange(Vector[] columns, int startIndex, int count) {

@@ -1,5 +1,6 @@
 package gangway.expression.evaluation;
 
+import gangway.columnar.simd.FlagLoops;
 import gangway.columnar.DataType;
 import gangway.columnar.LongVector;
 import gangway.columnar.Vector;
@@ -16,6 +17,7 @@ final class BranchSelector {
     private final Vector[] branchResults;
     private final VectorBuilder builder;
     private final Buffers buffers = new Buffers();
+private final Buffers choiceBuffers = new Buffers();
 
     BranchSelector(DataType type, int branchCount) {
         branchResults = new Vector[branchCount];
@@ -26,8 +28,9 @@ final class BranchSelector {
     static boolean @Nullable [] excludeOthers(
             long[] choices, int branchIndex, boolean @Nullable [] excluded, int rowCount, Buffers buffers) {
         boolean[] others = buffers.getFlags(rowCount);
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            others[rowIndex] = ((int) choices[rowIndex] ^ branchIndex) != 0;
+FlagLoops.flagEqual(choices, rowCount, branchIndex, others);
+for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+others[rowIndex] ^= true;
         }
         return buffers.mergeFlags(others, excluded, rowCount);
     }
@@ -77,11 +80,18 @@ final class BranchSelector {
                 merged = buffers.getFlags(rowCount);
                 Arrays.fill(merged, 0, rowCount, false);
             }
-            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-                merged[rowIndex] |= (((int) choices[rowIndex] ^ branchIndex) | (nulls[rowIndex] ? 0 : 1)) == 0;
-            }
+            boolean[] isChosen = choiceBuffers.getFlags(rowCount);
+FlagLoops.flagEqual(choices, rowCount, branchIndex, isChosen);
+addChosenFlags(nulls, isChosen, merged, rowCount);
         }
         return merged;
+    }
+
+    @SuppressWarnings("ShortCircuitBoolean") // A branch would prevent vectorization.
+    private static void addChosenFlags(boolean[] flags, boolean[] isChosen, boolean[] merged, int rowCount) {
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            merged[rowIndex] |= flags[rowIndex] & isChosen[rowIndex];
+        }
     }
 
     private Vector copyChosenRows(long[] choices, int rowCount) {

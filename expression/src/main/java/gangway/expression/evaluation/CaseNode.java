@@ -14,6 +14,7 @@ final class CaseNode implements Node {
     private final Operand[] results;
     private final BranchSelector selector;
     private final Buffers buffers = new Buffers();
+private final Buffers conditionBuffers = new Buffers();
 
     CaseNode(Operand[] conditions, Operand[] results, DataType type) {
         this.conditions = conditions;
@@ -28,12 +29,7 @@ final class CaseNode implements Node {
         Arrays.fill(choices, 0, rowCount, 0);
         for (int index = 0; index < conditions.length; index++) {
             LongVector condition = (LongVector) evaluateBranch(conditions[index], index, choices, batch, excluded);
-            boolean[] nulls = condition.nulls();
-            if (nulls == null) {
-                advanceFalseRows(condition.values(), index, choices, rowCount);
-            } else {
-                advanceUntrueRows(condition.values(), nulls, index, choices, rowCount);
-            }
+            advanceFalseRows(conditionBuffers.replaceNulls(condition, 0, rowCount), index, choices, rowCount);
         }
         for (int index = 0; index < results.length; index++) {
             selector.setResult(index, evaluateBranch(results[index], index, choices, batch, excluded));
@@ -58,11 +54,5 @@ final class CaseNode implements Node {
         }
     }
 
-    private static void advanceUntrueRows(
-            long[] values, boolean[] nulls, long branchIndex, long[] choices, int rowCount) {
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            choices[rowIndex] +=
-                    ((branchIndex - 1 - choices[rowIndex]) >>> 63) & (~values[rowIndex] | (nulls[rowIndex] ? 1 : 0));
-        }
-    }
+
 }

@@ -1,5 +1,6 @@
 package gangway.expression.evaluation;
 
+import gangway.columnar.RowSelection;
 import gangway.columnar.Batch;
 import gangway.columnar.LongVector;
 import gangway.columnar.simd.SelectionLoops;
@@ -9,6 +10,7 @@ import gangway.expression.Expression;
 /** Selects the rows for which a predicate is true. Confined to one driver. */
 public final class Filter {
     private final Node root;
+private final RowSelection selection = new RowSelection();
 
     private Filter(Node root) {
         this.root = root;
@@ -18,13 +20,9 @@ public final class Filter {
         return new Filter(new NodeCompiler(context).compileCondition(predicate));
     }
 
-    /**
-     * Writes the ascending indexes of the accepted rows to {@code selection}, and returns their count.
-     *
-     * @param selection an array of at least {@code batch.rowCount()} elements
-     */
-    public int selectRows(Batch batch, int[] selection) {
-        LongVector result = (LongVector) root.evaluate(batch, null);
-        return SelectionLoops.selectTrue(result.values(), result.nulls(), batch.rowCount(), selection);
+    /** Returns the accepted rows, valid until the next call. */
+    public RowSelection selectRows(Batch batch) {
+        selection.selectAll(batch.rowCount()).retainTrue((LongVector) root.evaluate(batch, null));
+        return selection;
     }
 }

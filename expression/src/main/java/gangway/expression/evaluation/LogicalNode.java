@@ -14,7 +14,7 @@ final class LogicalNode implements Node {
     private final Operand[] operands;
     private final boolean isNullFalse;
     private final Buffers resultBuffers = new Buffers();
-    private final Buffers exclusionBuffers = new Buffers();
+    private final Buffers operandBuffers = new Buffers();
 
     /** {@code isNullFalse} allows false in place of NULL, for a consumer that only tests for true. */
     LogicalNode(boolean isConjunction, Operand[] operands, boolean isNullFalse) {
@@ -32,17 +32,12 @@ final class LogicalNode implements Node {
         for (int index = 0; index < operands.length; index++) {
             boolean[] skipped = index == 0 || operands[index].isEager()
                     ? excluded
-                    : BranchSelector.excludeOthers(undecided, 1, excluded, rowCount, exclusionBuffers);
+                    : BranchSelector.excludeOthers(undecided, 1, excluded, rowCount, operandBuffers);
             LongVector operand = (LongVector) operands[index].node().evaluate(batch, skipped);
-            boolean[] nulls = operand.nulls();
-            if (nulls == null || Buffers.isSameArray(nulls, skipped)) {
-                decideRows(operand.values(), isConjunction ? 0 : 1, undecided, rowCount);
-            } else if (isNullFalse && isConjunction) {
-                keepTrueRows(operand.values(), nulls, undecided, rowCount);
-            } else {
-                decideNonNullRows(operand.values(), nulls, isConjunction ? 0 : 1, undecided, rowCount);
-                resultNulls = isNullFalse ? null : resultBuffers.mergeFlags(resultNulls, nulls, rowCount);
-            }
+            boolean[] nulls = Buffers.isSameArray(operand.nulls(), skipped) ? null : operand.nulls();
+long[] values = operandBuffers.replaceNulls(operand.withNulls(nulls), isConjunction && !isNullFalse ? 1 : 0, rowCount);
+decideRows(values, isConjunction ? 0 : 1, undecided, rowCount);
+resultNulls = isNullFalse ? null : resultBuffers.mergeFlags(resultNulls, nulls, rowCount);
         }
         if (resultNulls != null) {
             resultNulls = keepUndecidedFlags(resultNulls, undecided, rowCount);
@@ -59,18 +54,9 @@ final class LogicalNode implements Node {
         }
     }
 
-    private static void decideNonNullRows(
-            long[] values, boolean[] nulls, long decidingValue, long[] undecided, int rowCount) {
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            undecided[rowIndex] &= (values[rowIndex] ^ decidingValue) | (nulls[rowIndex] ? 1 : 0);
-        }
-    }
 
-    private static void keepTrueRows(long[] values, boolean[] nulls, long[] undecided, int rowCount) {
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            undecided[rowIndex] &= values[rowIndex] & (nulls[rowIndex] ? 0 : 1);
-        }
-    }
+
+
 
     private boolean[] keepUndecidedFlags(boolean[] flags, long[] undecided, int rowCount) {
         boolean[] results = resultBuffers.getFlags(rowCount);

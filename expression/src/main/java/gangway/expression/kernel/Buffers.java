@@ -1,5 +1,7 @@
 package gangway.expression.kernel;
 
+import gangway.columnar.LongVector;
+import gangway.columnar.simd.FlagLoops;
 import org.jspecify.annotations.Nullable;
 
 /** Reused arrays, one of each element type, that grow on demand because most tasks see only a few rows. */
@@ -46,6 +48,17 @@ public final class Buffers {
             flags = new boolean[getCapacity(rowCount)];
         }
         return flags;
+    }
+
+    /** Returns the values of {@code vector} with {@code replacement} for NULL, in this object's array if there is any. */
+    public long[] replaceNulls(LongVector vector, long replacement, int rowCount) {
+        boolean[] nulls = vector.nulls();
+        if (nulls == null) {
+            return vector.values();
+        }
+        long[] values = getLongs(rowCount);
+        FlagLoops.replaceFlagged(vector.values(), nulls, rowCount, replacement, values);
+        return values;
     }
 
     /** Returns the union of two sets of flags: one of the arguments if possible, else this object's flag array. */

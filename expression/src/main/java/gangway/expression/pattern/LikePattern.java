@@ -1,5 +1,7 @@
 package gangway.expression.pattern;
 
+import java.util.Arrays;
+import gangway.columnar.simd.TextLoops;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import gangway.columnar.SqlException;
@@ -36,6 +38,9 @@ public final class LikePattern {
     /** In reverse order: the last byte of the suffix is the lowest. */
     private final LiteralWord trailingBytes;
 
+    /** The longest run of bytes without an underscore in the middle segments. Every match contains it. */
+    private final byte[] middleLiteral;
+
     /** Up to eight bytes that a word must have in the bits of {@code mask}. */
     private record LiteralWord(long bits, long mask) {
         /** Takes the bytes from one end of {@code segment} up to an underscore. */
@@ -53,8 +58,7 @@ public final class LikePattern {
             return new LiteralWord(bits, mask);
         }
 
-        long computeDifference(long word) {
-            return (word ^ bits) & mask;
+        boolean matchesWord(long word) { return (word & mask) == bits;
         }
     }
 
@@ -86,6 +90,19 @@ public final class LikePattern {
         middleSegments = segments.toArray(byte[][]::new);
         leadingBytes = LiteralWord.fromSegment(prefix, false);
         trailingBytes = LiteralWord.fromSegment(suffix == null ? prefix : suffix, true);
+middleLiteral = findLongestLiteral(middleSegments); }
+
+    private static byte[] findLongestLiteral(byte[][] segments) {
+        byte[] longest = {};
+        for (byte[] segment : segments) {
+            for (int start = 0, end = 0; end <= segment.length; end++) {
+                if (end == segment.length || segment[end] == ANY_CHARACTER) {
+                    longest = end - start > longest.length ? Arrays.copyOfRange(segment, start, end) : longest;
+                    start = end + 1;
+                }
+            }
+        }
+        return longest;
     }
 
     /** Rewrites a pattern whose escape character is {@code escape}, or none if empty, to use a backslash. */
@@ -124,19 +141,53 @@ public final class LikePattern {
 
     /** Writes 1 to {@code results} for each of the first {@code rowCount} rows that matches, and 0 for the others. */
     public void matchRows(TextRows rows, int rowCount, long[] results) {
-        byte[] bytes = rows.bytes();
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            int start = rows.getStart(rowIndex);
-            int end = rows.getEnd(rowIndex);
-            // Two words reject most texts with one branch. A mask exceeds a text only if that is too short to match.
-            long difference = 0;
-            if (start <= bytes.length - Long.BYTES && end >= Long.BYTES) {
-                long firstWord = (long) WORDS.get(bytes, start);
-                long lastWord = Long.reverseBytes((long) WORDS.get(bytes, end - Long.BYTES));
-                difference = leadingBytes.computeDifference(firstWord) | trailingBytes.computeDifference(lastWord);
-            }
-            results[rowIndex] = difference == 0 && matches(bytes, start, end) ? 1 : 0;
+        Arrays.fill(results, 0, rowCount, 0);
+        for (int rowIndex = findCandidate(rows, 0, rowCount); rowIndex < rowCount; rowIndex = findCandidate(rows, rowIndex + 1, rowCount)) {
+            results[rowIndex] = matches(rows.bytes(), rows.getStart(rowIndex), rows.getEnd(rowIndex)) ? 1 : 0;
         }
+    }
+
+    /** Returns the first row from {@code startRow} that one cheap test does not reject, or {@code rowCount}. */
+    private int findCandidate(TextRows rows, int startRow, int rowCount) {
+        if (Long.compareUnsigned(trailingBytes.mask, leadingBytes.mask) > 0) {
+            return findTrailingBytes(rows, startRow, rowCount);
+        }
+        if (leadingBytes.mask != 0) {
+            return findLeadingBytes(rows, startRow, rowCount);
+        }
+        if (middleLiteral.length == 0 || rows.codes() != null) {
+            return startRow;
+        }
+        int[] offsets = rows.offsets();
+        int position = TextLoops.skipToCandidate(rows.bytes(), offsets[startRow], offsets[rowCount], middleLiteral);
+        int rowIndex = startRow;
+        while (rowIndex < rowCount && offsets[rowIndex + 1] <= position) {
+            rowIndex++;
+        }
+        return rowIndex;
+    }
+
+    /** The compared bytes exceed a text only if that is too short to match. */
+    private int findLeadingBytes(TextRows rows, int startRow, int rowCount) {
+        byte[] bytes = rows.bytes();
+        for (int rowIndex = startRow; rowIndex < rowCount; rowIndex++) {
+            int start = rows.getStart(rowIndex);
+            if (start > bytes.length - Long.BYTES || leadingBytes.matchesWord((long) WORDS.get(bytes, start))) {
+                return rowIndex;
+            }
+        }
+        return rowCount;
+    }
+
+    private int findTrailingBytes(TextRows rows, int startRow, int rowCount) {
+        byte[] bytes = rows.bytes();
+        for (int rowIndex = startRow; rowIndex < rowCount; rowIndex++) {
+            int start = rows.getEnd(rowIndex) - Long.BYTES;
+            if (start < 0 || trailingBytes.matchesWord(Long.reverseBytes((long) WORDS.get(bytes, start)))) {
+                return rowIndex;
+            }
+        }
+        return rowCount;
     }
 
     public boolean matches(byte[] bytes, int start, int end) {

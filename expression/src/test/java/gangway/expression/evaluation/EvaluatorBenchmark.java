@@ -85,9 +85,7 @@ final class EvaluatorBenchmark {
         Expression folded = ConstantFolder.foldConstants(expression, List.of(), context);
         Consumer<Batch> operation;
         if (expression.type().equals(DataType.BOOLEAN)) {
-            Filter filter = Filter.compile(folded, context);
-            int[] selection = new int[Batch.MAX_ROW_COUNT];
-            operation = batch -> filter.selectRows(batch, selection);
+            operation = Filter.compile(folded, context)::selectRows;
         } else {
             operation = Evaluator.compile(folded, context)::evaluate;
         }

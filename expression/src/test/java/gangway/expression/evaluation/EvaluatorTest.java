@@ -1,5 +1,6 @@
 package gangway.expression.evaluation;
 
+import gangway.columnar.RowSelection;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -159,9 +160,8 @@ class EvaluatorTest {
     }
 
     private static void assertSelection(Expression predicate, Batch batch, List<Object> expected) {
-        int[] selection = new int[batch.rowCount()];
-        int count = Filter.compile(predicate, CONTEXT).selectRows(batch, selection);
-        assertThat(Arrays.copyOf(selection, count))
+        RowSelection selection = Filter.compile(predicate, CONTEXT).selectRows(batch);
+assertThat(Arrays.copyOf(selection.getRows(), selection.getCount()))
                 .as("%s", predicate)
                 .isEqualTo(IntStream.range(0, expected.size())
                         .filter(index -> expected.get(index) instanceof Boolean isTrue && isTrue)

@@ -1,5 +1,9 @@
 package gangway.expression.pattern;
 
+import gangway.columnar.DataType;
+import gangway.columnar.VectorBuilder;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -61,5 +65,25 @@ class PatternTest {
         return random.ints(random.nextInt(maxLength + 1), 0, alphabet.length)
                 .mapToObj(index -> alphabet[index])
                 .collect(Collectors.joining());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"%ab%", "%a_bé%ba%", "%abbab%", "%_%", "ab%", "%ba", "a%béa", "abé", "%b%a", ""})
+    void matchesABatchLikeEachOfItsRows(String text) {
+        Random random = new Random(1);
+        LikePattern pattern = new LikePattern(text);
+        VectorBuilder rows = new VectorBuilder(DataType.TEXT);
+        long[] expected = new long[2000];
+        for (int rowIndex = 0; rowIndex < expected.length; rowIndex++) {
+            StringBuilder row = new StringBuilder();
+            random.ints(random.nextInt(14), 0, 3).forEach(index -> row.append("abé".charAt(index)));
+            rows.appendValue(row.toString());
+            expected[rowIndex] = pattern.matches(row.toString()) ? 1 : 0;
+        }
+        long[] results = new long[expected.length];
+
+        pattern.matchRows(TextRows.of(rows.build()), results.length, results);
+
+        assertThat(results).contains(0, 1).isEqualTo(expected);
     }
 }

@@ -1,0 +1,33 @@
+package gangway.columnar.simd;
+
+import jdk.incubator.vector.ByteVector;
+import static gangway.columnar.simd.Lanes.BYTES;
+
+/** Searches the bytes of many strings at once. */
+public final class TextLoops {
+    private TextLoops() {}
+
+    /**
+     * Returns a position from {@code start} to {@code end} before which no occurrence of the non-empty {@code literal}
+     * begins. Only its first, middle and last bytes are compared, so none may begin at the result either.
+     */
+    public static int skipToCandidate(byte[] bytes, int start, int end, byte[] literal) {
+        int middle = literal.length / 2;
+        int last = literal.length - 1;
+        int position = start;
+        for (int bound = start + Lanes.getWordLoopBound(end - last - start); position < bound; position += BYTES.length()) {
+            long candidates = ByteVector.fromArray(BYTES, bytes, position).eq(literal[0]).toLong()
+                    & ByteVector.fromArray(BYTES, bytes, position + middle).eq(literal[middle]).toLong()
+                    & ByteVector.fromArray(BYTES, bytes, position + last).eq(literal[last]).toLong();
+            if (candidates != 0) {
+                return position + Long.numberOfTrailingZeros(candidates);
+            }
+        }
+        for (; position < end - last; position++) {
+            if (((bytes[position] ^ literal[0]) | (bytes[position + last] ^ literal[last])) == 0) {
+                return position;
+            }
+        }
+        return end;
+    }
+}
