@@ -86,7 +86,7 @@ public final class PackedIntegers {
         }
     }
 
-    /** Reads the first {@code count} distances, whose {@code width} is at most 4. */
+    /** Reads the first {@code count} distances, or their lower 32 bits if {@code width} is 8. */
     public static void unpackDistances(byte[] source, int offset, int width, int count, int[] distances) {
         switch (width) {
             case 0 -> Arrays.fill(distances, 0, count, 0);
@@ -100,15 +100,14 @@ public final class PackedIntegers {
                     distances[index] = (char) CHAR_VIEW.get(source, offset + index * 2);
                 }
             }
-            default -> {
-                for (int index = WidthLoops.widenInts(source, offset, count, distances); index < count; index++) {
-                    distances[index] = (int) INT_VIEW.get(source, offset + index * 4);
-                }
-            }
+            case 4 -> { for (int index = WidthLoops.widenInts(source, offset, count, distances); index < count; index++) {
+distances[index] = (int) INT_VIEW.get(source, offset + index * 4); } }
+default -> { for (int index = 0; index < count; index++) {
+distances[index] = (int) INT_VIEW.get(source, offset + index * 8); } }
         }
     }
 
-    /** Reads the distances at the first {@code count} indexes of {@code selection}; {@code width} is at most 4. */
+    /** Like {@link #unpackDistances}, for the first {@code count} indexes of {@code selection}. */
     public static void gatherDistances(byte[] source, int width, int[] selection, int count, int[] distances) {
         switch (width) {
             case 0 -> Arrays.fill(distances, 0, count, 0);
@@ -124,7 +123,7 @@ public final class PackedIntegers {
             }
             default -> {
                 for (int index = 0; index < count; index++) {
-                    distances[index] = (int) INT_VIEW.get(source, selection[index] * 4);
+                    distances[index] = (int) INT_VIEW.get(source, selection[index] * width);
                 }
             }
         }

@@ -1,5 +1,9 @@
 package gangway.engine;
 
+import gangway.engine.context.TaskContext;
+import gangway.engine.join.KeySummary;
+import gangway.engine.context.BatchSource;
+import gangway.columnar.KeyFilter;
 import gangway.columnar.ValueDomain;
 import gangway.plan.node.ColumnDomain;
 import gangway.plan.node.PlanNode;
@@ -11,11 +15,11 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Permission to drop the rows whose value in {@code column} is outside a domain, because a join above would drop them.
+ * Permission to drop the rows whose value in {@code column} is no build key, because a join above would drop them.
  *
- * @param domain available once the join's build side is complete; it gives null if every row is needed
+ * @param keys available once the join's build side is complete; it gives null if every row is needed
  */
-record RuntimeFilter(int column, Supplier<@Nullable ValueDomain> domain) {
+record RuntimeFilter(int column, Supplier<@Nullable KeySummary> keys) {
     /** The result of a mapping for a column that is not a copy of an input column. */
     static final int NO_COLUMN = -1;
 
@@ -25,22 +29,30 @@ record RuntimeFilter(int column, Supplier<@Nullable ValueDomain> domain) {
         for (RuntimeFilter filter : filters) {
             int inputColumn = mapping.applyAsInt(filter.column);
             if (inputColumn != NO_COLUMN) {
-                mapped.add(new RuntimeFilter(inputColumn, filter.domain));
+                mapped.add(new RuntimeFilter(inputColumn, filter.keys));
             }
         }
         return mapped;
     }
 
-    static PlanNode.TableScan applyFilters(List<RuntimeFilter> filters, PlanNode.TableScan scan) {
+    /** Opens {@code scan} with the domains of {@code filters} appended to its own, and with their key filters. */
+    static BatchSource openScan(PlanNode.TableScan scan, List<RuntimeFilter> filters, TaskContext context) {
         List<ColumnDomain> domains = new ArrayList<>(scan.domains());
         for (RuntimeFilter filter : filters) {
             ScanColumn column = scan.columns().get(filter.column);
-            ValueDomain domain = filter.domain.get();
+            KeySummary keys = filter.keys.get();
             // A negative id is a row id pseudo-column, which is not stored.
-            if (domain != null && column.id() >= 0) {
-                domains.add(new ColumnDomain(column, domain));
+            if (keys != null && column.id() >= 0) {
+                domains.add(new ColumnDomain(column, keys.domain()));
             }
         }
-        return new PlanNode.TableScan(scan.scanId(), scan.tableId(), scan.columns(), domains);
+        BatchSource source = context.openSource(new PlanNode.TableScan(scan.scanId(), scan.tableId(), scan.columns(), domains));
+        // The lowest join comes first, because the planner expects it to be the most selective.
+        for (RuntimeFilter filter : filters.reversed()) {
+            if (filter.keys.get() instanceof KeySummary(_, KeyFilter keyFilter) && keyFilter != null) {
+                source.addKeyFilter(filter.column, keyFilter);
+            }
+        }
+        return source;
     }
 }

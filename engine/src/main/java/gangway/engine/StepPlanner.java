@@ -71,9 +71,9 @@ final class StepPlanner {
             return;
         }
         switch (node) {
-            case PlanNode.TableScan scan -> addSource(() -> RuntimeFilter.applyFilters(filters, scan), consumer);
+            case PlanNode.TableScan scan -> addSource(() -> RuntimeFilter.openScan(scan, filters, context), consumer);
             case PlanNode.VirtualScan _, PlanNode.ExchangeSource _, PlanNode.ClientInput _ ->
-                addSource(() -> node, consumer);
+                addSource(() -> context.openSource(node), consumer);
             case PlanNode.ValuesList values -> addValues(values, consumer);
             case PlanNode.Filter filter ->
                 addFilter(filter, Columns.createRange(0, filter.getOutputTypes().size()), filters, consumer);
@@ -116,10 +116,10 @@ final class StepPlanner {
         }
     }
 
-    private void addSource(Supplier<PlanNode> leaf, OperatorFactory consumer) {
+    private void addSource(Supplier<BatchSource> opener, OperatorFactory consumer) {
         AtomicReference<BatchSource> openSource = new AtomicReference<>();
         steps.add(_ -> {
-            BatchSource source = context.openSource(leaf.get());
+            BatchSource source = opener.get();
             openSource.set(source);
             return driver -> Pipeline.runPipeline(source.openReader(driver.context()), consumer, driver);
         });
@@ -185,11 +185,11 @@ final class StepPlanner {
             if (buildColumn < 0 && !node.type().emitsUnmatchedBuildRows()) {
                 probeFilters.add(filter);
             } else if (buildColumn >= 0 && !node.type().emitsUnmatchedProbeRows()) {
-                buildFilters.add(new RuntimeFilter(buildColumn, filter.domain()));
+                buildFilters.add(new RuntimeFilter(buildColumn, filter.keys()));
             }
         }
         for (JoinKey key : node.keys()) {
-            probeFilters.add(new RuntimeFilter(key.probeColumn(), () -> join.computeProbeDomain(key)));
+            probeFilters.add(new RuntimeFilter(key.probeColumn(), () -> join.getKeySummary(key)));
         }
         if (builtJoin == null) {
             addNode(node.build(), buildFilters, join::createBuildCollector);

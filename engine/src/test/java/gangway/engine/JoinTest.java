@@ -139,7 +139,7 @@ class JoinTest {
         TestHost host = new TestHost(TestHost.Mode.ONE_DRIVER);
         PlanNode probe = host.addTable(PAIR_TYPES, TestRows.createRows(5000, index -> List.of(index, 0L)));
         PlanNode build =
-                host.addTable(PAIR_TYPES, TestRows.createRows(buildRowCount, index -> List.of(index + 100, 1L)));
+                host.addTable(PAIR_TYPES, TestRows.createRows(buildRowCount, index -> List.of(7 * index + 100, 1L)));
         PlanNode groupedProbe = AggregationTest.createSingleStep(probe, List.of(0, 1), List.of());
 
         assertThat(host.runPlan(createJoin(JoinType.INNER, groupedProbe, build, FIRST_COLUMNS, false)))

@@ -1,5 +1,7 @@
 package gangway.engine;
 
+import gangway.columnar.LongVector;
+import gangway.columnar.KeyFilter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -184,6 +186,15 @@ class TestHost implements TaskContext {
         openSourceCount.incrementAndGet();
         return new BatchSource() {
             @Override
+            public void addKeyFilter(int columnIndex, KeyFilter keys) {
+                DataType type = scan.getOutputTypes().get(columnIndex);
+                for (int count = morsels.size(); count > 0; count--) {
+                    morsels.add(morsels.remove().stream().filter(row -> mayContainKey(keys, type, row.get(columnIndex))).toList());
+                }
+                morsels.removeIf(List::isEmpty);
+            }
+
+            @Override
             public BatchReader openReader(DriverContext driver) {
                 BatchReader reader = new RandomEncodingReader(scan.getOutputTypes(), morsels, random);
                 return () -> {
@@ -222,5 +233,15 @@ class TestHost implements TaskContext {
             case ValueDomain.Range range ->
                 Values.compareValues(range.lower(), value) <= 0 && Values.compareValues(value, range.upper()) <= 0;
         };
+    }
+
+    private static boolean mayContainKey(KeyFilter keys, DataType type, Object value) {
+        if (value == null) {
+            return false;
+        }
+        long key = ((LongVector) Batch.fromRows(List.of(type), List.of(List.of(value))).getColumn(0)).values()[0];
+        int[] results = {0};
+        keys.testDistances(results, 1, key, 1);
+        return results[0] == 1 && keys.mayOverlap(key, key);
     }
 }

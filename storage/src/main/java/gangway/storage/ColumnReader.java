@@ -22,7 +22,9 @@ final class ColumnReader {
     private final RowSelection wholeBlock = new RowSelection();
     private final Gatherer payloadGatherer = new Gatherer(DataType.TEXT);
     private final VectorBuilder builder;
-    private double[] doubles = {};
+    private @Nullable RowGroup currentRowGroup;
+private @Nullable Chunk currentChunk;
+private double[] doubles = {};
     private byte[] payload = {};
     private int[] offsets = {};
 
@@ -39,8 +41,17 @@ final class ColumnReader {
         return integers;
     }
 
-    /** Reads from {@code chunk}, which is this column's chunk in {@code rowGroup} or null if it has none. */
-    Vector readVector(RowGroup rowGroup, @Nullable Chunk chunk, int blockIndex, RowSelection selection) {
+    /** Returns null if the segment was written without the column. */
+    @Nullable Chunk findChunk(RowGroup rowGroup) {
+        if (!rowGroup.equals(currentRowGroup)) {
+            currentChunk = rowGroup.findChunk(column.columnId());
+            currentRowGroup = rowGroup;
+        }
+        return currentChunk;
+    }
+
+    Vector readVector(RowGroup rowGroup, int blockIndex, RowSelection selection) {
+        Chunk chunk = findChunk(rowGroup);
         if (chunk == null) {
             return generateVector(rowGroup, blockIndex, selection);
         }

@@ -72,12 +72,12 @@ final class FilterEvaluator {
             case INTEGER, FLOAT, DICTIONARY ->
                 integerFilter.filterRows(rowGroup.getFile(), block, translateDomain(chunk), selection);
             case TEXT -> {
-                TextVector text = (TextVector) reader.readVector(rowGroup, chunk, blockIndex, selection);
+                TextVector text = (TextVector) reader.readVector(rowGroup, blockIndex, selection);
                 TextDomain strings = textDomain.get();
                 selection.retainIf(index -> strings.containsRow(text, index));
             }
             case BOXED -> {
-                Vector values = reader.readVector(rowGroup, chunk, blockIndex, selection);
+                Vector values = reader.readVector(rowGroup, blockIndex, selection);
                 DataType type = reader.getColumn().type();
                 selection.retainIf(index -> boxedPredicate.get().test(Values.getValue(type, values, index)));
             }

@@ -16,7 +16,7 @@ final class IntegerBlockReader {
     private long[] values = {};
     private boolean[] nulls = {};
 
-    /** Returns the distances of a block that is not wide. The caller may overwrite them. */
+    /** Returns the distances, or for a wide block their lower 32 bits. The caller may overwrite them. */
     int[] readDistances(SegmentFile file, IntegerBlock block, RowSelection selection) {
         if (selection.isSparse()) {
             loadBlock(file, block);

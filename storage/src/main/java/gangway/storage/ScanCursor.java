@@ -1,5 +1,8 @@
 package gangway.storage;
 
+import gangway.columnar.KeyFilter;
+import java.util.Collections;
+import java.util.ArrayList;
 import gangway.columnar.RowSelection;
 import gangway.columnar.Batch;
 import gangway.columnar.Vector;
@@ -20,7 +23,11 @@ public final class ScanCursor {
     private final FilterEvaluator[] filters;
     private final @Nullable Chunk[] filterChunks;
     private final boolean[] isFilterUndecided;
-    private final RowSelection selection = new RowSelection();
+    
+/** Tends to the order of increasing pass rate. */
+private final List<KeyFilterEvaluator> keyFilters = new ArrayList<>();
+
+private final RowSelection selection = new RowSelection();
     private @Nullable Morsel morsel;
     private int nextBlockIndex;
     private long scannedRowCount;
@@ -45,6 +52,11 @@ public final class ScanCursor {
         isFilterUndecided = new boolean[filters.length];
     }
 
+    /** Permits the cursor to drop the rows whose integer at {@code columnIndex} of the scan is not among {@code keys}. */
+    public void addKeyFilter(int columnIndex, KeyFilter keys) {
+        keyFilters.add(new KeyFilterEvaluator(keys, readers[columnIndex]));
+    }
+
     /**
      * Returns the next non-empty batch, valid until the next call, or null at the end of the scan.
      *
@@ -61,7 +73,7 @@ public final class ScanCursor {
                 }
             }
             int blockIndex = nextBlockIndex++;
-            if (mayMatchBlock(blockIndex)) {
+            if (mayMatchBlock(current.source().rowGroup, blockIndex)) {
                 selectRows(current, blockIndex);
                 if (selection.getCount() > 0) {
                     return decodeRows(current.source().rowGroup, blockIndex);
@@ -97,15 +109,15 @@ public final class ScanCursor {
         return true;
     }
 
-    private boolean mayMatchBlock(int blockIndex) {
+    private boolean mayMatchBlock(RowGroup rowGroup, int blockIndex) {
         for (int index = 0; index < filters.length; index++) {
             Chunk chunk = filterChunks[index];
             ZoneMatch match = chunk == null ? ZoneMatch.ALL : filters[index].matchBlock(chunk, blockIndex);
             if (match == ZoneMatch.NONE) {
                 return false;
             }
-            isFilterUndecided[index] = match == ZoneMatch.UNKNOWN;
-        }
+            isFilterUndecided[index] = match == ZoneMatch.UNKNOWN; }
+for (KeyFilterEvaluator keyFilter : keyFilters) { if (!keyFilter.mayMatchBlock(rowGroup, blockIndex)) { return false; } }
         return true;
     }
 
@@ -120,7 +132,8 @@ public final class ScanCursor {
                 filters[index].filterRows(rowGroup, chunk, blockIndex, selection);
             }
         }
-        RoaringBitmap deletedRows = current.source().deletedRows;
+        applyKeyFilters(rowGroup, blockIndex);
+RoaringBitmap deletedRows = current.source().deletedRows;
         int firstRowIndex = rowGroup.getFirstRowIndex(blockIndex);
         if (deletedRows != null && deletedRows.intersects(firstRowIndex, (long) firstRowIndex + blockRowCount)) {
             int[] rows = selection.getRows();
@@ -128,11 +141,20 @@ public final class ScanCursor {
         }
     }
 
+    private void applyKeyFilters(RowGroup rowGroup, int blockIndex) {
+        for (int index = 0; index < keyFilters.size() && selection.getCount() > 0; index++) {
+            keyFilters.get(index).filterRows(rowGroup, blockIndex, selection);
+            if (index > 0 && keyFilters.get(index).getPassRate() < keyFilters.get(index - 1).getPassRate()) {
+                Collections.swap(keyFilters, index - 1, index);
+            }
+        }
+    }
+
     private Batch decodeRows(RowGroup rowGroup, int blockIndex) {
         Vector[] columns = new Vector[readers.length];
         for (int index = 0; index < readers.length; index++) {
-            Chunk chunk = rowGroup.findChunk(readers[index].getColumn().columnId());
-            columns[index] = readers[index].readVector(rowGroup, chunk, blockIndex, selection);
+            
+            columns[index] = readers[index].readVector(rowGroup, blockIndex, selection);
         }
         return new Batch(selection.getCount(), columns);
     }

@@ -1,5 +1,6 @@
 package gangway.engine.context;
 
+import gangway.columnar.KeyFilter;
 import gangway.columnar.Batch;
 import gangway.columnar.DataType;
 import gangway.engine.vector.RowBuffer;
@@ -24,6 +25,12 @@ public interface BatchSource {
         }
         return _ -> queue::poll;
     }
+
+    /**
+     * Permits the source to drop the rows whose integer at {@code columnIndex} is NULL or not among {@code keys}. Called
+     * before any reader is opened.
+     */
+    default void addKeyFilter(int columnIndex, KeyFilter keys) {}
 
     /**
      * Returns a reader for the calling driver. Each row goes to exactly one reader. Any number of drivers may open one,

@@ -1,5 +1,6 @@
 package gangway.engine.join;
 
+import gangway.columnar.KeyFilter;
 import gangway.columnar.Batch;
 import gangway.columnar.Buffers;
 import gangway.columnar.LongVector;
@@ -52,6 +53,13 @@ final class BitmapKeyIndex {
 
     long getRetainedBytes() {
         return (long) Long.BYTES * words.length;
+    }
+
+    /** Requires a filter with the same minimum. */
+    void addKeysTo(KeyFilter filter) {
+        for (int wordIndex = 0; wordIndex < words.length; wordIndex++) {
+            filter.addBits(wordIndex, (int) words[wordIndex]);
+        }
     }
 
     /** Returns a finder that ignores NULL flags. */

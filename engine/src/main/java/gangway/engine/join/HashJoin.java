@@ -39,7 +39,7 @@ public final class HashJoin {
     private final MemoryReservation tableMemory;
     private final Queue<BuildBuffer> finishedBuffers = new ConcurrentLinkedQueue<>();
     private volatile @Nullable SpilledSides spilled;
-    private final Map<JoinKey, @Nullable ValueDomain> probeDomains = new HashMap<>();
+    private final Map<JoinKey, @Nullable KeySummary> keySummaries = new HashMap<>();
     private @Nullable JoinTable table;
 
     public HashJoin(PlanNode.Join node, TaskResources resources) {
@@ -66,9 +66,9 @@ public final class HashJoin {
         table = new JoinTable(layout, layout.keys, rows, driver::checkpoint);
         for (JoinKey key : layout.keys) {
             if (!key.nullsEqual() && !layout.type.emitsUnmatchedProbeRows()) {
-                probeDomains.put(
+                keySummaries.put(
                         key,
-                        KeyDomains.computeDomain(layout.buildTypes.get(key.buildColumn()), rows, key.buildColumn()));
+                        KeySummary.summarizeColumn(layout.buildTypes.get(key.buildColumn()), rows, key.buildColumn(), table.bitmap));
             }
         }
         finishedBuffers.forEach(buffer -> tableMemory.absorbReservation(buffer.memory));
@@ -80,11 +80,11 @@ public final class HashJoin {
     }
 
     /**
-     * Returns a domain outside which the probe column of {@code key} cannot affect the output, or null if none is known.
+     * Returns the values outside which the probe column of {@code key} cannot affect the output, or null if unknown.
      * Valid after {@link #finishBuild}.
      */
-    public @Nullable ValueDomain computeProbeDomain(JoinKey key) {
-        return probeDomains.get(key);
+    public @Nullable KeySummary getKeySummary(JoinKey key) {
+        return keySummaries.get(key);
     }
 
     public Operator createProbe(OperatorFactory consumer, Driver driver) {
@@ -123,7 +123,8 @@ public final class HashJoin {
 
     public void releaseTable() {
         table = null;
-        tableMemory.release();
+keySummaries.clear();
+tableMemory.release();
     }
 
     private Pipeline createSpillWriter(Driver driver) {

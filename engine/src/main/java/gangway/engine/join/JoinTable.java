@@ -29,6 +29,9 @@ final class JoinTable {
     final List<JoinKey> keys;
     final int rowCount;
     final BuildPayload payload;
+
+/** Null unless the key is one dense integer. */
+final @Nullable BitmapKeyIndex bitmap;
     /** The first position of each key, and the row count; null if the keys are unique or pairs are not needed. */
     final int @Nullable [] keyOffsets;
     /** If the join tracks build rows: a flag for each position, or for each key id if pairs are not needed. */
@@ -50,7 +53,7 @@ final class JoinTable {
         rowCount = rows.getRowCount();
         nullAwareRows = layout.type == JoinType.NULL_AWARE_MARK ? rows : null;
         int[] keyColumns = JoinLayout.getColumns(keys, JoinKey::buildColumn);
-        BitmapKeyIndex bitmap = tryCreateBitmap(rows);
+        bitmap = tryCreateBitmap(rows);
         int[] idByRow;
         int keyCount;
         long keyBytes;

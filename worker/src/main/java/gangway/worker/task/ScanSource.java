@@ -1,5 +1,7 @@
 package gangway.worker.task;
 
+import java.util.Map;
+import gangway.columnar.KeyFilter;
 import com.google.common.collect.Lists;
 import gangway.engine.context.BatchReader;
 import gangway.engine.context.BatchSource;
@@ -22,6 +24,7 @@ final class ScanSource implements BatchSource {
     private final TableScan scan;
     private final ScanAssignment scannedShards;
     private final List<ScanCursor> cursors = new ArrayList<>();
+private final List<Map.Entry<Integer, KeyFilter>> keyFilters = new ArrayList<>();
 
     ScanSource(SegmentStore store, PlanNode.TableScan node, TaskAssignment.ShardScan assignment) {
         List<ShardVersion> shards = new ArrayList<>(assignment.shards().length);
@@ -39,8 +42,11 @@ final class ScanSource implements BatchSource {
     }
 
     @Override
-    public BatchReader openReader(DriverContext driver) {
+public void addKeyFilter(int columnIndex, KeyFilter keys) { keyFilters.add(Map.entry(columnIndex, keys)); }
+
+@Override public BatchReader openReader(DriverContext driver) {
         ScanCursor cursor = scan.openCursor();
+keyFilters.forEach(filter -> cursor.addKeyFilter(filter.getKey(), filter.getValue()));
         synchronized (this) {
             cursors.add(cursor);
         }

@@ -1,0 +1,60 @@
+package gangway.engine.join;
+
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
+import gangway.columnar.Batch;
+import java.util.List;
+import gangway.columnar.Values;
+import gangway.columnar.LongVector;
+import gangway.columnar.TypeKind;
+import java.util.Set;
+import java.util.HashSet;
+import gangway.columnar.DataType;
+import gangway.columnar.KeyFilter;
+import gangway.engine.key.CodeRange;
+import gangway.columnar.ValueDomain;
+/**
+ * The build values of a join key, as filters for the scan of the probe side.
+ *
+ * @param domain contains every non-null value
+ * @param keyFilter contains them too; null if it would add nothing to {@code domain}
+ */
+public record KeySummary(ValueDomain domain, @Nullable KeyFilter keyFilter) {
+    private static final int MAX_LISTED_ROW_COUNT = 32;
+
+    /** Returns null if there is no useful summary. {@code bitmap}, if not null, indexes {@code keyColumn}. */
+    static @Nullable KeySummary summarizeColumn(DataType type, BuildRows rows, int keyColumn, @Nullable BitmapKeyIndex bitmap) {
+        boolean isInteger = type.getRepresentation() == TypeKind.Representation.LONG;
+        if (rows.getRowCount() <= MAX_LISTED_ROW_COUNT && (isInteger || type.getRepresentation() == TypeKind.Representation.TEXT)) {
+            return new KeySummary(listMembers(type, rows.selectColumns(keyColumn)), null);
+        }
+        if (!isInteger) {
+            return null;
+        }
+        CodeRange range = requireNonNull(rows.getRange(keyColumn));
+        KeyFilter keyFilter = new KeyFilter(range.getMinimum(), range.getMaximum(), rows.getRowCount());
+        if (bitmap != null) {
+            bitmap.addKeysTo(keyFilter);
+        } else {
+            for (Batch batch : rows.selectColumns(keyColumn)) {
+                keyFilter.addKeys(((LongVector) batch.getColumn(0)).values(), batch.rowCount());
+            }
+        }
+        return new KeySummary(
+                new ValueDomain.Range(Values.boxLong(type, range.getMinimum()), true, Values.boxLong(type, range.getMaximum()), true),
+                keyFilter);
+    }
+
+    private static ValueDomain listMembers(DataType type, List<Batch> batches) {
+        Set<Object> members = new HashSet<>();
+        for (Batch batch : batches) {
+            for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
+                Object member = Values.getValue(type, batch.getColumn(0), rowIndex);
+                if (member != null) {
+                    members.add(member);
+                }
+            }
+        }
+        return new ValueDomain.AnyOf(List.copyOf(members));
+    }
+}
