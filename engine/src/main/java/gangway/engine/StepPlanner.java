@@ -193,7 +193,8 @@ final class StepPlanner {
         }
         if (builtJoin == null) {
             addNode(node.build(), buildFilters, join::createBuildCollector);
-            steps.add(Step.createSerial(join::finishBuild));
+            steps.add(join::startBuild);
+steps.add(Step.createSerial(_ -> join.finishBuild()));
         }
         addNode(node.probe(), probeFilters, driver -> join.createProbe(consumer, driver));
         steps.add(_ -> join.startRemainingOutput(consumer));

@@ -1,5 +1,6 @@
 package gangway.engine.join;
 
+import gangway.engine.vector.Prefetcher;
 import gangway.columnar.KeyFilter;
 import gangway.columnar.Batch;
 import gangway.columnar.Buffers;
@@ -69,13 +70,16 @@ final class BitmapKeyIndex {
 
     /** Only the middle of its three loops is scalar, and being short, it keeps many cache misses in flight. */
     private final class Finder implements KeyFinder {
-        private int[] bitsUpToKey = {};
+        private final Prefetcher prefetcher = new Prefetcher();
+private int[] bitsUpToKey = {};
 
         @Override
         public void findKeys(Vector[] keys, int rowCount, int[] ids) {
             bitsUpToKey = Buffers.ensureCapacity(bitsUpToKey, rowCount);
             computeOffsets(((LongVector) keys[0]).values(), rowCount, minimum, absentOffset, ids);
-            loadWords(words, ids, rowCount, bitsUpToKey);
+            if (Prefetcher.exceedsCache(getRetainedBytes())) {
+prefetcher.prefetchRange(words, Prefetcher.findMinimum(ids, rowCount) >>> 5, Prefetcher.findMaximum(ids, rowCount) >>> 5, rowCount); }
+loadWords(words, ids, rowCount, bitsUpToKey);
             addRanks(bitsUpToKey, rowCount, ids);
         }
     }

@@ -19,7 +19,7 @@ final class BuildBuffer {
 
     /** Copies {@code batch}, and returns whether there is memory for more. */
     boolean appendBatch(Batch batch) {
-        rows.appendRows(batch, null, batch.rowCount());
+        rows.appendBatch(batch);
         // Building repacks the rows, so two copies exist for a moment.
         return memory.tryResize(
                 2 * rows.getUnpackedBytes() + (long) JoinTable.INDEX_BYTES_PER_ROW * rows.getRowCount());

@@ -1,49 +1,76 @@
 package gangway.engine.join;
 
-import gangway.columnar.Buffers;
-import gangway.columnar.LongVector;
-import gangway.columnar.PackedIntegers;
-import gangway.columnar.Vector;
 import gangway.engine.key.CodeRange;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
+import gangway.columnar.Buffers;
 import org.jspecify.annotations.Nullable;
-
-/** One column of {@link BuildRows}, with one block for each batch. Not thread-safe. */
+import gangway.columnar.DataType;
+import java.util.List;
+import gangway.engine.vector.Codes;
+import gangway.columnar.VectorBuilder;
+import gangway.columnar.PackedIntegers;
+import gangway.columnar.DictionaryVector;
+import gangway.columnar.Vector;
+import java.util.ArrayList;
+import gangway.columnar.LongVector;
+import gangway.columnar.Dictionary;
+import java.util.Arrays;
+/** One column of {@link BuildRows}, with one block for each batch. One thread appends; afterwards any may read. */
 final class BuildColumn {
+    /** A join that builds a few rows should not copy a large dictionary. */
+    private static final int MAX_DICTIONARY_SIZE = 1024;
+
+    private static final int MAX_DICTIONARY_BYTES = 32 << 10;
+    private static final int BLOCK_OVERHEAD_BYTES = 96;
+
     private sealed interface Block {}
 
     private record PlainBlock(Vector vector) implements Block {}
 
-    private record PackedBlock(byte[] distances, long base, int width, boolean @Nullable [] nulls) implements Block {}
+    private record IntegerBlock(byte[] distances, long base, int width, boolean @Nullable [] nulls) implements Block {}
 
+    private record DictionaryBlock(byte[] codes, int width, Dictionary dictionary, boolean @Nullable [] nulls) implements Block {}
+
+    private final DataType type;
     private final List<Block> blocks = new ArrayList<>();
-    /** Covers the non-null values of every {@link LongVector}. */
+
+    /** Covers the non-null values of every {@link IntegerBlock}. */
     private final CodeRange range = new CodeRange();
 
+    private final CodeRange blockRange = new CodeRange();
     private boolean hasOnlyIntegers = true;
-    private long[] unpackedValues = {};
+    private @Nullable Dictionary lastDictionary;
+    private long[] widenedCodes = {};
 
-    /** Appends a packed copy of {@code vector}. */
-    void packVector(LongVector vector, int rowCount) {
-        range.includeCodes(vector, rowCount);
-        int width = PackedIntegers.getWidth(range.getSpan());
-        byte[] distances = new byte[rowCount * width];
-        PackedIntegers.packValues(vector.values(), rowCount, range.getMinimum(), width, distances, 0);
-        boolean[] nulls = vector.nulls();
-        blocks.add(new PackedBlock(
-                distances, range.getMinimum(), width, nulls == null ? null : Arrays.copyOf(nulls, rowCount)));
+    BuildColumn(DataType type) {
+        this.type = type;
     }
 
-    /** Appends {@code vector}, whose arrays must not change afterwards. */
-    void retainVector(Vector vector, int rowCount) {
+    /** Appends a copy of {@code vector}, and returns its size without packing. */
+    long appendVector(Vector vector, int rowCount) {
+        long unpackedBytes = BLOCK_OVERHEAD_BYTES + (Long.BYTES + 1L) * rowCount;
         if (vector instanceof LongVector integers) {
-            range.includeCodes(integers, rowCount);
-        } else {
-            hasOnlyIntegers = false;
+            blockRange.clear();
+            blockRange.includeCodes(integers, rowCount);
+            range.includeRange(blockRange);
+            int width = PackedIntegers.getWidth(blockRange.getSpan());
+            long base = blockRange.getMinimum();
+            blocks.add(new IntegerBlock(packValues(integers.values(), rowCount, base, width), base, width, copyNulls(vector, rowCount)));
+            return unpackedBytes;
         }
-        blocks.add(new PlainBlock(vector));
+        hasOnlyIntegers = false;
+        if (vector instanceof DictionaryVector(int[] codes, Dictionary dictionary, _) && shouldKeep(dictionary, rowCount)) {
+            widenedCodes = Buffers.ensureCapacity(widenedCodes, rowCount);
+            Codes.widenCodes(codes, 0, rowCount, widenedCodes);
+            int width = PackedIntegers.getWidth(dictionary.getSize() - 1L);
+            blocks.add(new DictionaryBlock(packValues(widenedCodes, rowCount, 0, width), width, dictionary, copyNulls(vector, rowCount)));
+            unpackedBytes += dictionary.equals(lastDictionary) ? 0 : countBytes(dictionary);
+            lastDictionary = dictionary;
+            return unpackedBytes;
+        }
+        VectorBuilder copy = new VectorBuilder(type);
+        copy.appendRange(vector, 0, rowCount);
+        blocks.add(new PlainBlock(copy.build()));
+        return BLOCK_OVERHEAD_BYTES + copy.getRetainedBytes();
     }
 
     void absorbColumn(BuildColumn other) {
@@ -53,21 +80,51 @@ final class BuildColumn {
     }
 
     /** Returns the range of the values, or null unless every block holds integers. */
-    @Nullable
-    CodeRange getRange() {
+    @Nullable CodeRange getRange() {
         return hasOnlyIntegers ? range : null;
     }
 
-    /** Returns a block's vector, valid until the next call. */
-    Vector readVector(int blockIndex, int rowCount) {
-        return switch (blocks.get(blockIndex)) {
-            case PlainBlock block -> block.vector();
-            case PackedBlock block -> {
-                unpackedValues = Buffers.ensureCapacity(unpackedValues, rowCount);
-                PackedIntegers.unpackValues(
-                        block.distances(), 0, block.width(), block.base(), rowCount, unpackedValues);
-                yield new LongVector(unpackedValues, block.nulls());
-            }
-        };
+    /** Reads blocks. Confined to one thread. */
+    final class Reader {
+        private long[] values = {};
+        private int[] codes = {};
+
+        /** Returns a block's vector, valid until the next call. */
+        Vector readVector(int blockIndex, int rowCount) {
+            return switch (blocks.get(blockIndex)) {
+                case PlainBlock block -> block.vector();
+                case IntegerBlock block -> {
+                    values = Buffers.ensureCapacity(values, rowCount);
+                    PackedIntegers.unpackValues(block.distances(), 0, block.width(), block.base(), rowCount, values);
+                    yield new LongVector(values, block.nulls());
+                }
+                case DictionaryBlock block -> {
+                    codes = Buffers.ensureCapacity(codes, rowCount);
+                    PackedIntegers.unpackDistances(block.codes(), 0, block.width(), rowCount, codes);
+                    yield new DictionaryVector(codes, block.dictionary(), block.nulls());
+                }
+            };
+        }
+    }
+
+    /** Each change of dictionary makes the table copy it, which must cost no more than copying the rows. */
+    private boolean shouldKeep(Dictionary dictionary, int rowCount) {
+        return dictionary.equals(lastDictionary)
+                || (dictionary.getSize() <= (lastDictionary == null ? MAX_DICTIONARY_SIZE : rowCount) && countBytes(dictionary) <= MAX_DICTIONARY_BYTES);
+    }
+
+    private static long countBytes(Dictionary dictionary) {
+        return dictionary.getEntries().offsets()[dictionary.getSize()] + (long) Integer.BYTES * dictionary.getSize();
+    }
+
+    private static byte[] packValues(long[] values, int rowCount, long base, int width) {
+        byte[] distances = new byte[rowCount * width];
+        PackedIntegers.packValues(values, rowCount, base, width, distances, 0);
+        return distances;
+    }
+
+    private static boolean @Nullable [] copyNulls(Vector vector, int rowCount) {
+        boolean[] nulls = vector.nulls();
+        return nulls == null ? null : Arrays.copyOf(nulls, rowCount);
     }
 }

@@ -1,5 +1,7 @@
 package gangway.engine.join;
 
+import gangway.columnar.Buffers;
+import java.util.concurrent.atomic.AtomicInteger;
 import com.google.common.primitives.Ints;
 import gangway.columnar.Batch;
 import gangway.columnar.LongVector;
@@ -9,38 +11,49 @@ import gangway.engine.key.PackedRows;
 import java.util.Arrays;
 import java.util.List;
 
-/** The build columns that a join emits or tests, packed by row and stored in key order. Immutable. */
+/** The build columns that a join emits or tests, packed by row and stored in key order. Thread-safe. */
 final class BuildPayload {
-    private final int[] buildColumns;
+    /** Computes the positions of the rows of one input batch. Confined to one driver. */
+@FunctionalInterface
+interface PositionFinder { void findPositions(int batchIndex, int rowCount, int[] positions); }
+
+private final int[] buildColumns;
     private final PayloadColumn[] columns;
     private final PackedRows rows;
+private final AtomicInteger claimedBatchCount = new AtomicInteger();
 
-    /** Stores each row of {@code input} at its element of {@code positions}. */
-    BuildPayload(JoinLayout layout, BuildRows input, int[] positions, Runnable checkpoint) {
+    /** Allocates the rows of {@code input}, which {@link #storeRows} fills. */
+    BuildPayload(JoinLayout layout, BuildRows input, Runnable checkpoint) {
         buildColumns = layout.payloadColumns;
         columns = new PayloadColumn[buildColumns.length];
         CodeRange[] ranges = new CodeRange[columns.length];
-        long[][] buffers = new long[columns.length][];
         for (int index = 0; index < columns.length; index++) {
             int buildColumn = buildColumns[index];
             columns[index] = new PayloadColumn(layout.buildTypes.get(buildColumn), input, buildColumn);
-            buffers[index] = new long[Math.min(positions.length, Batch.MAX_ROW_COUNT)];
             CodeRange integerRange = input.getRange(buildColumn);
-            ranges[index] = integerRange != null
-                    ? integerRange
-                    : measureCodes(columns[index], input.selectColumns(buildColumn), buffers[index]);
+            ranges[index] = integerRange != null ? integerRange : measureCodes(columns[index], input.selectColumns(buildColumn));
             checkpoint.run();
         }
-        rows = new PackedRows(ranges, positions.length);
+        rows = new PackedRows(ranges, input.getRowCount());
+    }
+
+    /** Stores the batches of {@code input} that no other driver has claimed. */
+    void storeRows(BuildRows input, PositionFinder finder, Runnable checkpoint) {
+        if (columns.length == 0) {
+            return;
+        }
+        List<Batch> batches = input.selectColumns(buildColumns);
+        int[] positions = new int[Math.min(input.getRowCount(), Batch.MAX_ROW_COUNT)];
+        long[][] buffers = new long[columns.length][positions.length];
         LongVector[] codes = new LongVector[columns.length];
-        int firstRow = 0;
-        for (Batch batch : input.selectColumns(buildColumns)) {
+        PackedRows.Writer writer = rows.new Writer();
+        for (int batchIndex = claimedBatchCount.getAndIncrement(); batchIndex < batches.size(); batchIndex = claimedBatchCount.getAndIncrement()) {
+            Batch batch = batches.get(batchIndex);
             for (int index = 0; index < columns.length; index++) {
-                codes[index] =
-                        columns[index].encodeValues(batch.getColumn(index), firstRow, batch.rowCount(), buffers[index]);
+                codes[index] = columns[index].encodeValues(batch.getColumn(index), input.getFirstRow(batchIndex), batch.rowCount(), buffers[index]);
             }
-            rows.storeRows(codes, batch.rowCount(), positions, firstRow);
-            firstRow += batch.rowCount();
+            finder.findPositions(batchIndex, batch.rowCount(), positions);
+            writer.storeRows(codes, batch.rowCount(), positions);
             checkpoint.run();
         }
     }
@@ -59,7 +72,7 @@ final class BuildPayload {
 
     /** Reads build rows by position. Confined to one driver. */
     final class Reader {
-        private final PackedRows.Reader packedRows = rows.createReader();
+        private final PackedRows.Reader packedRows = rows.new Reader();
         private final PayloadColumn.Decoder[] decoders = new PayloadColumn.Decoder[columns.length];
         private int loadedCount;
 
@@ -79,11 +92,13 @@ final class BuildPayload {
         }
     }
 
-    private static CodeRange measureCodes(PayloadColumn column, List<Batch> batches, long[] buffer) {
+    private static CodeRange measureCodes(PayloadColumn column, List<Batch> batches) {
+long[] buffer = {};
         CodeRange range = new CodeRange();
         int firstRow = 0;
         for (Batch batch : batches) {
-            range.includeCodes(
+            buffer = Buffers.ensureCapacity(buffer, batch.rowCount());
+range.includeCodes(
                     column.encodeValues(batch.getColumn(0), firstRow, batch.rowCount(), buffer), batch.rowCount());
             firstRow += batch.rowCount();
         }

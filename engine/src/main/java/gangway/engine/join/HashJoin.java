@@ -25,8 +25,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The state of one join that all drivers share. Its steps are: collect the build rows, {@link #finishBuild}, probe, and
- * {@link #startRemainingOutput}. Thread-safe.
+ * The state of one join that all drivers share. Its steps are: collect the build rows, {@link #startBuild},
+ * {@link #finishBuild}, probe, and {@link #startRemainingOutput}. Thread-safe.
  *
  * <p>If the build rows do not fit in memory, both sides are partitioned to disk, and all output comes from the last
  * step.
@@ -52,32 +52,35 @@ public final class HashJoin {
         return new BuildCollector(driver);
     }
 
-    public void finishBuild(Driver driver) {
+    /** Starts the {@link Step} that turns the collected rows into a table. */
+public Step.@Nullable SharedWork startBuild(Driver driver) {
         SpilledSides sides = spilled;
         if (sides != null) {
             Pipeline writer = createSpillWriter(driver);
             finishedBuffers.forEach(buffer -> buffer.moveRows(writer));
             writer.finish();
-            sides.build().finishWriting();
-            return;
+            sides.build().finishWriting(); return null;
         }
         BuildRows rows = new BuildRows(layout.buildTypes);
         finishedBuffers.forEach(buffer -> rows.absorbRows(buffer.removeRows()));
-        table = new JoinTable(layout, layout.keys, rows, driver::checkpoint);
+        JoinTable newTable = new JoinTable(layout, layout.keys, rows, driver::checkpoint);
+table = newTable;
         for (JoinKey key : layout.keys) {
             if (!key.nullsEqual() && !layout.type.emitsUnmatchedProbeRows()) {
                 keySummaries.put(
                         key,
-                        KeySummary.summarizeColumn(layout.buildTypes.get(key.buildColumn()), rows, key.buildColumn(), table.bitmap));
+                        KeySummary.summarizeColumn(layout.buildTypes.get(key.buildColumn()), rows, key.buildColumn(), newTable.bitmap));
             }
         }
         finishedBuffers.forEach(buffer -> tableMemory.absorbReservation(buffer.memory));
-        // The buffers reserved more than the table needs, so only rounding can make this an increase.
-        var _ = tableMemory.tryResize(
-                layout.type == JoinType.NULL_AWARE_MARK
-                        ? rows.getUnpackedBytes() + 2 * table.getRetainedBytes()
-                        : table.getRetainedBytes());
-    }
+        return participant -> newTable.storeRows(participant::checkpoint); }
+
+/** Frees the collected rows. */
+public void finishBuild() {
+if (table != null) {
+table.releaseInput();
+// The buffers reserved more than the table needs, so only rounding can make this an increase.
+var _ = tableMemory.tryResize(table.getRetainedBytes()); } }
 
     /**
      * Returns the values outside which the probe column of {@code key} cannot affect the output, or null if unknown.

@@ -1,5 +1,7 @@
 package gangway.engine.join;
 
+import gangway.columnar.RowSelection;
+import gangway.engine.vector.BatchGatherer;
 import static java.util.Objects.requireNonNull;
 
 import gangway.columnar.Batch;
@@ -19,14 +21,17 @@ import org.jspecify.annotations.Nullable;
  * Build rows, indexed by key. A row's position is its index in the order of key ids, so with unique keys the id is the
  * position.
  *
- * <p>Drivers share the table. After construction only {@link #matchFlags} changes, and only from false to true, so its
+ * <p>Drivers share the table. After {@link #storeRows} only {@link #matchFlags} changes, and only from false to true, so its
  * races are harmless.
  */
 final class JoinTable {
     /** With the second copy of a row, this covers the sparsest index and the arrays that build it. */
     static final int INDEX_BYTES_PER_ROW = 56;
 
-    final List<JoinKey> keys;
+    /** {@code positions} is null if each row's position is its key's id. */
+private record Input(BuildRows rows, int @Nullable [] positions) {}
+
+final List<JoinKey> keys;
     final int rowCount;
     final BuildPayload payload;
 
@@ -44,52 +49,82 @@ final @Nullable BitmapKeyIndex bitmap;
     /** The input of a null-aware join, from which the two candidate tables are built on demand. */
     private final @Nullable BuildRows nullAwareRows;
 
-    private @Nullable JoinTable allCandidates;
+    /** What {@link #storeRows} needs, until {@link #releaseInput}. */
+private @Nullable Input input;
+
+private @Nullable JoinTable allCandidates;
     private @Nullable JoinTable nullCandidates;
 
+    /** Indexes the keys of {@code rows}. The table is complete after {@link #storeRows}. */
     JoinTable(JoinLayout layout, List<JoinKey> keys, BuildRows rows, Runnable checkpoint) {
         this.layout = layout;
         this.keys = keys;
         rowCount = rows.getRowCount();
         nullAwareRows = layout.type == JoinType.NULL_AWARE_MARK ? rows : null;
-        int[] keyColumns = JoinLayout.getColumns(keys, JoinKey::buildColumn);
         bitmap = tryCreateBitmap(rows);
-        int[] idByRow;
+        int[] idByRow = null;
         int keyCount;
         long keyBytes;
         if (bitmap != null) {
-            idByRow = computeIds(bitmap.createFinder(), rows.selectColumns(keyColumns), checkpoint);
             keyCount = bitmap.getKeyCount();
             keyBytes = bitmap.getRetainedBytes();
             finders = bitmap::createFinder;
         } else {
-            KeyTable table = new KeyTable(Columns.selectTypes(layout.buildTypes, keyColumns));
-            idByRow = computeIds(table::insertKeys, rows.selectColumns(keyColumns), checkpoint);
+            KeyTable table = new KeyTable(Columns.selectTypes(layout.buildTypes, getKeyColumns()));
+            idByRow = computeIds(table::insertKeys, rows, checkpoint);
             keyCount = table.getKeyCount();
             keyBytes = table.getRetainedBytes();
             finders = table::createFinder;
         }
+        if (idByRow == null && keyCount < rowCount && (layout.needsPairs() || layout.tracksBuildRows())) {
+            idByRow = computeIds(finders.get(), rows, checkpoint);
+        }
         keyOffsets = layout.needsPairs() && keyCount < rowCount ? new int[keyCount + 1] : null;
         if (keyOffsets != null) {
-            replaceIdsByPositions(idByRow, keyOffsets);
+            replaceIdsByPositions(requireNonNull(idByRow), keyOffsets);
         }
         matchFlags = new boolean[layout.tracksBuildRows() ? rowCount : 0];
         // Without pairs no row is looked up by key, so the rows keep their input order.
         flagIndexByPosition = layout.tracksBuildRows() && !layout.needsPairs() ? idByRow : null;
-        payload = new BuildPayload(
-                layout, rows, flagIndexByPosition == null ? idByRow : Columns.createRange(0, rowCount), checkpoint);
-        indexBytes = keyBytes
-                + (keyOffsets == null ? 0 : (long) Integer.BYTES * keyCount)
-                + (Integer.BYTES + 1L) * matchFlags.length;
+        input = new Input(rows, flagIndexByPosition == null ? idByRow : Columns.createRange(0, rowCount));
+        payload = new BuildPayload(layout, rows, checkpoint);
+        indexBytes = keyBytes + (keyOffsets == null ? 0 : (long) Integer.BYTES * keyCount) + (Integer.BYTES + 1L) * matchFlags.length;
+    }
+
+    /** Returns a complete table that the calling driver has built alone. */
+    static JoinTable buildTable(JoinLayout layout, List<JoinKey> keys, BuildRows rows, Runnable checkpoint) {
+        JoinTable table = new JoinTable(layout, keys, rows, checkpoint);
+        table.storeRows(checkpoint);
+        table.releaseInput();
+        return table;
+    }
+
+    /** Fills the payload. Any number of drivers may share this work. */
+    void storeRows(Runnable checkpoint) {
+        BuildRows rows = requireNonNull(input).rows();
+        int[] knownPositions = input.positions();
+        KeyFinder finder = createFinder();
+        List<Batch> keyBatches = rows.selectColumns(getKeyColumns());
+        payload.storeRows(
+                rows,
+                knownPositions == null
+                        ? (batchIndex, count, positions) -> finder.findKeys(keyBatches.get(batchIndex).columns(), count, positions)
+                        : (batchIndex, count, positions) -> System.arraycopy(knownPositions, rows.getFirstRow(batchIndex), positions, 0, count),
+                checkpoint);
+    }
+
+    void releaseInput() {
+        input = null;
     }
 
     KeyFinder createFinder() {
         return finders.get();
     }
 
-    /** Excludes the input rows that a null-aware join retains. */
-    long getRetainedBytes() {
-        return indexBytes + payload.getRetainedBytes();
+    /** For a null-aware join, includes the input rows and a table of candidates. */
+long getRetainedBytes() {
+long tableBytes = indexBytes + payload.getRetainedBytes();
+return nullAwareRows == null ? tableBytes : nullAwareRows.getUnpackedBytes() + 2 * tableBytes;
     }
 
     boolean isMatched(int position) {
@@ -99,7 +134,7 @@ final @Nullable BitmapKeyIndex bitmap;
     /** For a null-aware join, returns all rows, indexed without the last key. */
     synchronized JoinTable getAllCandidates() {
         if (allCandidates == null) {
-            allCandidates = new JoinTable(
+            allCandidates = buildTable(
                     layout, layout.candidateKeys, requireNonNull(nullAwareRows), JoinTable::skipCheckpoint);
         }
         return allCandidates;
@@ -109,15 +144,16 @@ final @Nullable BitmapKeyIndex bitmap;
     synchronized JoinTable getNullCandidates() {
         if (nullCandidates == null) {
             BuildRows nullRows = new BuildRows(layout.buildTypes);
+BatchGatherer gatherer = new BatchGatherer(layout.buildTypes);
+RowSelection selection = new RowSelection();
             for (Batch batch : requireNonNull(nullAwareRows).getBatches()) {
                 boolean[] nulls = batch.getColumn(keys.getLast().buildColumn()).nulls();
                 if (nulls != null) {
-                    int[] selection = new int[batch.rowCount()];
-                    nullRows.appendRows(
-                            batch, selection, Selections.selectFlags(nulls, batch.rowCount(), true, selection));
+                    selection.selectAll(batch.rowCount()).retainFlags(nulls, true);
+nullRows.appendBatch(gatherer.gatherRows(batch.columns(), selection));
                 }
             }
-            nullCandidates = new JoinTable(layout, layout.candidateKeys, nullRows, JoinTable::skipCheckpoint);
+            nullCandidates = buildTable(layout, layout.candidateKeys, nullRows, JoinTable::skipCheckpoint);
         }
         return nullCandidates;
     }
@@ -139,11 +175,13 @@ final @Nullable BitmapKeyIndex bitmap;
                 : null;
     }
 
-    private int[] computeIds(KeyFinder numbering, List<Batch> keyBatches, Runnable checkpoint) {
+    private int[] getKeyColumns() { return JoinLayout.getColumns(keys, JoinKey::buildColumn); }
+
+private int[] computeIds(KeyFinder numbering, BuildRows rows, Runnable checkpoint) {
         int[] idByRow = new int[rowCount];
         int[] ids = new int[Math.min(rowCount, Batch.MAX_ROW_COUNT)];
         int firstRow = 0;
-        for (Batch batch : keyBatches) {
+        for (Batch batch : rows.selectColumns(getKeyColumns())) {
             numbering.findKeys(batch.columns(), batch.rowCount(), ids);
             System.arraycopy(ids, 0, idByRow, firstRow, batch.rowCount());
             firstRow += batch.rowCount();

@@ -1,5 +1,6 @@
 package gangway.engine.join;
 
+import gangway.engine.vector.Codes;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -63,13 +64,13 @@ final class PayloadColumn {
     /** Returns the codes of {@code values}, which are the column's rows from {@code firstRow}. May use {@code buffer}. */
     LongVector encodeValues(Vector values, int firstRow, int count, long[] buffer) {
         if (indexedValues instanceof DictionaryVector encoded) {
-            widenCodes(encoded.codes(), firstRow, count, buffer);
+            Codes.widenCodes(encoded.codes(), firstRow, count, buffer);
         } else if (indexedValues != null) {
             for (int index = 0; index < count; index++) {
                 buffer[index] = (long) firstRow + index;
             }
         } else if (values instanceof DictionaryVector encoded) {
-            widenCodes(encoded.codes(), 0, count, buffer);
+            Codes.widenCodes(encoded.codes(), 0, count, buffer);
         } else if (values instanceof DoubleVector doubles) {
             for (int index = 0; index < count; index++) {
                 buffer[index] = Double.doubleToRawLongBits(doubles.values()[index]);
@@ -105,7 +106,7 @@ final class PayloadColumn {
                 return encoded;
             }
             indexes = Buffers.ensureCapacity(indexes, count);
-            narrowCodes(codes, count, indexes);
+            Codes.narrowCodes(codes, count, indexes);
             boolean[] nulls = encoded.nulls();
             if (nulls != null) {
                 FlagLoops.replaceFlagged(indexes, nulls, count, 0, indexes);
@@ -125,15 +126,7 @@ final class PayloadColumn {
                         && encoded.dictionary().equals(commonDictionary));
     }
 
-    private static void widenCodes(int[] codes, int offset, int count, long[] target) {
-        for (int index = 0; index < count; index++) {
-            target[index] = codes[offset + index];
-        }
-    }
 
-    private static void narrowCodes(long[] codes, int count, int[] target) {
-        for (int index = 0; index < count; index++) {
-            target[index] = (int) codes[index];
-        }
-    }
+
+
 }

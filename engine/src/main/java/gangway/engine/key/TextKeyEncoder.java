@@ -1,5 +1,6 @@
 package gangway.engine.key;
 
+import gangway.engine.vector.Codes;
 import gangway.columnar.Buffers;
 import gangway.columnar.Dictionary;
 import gangway.columnar.DictionaryVector;
@@ -110,15 +111,11 @@ final class TextKeyEncoder implements KeyEncoder {
         }
     }
 
-    private static void widenCodes(int[] entryIndexes, int rowCount, long[] codes) {
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            codes[rowIndex] = entryIndexes[rowIndex];
-        }
-    }
+
 
     private void encodeWithCache(TextVector entries, int[] entryIndexes, int rowCount) {
         if (isIdentity) {
-            widenCodes(entryIndexes, rowCount, codes);
+            Codes.widenCodes(entryIndexes, 0, rowCount, codes);
             return;
         }
         if (gatherCodes(codeByEntry, entryIndexes, rowCount, codes) >= 0) {

@@ -87,10 +87,7 @@ public final class BatchBuffer {
         return new Batch(rowCount, vectors);
     }
 
-    /** Leaves a column's arrays to the last result of {@link #build}. Only {@link #clear} makes this buffer usable again. */
-    public void detachColumn(int columnIndex, int expectedRowCount) {
-        columns[columnIndex] = new ColumnBuffer(columns[columnIndex].getType(), MAX_ENTRY_COUNT, expectedRowCount);
-    }
+
 
     /** Removes all rows and keeps the buffers. */
     public void clear() {

@@ -102,9 +102,7 @@ public final class ColumnBuffer {
         return values.getRetainedBytes() + (Integer.BYTES + 1L) * codes.length;
     }
 
-    DataType getType() {
-        return values.getType();
-    }
+
 
     int getTextBytes() {
         return values.getType().getRepresentation() == TypeKind.Representation.TEXT

@@ -2,7 +2,8 @@ package gangway.engine.vector;
 
 /**
  * Loads the part of a large array that a batch is about to access at random, if that part is narrow. Keys that correlate
- * with load order give such batches, and loads in address order cost a fraction of random cache misses. Not thread-safe.
+ * with load order give such batches, and loads in address order cost a fraction of random cache misses. An instance
+ * serves one array. Not thread-safe.
  */
 public final class Prefetcher {
     /** A smaller array is likely to stay in the L2 cache. */
@@ -11,26 +12,57 @@ public final class Prefetcher {
     private static final int CACHE_LINE_BYTES = 64;
     private static final long MAX_BYTES_PER_ROW = 4 * CACHE_LINE_BYTES;
 
+    /** The elements that the previous batch accessed, which are probably still in the cache. */
+    private int previousStart;
+
+    private int previousEnd;
+
     /** Keeps the JIT compiler from removing the loads. */
     private long loadedBits;
 
-    /** Prefetches the elements {@code indexes[i] * stride}, for each {@code i} below {@code count}. */
-    public void prefetchLongs(long[] array, int stride, int[] indexes, int count) {
-        if (array.length < MIN_ARRAY_BYTES / Long.BYTES || count == 0) {
-            return;
+    /** Prefetches the elements from {@code start} up to {@code end} for {@code rowCount} accesses. */
+    public void prefetchRange(long[] array, int start, int end, int rowCount) {
+        long bits = loadedBits;
+        for (int index = skipCached(start, end, Long.BYTES, rowCount); index < end; index += CACHE_LINE_BYTES / Long.BYTES) {
+            bits |= array[index];
         }
-        int minimum = Integer.MAX_VALUE;
-        int maximum = 0;
+        loadedBits = bits;
+    }
+
+    public void prefetchRange(int[] array, int start, int end, int rowCount) {
+        long bits = loadedBits;
+        for (int index = skipCached(start, end, Integer.BYTES, rowCount); index < end; index += CACHE_LINE_BYTES / Integer.BYTES) {
+            bits |= array[index];
+        }
+        loadedBits = bits;
+    }
+
+    public static boolean exceedsCache(long arrayBytes) {
+        return arrayBytes >= MIN_ARRAY_BYTES;
+    }
+
+    
+    public static int findMinimum(int[] indexes, int count) {
+        int minimum = indexes[0];
         for (int index = 0; index < count; index++) {
             minimum = Math.min(minimum, indexes[index]);
+        }
+        return minimum;
+    }
+
+    public static int findMaximum(int[] indexes, int count) {
+        int maximum = 0;
+        for (int index = 0; index < count; index++) {
             maximum = Math.max(maximum, indexes[index]);
         }
-        if ((long) (maximum - minimum) * stride * Long.BYTES <= count * MAX_BYTES_PER_ROW) {
-            long bits = loadedBits;
-            for (int index = minimum * stride; index < maximum * stride; index += CACHE_LINE_BYTES / Long.BYTES) {
-                bits |= array[index];
-            }
-            loadedBits = bits;
-        }
+        return maximum;
+    }
+
+    /** Returns the first element to load, or {@code end} if the loads would cost more than the misses. */
+    private int skipCached(int start, int end, int elementBytes, int rowCount) {
+        int first = start >= previousStart - (end - start) / 8 ? Math.max(start, previousEnd) : start;
+        previousStart = start;
+        previousEnd = (long) (end - start) * elementBytes <= rowCount * MAX_BYTES_PER_ROW ? end : start;
+        return previousEnd == end ? first : end;
     }
 }
