@@ -216,7 +216,9 @@ steps.add(Step.createSerial(_ -> join.finishBuild()));
         }
         SharedAggregation aggregation = new SharedAggregation(layout, resources);
         addNode(node.input(), inputFilters, aggregation::createCollector);
-        steps.add(driver -> aggregation.startOutput(consumer, driver));
+        steps.add(_ -> aggregation.finishInput());
+steps.add(driver -> aggregation.startOutput(consumer, driver));
+steps.add(Step.createSerial(_ -> aggregation.releaseInput()));
     }
 
     private void addRecursion(PlanNode.Recursion node, OperatorFactory consumer) {

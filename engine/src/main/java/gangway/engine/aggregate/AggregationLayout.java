@@ -45,4 +45,12 @@ public final class AggregationLayout {
                 "groupColumns of a final step must be the leading columns, got %s",
                 node.groupColumns());
     }
+
+    List<DataType> getRowTypes(boolean isStateRow) {
+        return isStateRow ? stateRowTypes : inputTypes;
+    }
+
+    int[] getKeyColumns(boolean isStateRow) {
+        return isStateRow ? stateKeyColumns : inputKeyColumns;
+    }
 }

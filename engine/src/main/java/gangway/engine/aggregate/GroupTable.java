@@ -53,7 +53,9 @@ final class GroupTable {
         keys.expectKeys(groupCount);
     }
 
-    /** Adds rows of the plan node's input. */
+    void expectFirstKeyRange(long minimum, long maximum) { keys.expectFirstColumnRange(minimum, maximum); }
+
+/** Adds rows of the plan node's input. */
     void addInput(Batch batch) {
         if (layout.hasStateInput) {
             addStateRows(batch);

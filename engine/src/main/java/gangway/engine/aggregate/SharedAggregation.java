@@ -30,36 +30,53 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each driver groups its own rows. One driver merges small tables. Large or spilled tables are divided by key into
  * partitions of state rows, which the drivers merge in parallel. If a call has no mergeable state, the input rows
- * themselves are partitioned.
+ * themselves are partitioned. A {@link ClusteredInput} needs neither, and is aggregated slice by slice.
  */
 public final class SharedAggregation {
     private static final int MAX_SERIAL_MERGE_GROUP_COUNT = 1 << 15;
 
     private final AggregationLayout layout;
     private final TaskResources resources;
-    private final List<DataType> partitionedTypes;
-    private final int[] partitionedKeyColumns;
+    private final ClusteredInput clusteredInput;
+private final Queue<KeySlice> slices = new ConcurrentLinkedQueue<>();
     private final AtomicInteger collectorCount = new AtomicInteger();
     private final Queue<GroupTable> finishedTables = new ConcurrentLinkedQueue<>();
     private volatile @Nullable PartitionedRows partitions;
-    /** The group count of the last partition, which predicts that of the next. */
-    private volatile int partitionGroupCount;
+    
 
     public SharedAggregation(AggregationLayout layout, TaskResources resources) {
         this.layout = layout;
         this.resources = resources;
-        partitionedTypes = layout.isMergeable ? layout.stateRowTypes : layout.inputTypes;
-        partitionedKeyColumns = layout.isMergeable ? layout.stateKeyColumns : layout.inputKeyColumns;
+        clusteredInput = new ClusteredInput(layout, resources);
     }
 
     public Operator createCollector(Driver driver) {
-        collectorCount.incrementAndGet();
-        return layout.isMergeable ? new Collector(driver) : getPartitions().createWriter();
+        return clusteredInput.createWriter(this::createHashCollector, driver);
     }
 
-    /** Starts the {@link Step} that pushes the results to {@code consumer}, after every collector has finished. */
+    /** Starts the {@link Step} that follows the collectors. It groups the rows that were held back in vain. */
+    public Step.@Nullable SharedWork finishInput() {
+        slices.addAll(clusteredInput.divideIntoSlices());
+        if (!clusteredInput.hasPages()) {
+            return null;
+        }
+        return driver -> {
+            Pipeline collector = new Pipeline(this::createHashCollector, driver);
+            clusteredInput.movePages(collector);
+            collector.finish();
+        };
+    }
+
+    /** Starts the {@link Step} that pushes the results to {@code consumer}, after that of {@link #finishInput}. */
     public Step.@Nullable SharedWork startOutput(OperatorFactory consumer, Driver driver) {
-        GroupTable merged = partitions == null ? mergeTables(driver) : null;
+        if (!slices.isEmpty()) {
+return participant -> {
+Pipeline output = new Pipeline(consumer, participant);
+new PartitionAggregator(layout, false, participant).aggregateSlices(slices, output);
+output.finish();
+};
+}
+GroupTable merged = partitions == null ? mergeTables(driver) : null;
         if (merged != null) {
             Pipeline.runPipeline(merged.readResults(), consumer, driver);
             merged.release();
@@ -74,10 +91,14 @@ public final class SharedAggregation {
         rows.finishWriting();
         return participant -> {
             Pipeline output = new Pipeline(consumer, participant);
-            aggregatePartitions(rows, output, participant);
-            output.finish();
-        };
-    }
+            new PartitionAggregator(layout, layout.isMergeable, participant).aggregatePartitions(rows, output); output.finish(); }; }
+
+/** Frees the input, after the output step. */
+public void releaseInput() { clusteredInput.release(); }
+
+private Operator createHashCollector(Driver driver) {
+collectorCount.incrementAndGet();
+return layout.isMergeable ? new Collector(driver) : getPartitions().createWriter(); }
 
     /** Merges the finished tables into the largest. Returns null, and leaves the rest queued, if memory is refused. */
     private @Nullable GroupTable mergeTables(Driver driver) {
@@ -102,80 +123,17 @@ public final class SharedAggregation {
         return merged;
     }
 
-    private void aggregatePartitions(PartitionedRows rows, Operator output, Driver driver) {
-        // Holds the previous partition's table, whose arrays have the right size and are still in the CPU cache.
-        Queue<GroupTable> emptyTables = new ArrayDeque<>(1);
-        rows.consumePartitions(partitionIndex -> {
-            Partition partition = rows.getPartition(partitionIndex);
-            if ((partition.getRowCount() > 0 || partitionedKeyColumns.length == 0) && output.needsInput()) {
-                BatchReader reader = partition.openReader(driver);
-                Operator results = output;
-                if (layout.isMergeable && rows.hasKeyQuotients()) {
-                    reader = KeyQuotient.divideKeys(reader);
-                    results = KeyQuotient.restoreKeys(partitionIndex, output);
-                }
-                PartitionedRows overflow = aggregatePartition(reader, rows.getLevel(), emptyTables, results, driver);
-                if (overflow != null) {
-                    aggregatePartitions(overflow, results, driver);
-                }
-            }
-        });
-        emptyTables.forEach(GroupTable::release);
-    }
 
-    /** Emits the groups that fit in memory, which is at least one batch, and returns the rows of the others. */
-    private @Nullable PartitionedRows aggregatePartition(
-            BatchReader reader, int level, Queue<GroupTable> emptyTables, Operator output, Driver driver) {
-        GroupTable table = emptyTables.isEmpty() ? new GroupTable(layout, driver) : emptyTables.remove();
-        table.expectGroups(partitionGroupCount);
-        PartitionedRows overflow = null;
-        for (Batch batch = reader.readBatch(); batch != null; batch = reader.readBatch()) {
-            addPartitionedRows(table, batch);
-            if (!table.tryReserveMemory() && partitionedKeyColumns.length > 0) {
-                overflow = PartitionedRows.createOnDisk(partitionedTypes, partitionedKeyColumns, level + 1, resources);
-                divertNewGroups(reader, table, overflow, driver);
-            }
-        }
-        partitionGroupCount = overflow == null ? table.getGroupCount() : 0;
-        Pipeline.transferBatches(table.readResults(), output);
-        if (overflow == null && layout.isMergeable) {
-            table.clear();
-            emptyTables.add(table);
-        } else {
-            table.release();
-        }
-        return overflow;
-    }
 
-    /** Adds the remaining rows of existing groups to {@code table}, and writes all others to {@code overflow}. */
-    private void divertNewGroups(BatchReader reader, GroupTable table, PartitionedRows overflow, Driver driver) {
-        KeyFinder finder = table.createFinder();
-        Pipeline writer = new Pipeline(_ -> overflow.createWriter(), driver);
-        BatchGatherer gatherer = new BatchGatherer(partitionedTypes);
-        int[] groups = new int[Batch.MAX_ROW_COUNT];
-        int[] selection = new int[Batch.MAX_ROW_COUNT];
-        for (Batch batch = reader.readBatch(); batch != null; batch = reader.readBatch()) {
-            finder.findKeys(Columns.selectColumns(batch, partitionedKeyColumns), batch.rowCount(), groups);
-            int existingCount = Selections.selectNonNegative(groups, batch.rowCount(), selection);
-            addPartitionedRows(table, gatherer.gatherRows(batch.columns(), selection, existingCount));
-            int newCount = Selections.selectNegative(groups, batch.rowCount(), selection);
-            writer.processBatch(gatherer.gatherRows(batch.columns(), selection, newCount));
-        }
-        writer.finish();
-        overflow.finishWriting();
-    }
 
-    private void addPartitionedRows(GroupTable table, Batch batch) {
-        if (layout.isMergeable) {
-            table.addStateRows(batch);
-        } else {
-            table.addInput(batch);
-        }
-    }
+
+
+
+
 
     private synchronized PartitionedRows getPartitions() {
         if (partitions == null) {
-            partitions = new PartitionedRows(partitionedTypes, partitionedKeyColumns, 0, resources);
+            partitions = new PartitionedRows(layout.getRowTypes(layout.isMergeable), layout.getKeyColumns(layout.isMergeable), 0, resources);
         }
         return partitions;
     }

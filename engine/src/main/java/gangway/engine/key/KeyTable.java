@@ -34,6 +34,7 @@ public final class KeyTable {
     private PackedKeyIndex index = new ArrayKeyIndex(0, new long[1][0], 0);
     private long nextDensityCheckKeyCount;
     private int expectedKeyCount;
+private @Nullable LongVector expectedBounds;
 
     public KeyTable(List<DataType> types) {
         this.types = types;
@@ -55,7 +56,13 @@ public final class KeyTable {
         expectedKeyCount = keyCount;
     }
 
-    public int getKeyCount() {
+    /** Lays out an empty table for a first column of integers between two bounds, instead of growing its field. */
+public void expectFirstColumnRange(long minimum, long maximum) {
+expectedBounds = new LongVector(new long[] {minimum, maximum}, null);
+layout = null;
+nextDensityCheckKeyCount = Long.MAX_VALUE; }
+
+public int getKeyCount() {
         return index.keyCount;
     }
 
@@ -190,7 +197,8 @@ public final class KeyTable {
                 ranges[columnIndex].includeCodes(unpackCodes(columnIndex, startId, count), count);
             }
         }
-        return ranges;
+        if (expectedBounds != null) { ranges[0].includeCodes(expectedBounds, 2); }
+return ranges;
     }
 
     private void rebuildIndex(KeyLayout newLayout, int rowCount) {
@@ -212,7 +220,7 @@ public final class KeyTable {
         }
         layout = newLayout;
         index = isDense(newLayout, rowCount)
-                ? new ArrayKeyIndex(newLayout.getBitCount(), keyWords, keyCount)
+                ? ArrayKeyIndex.replaceIndex(index, newLayout.getBitCount(), keyWords)
                 : new HashKeyIndex(newLayout.getBitCount(), keyWords, keyCount, expectedKeyCount);
         nextDensityCheckKeyCount = 2L * Math.max(expectedKeyCount, keyCount + rowCount);
     }

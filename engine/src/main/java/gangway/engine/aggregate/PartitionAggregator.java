@@ -1,0 +1,135 @@
+package gangway.engine.aggregate;
+
+import gangway.engine.vector.BatchGatherer;
+import gangway.columnar.DataType;
+import org.jspecify.annotations.Nullable;
+import java.util.Queue;
+import java.util.List;
+import gangway.engine.context.BatchReader;
+import gangway.engine.vector.Selections;
+import gangway.engine.pipeline.Operator;
+import gangway.engine.pipeline.Pipeline;
+import gangway.engine.key.KeyFinder;
+import gangway.columnar.Batch;
+import gangway.engine.partition.PartitionedRows;
+import gangway.engine.partition.KeyQuotient;
+import gangway.engine.partition.Partition;
+import gangway.engine.pipeline.Driver;
+import gangway.engine.vector.Columns;
+/** Computes the results of hash partitions or key slices, which share no group, one at a time. Confined to one driver. */
+final class PartitionAggregator {
+    /** Bounds the index that is allocated before its memory is reserved. */
+private static final int MAX_EXPECTED_GROUP_COUNT = 1 << 17;
+
+private final AggregationLayout layout;
+    private final boolean hasStateRows;
+    private final List<DataType> types;
+    private final int[] keyColumns;
+    private final Driver driver;
+
+    /** The previous partition's table, whose arrays have the right size and are still in the CPU cache. */
+    private @Nullable GroupTable emptyTable;
+
+    /** The group count of the previous partition, which predicts that of the next. */
+    private int expectedGroupCount;
+
+    /** The partitions hold state rows if {@code hasStateRows}, and otherwise rows of the plan node's input. */
+    PartitionAggregator(AggregationLayout layout, boolean hasStateRows, Driver driver) {
+        this.layout = layout;
+        this.hasStateRows = hasStateRows;
+        this.driver = driver;
+        types = layout.getRowTypes(hasStateRows);
+        keyColumns = layout.getKeyColumns(hasStateRows);
+    }
+
+    /** Aggregates the slices that no other driver has taken. */
+    void aggregateSlices(Queue<KeySlice> slices, Operator output) {
+        for (KeySlice slice = slices.poll(); slice != null && output.needsInput(); slice = slices.poll()) {
+            GroupTable table = takeTable();
+            table.expectGroups(Math.clamp(slice.countRows() / 2, 0, MAX_EXPECTED_GROUP_COUNT));
+            table.expectFirstKeyRange(slice.minimum(), slice.maximum());
+            aggregateRows(slice.openReader(types, driver), table, 0, output);
+        }
+        releaseEmptyTable();
+    }
+
+    /** Aggregates the partitions that no other driver has claimed. */
+    void aggregatePartitions(PartitionedRows rows, Operator output) {
+        rows.consumePartitions(partitionIndex -> {
+            Partition partition = rows.getPartition(partitionIndex);
+            if ((partition.getRowCount() > 0 || keyColumns.length == 0) && output.needsInput()) {
+                BatchReader reader = partition.openReader(driver);
+                Operator results = output;
+                if (hasStateRows && rows.hasKeyQuotients()) {
+                    reader = KeyQuotient.divideKeys(reader);
+                    results = KeyQuotient.restoreKeys(partitionIndex, output);
+                }
+                GroupTable table = takeTable();
+                table.expectGroups(expectedGroupCount);
+                aggregateRows(reader, table, rows.getLevel(), results);
+            }
+        });
+        releaseEmptyTable();
+    }
+
+    /** Emits the groups that fit in memory, which is at least one batch, and partitions the rows of the others again. */
+    private void aggregateRows(BatchReader reader, GroupTable table, int level, Operator output) {
+        PartitionedRows overflow = null;
+        for (Batch batch = reader.readBatch(); batch != null; batch = reader.readBatch()) {
+            addRows(table, batch);
+            if (!table.tryReserveMemory() && keyColumns.length > 0) {
+                overflow = PartitionedRows.createOnDisk(types, keyColumns, level + 1, driver.resources());
+                divertNewGroups(reader, table, overflow);
+            }
+        }
+        expectedGroupCount = overflow == null ? table.getGroupCount() : 0;
+        Pipeline.transferBatches(table.readResults(), output);
+        if (overflow == null && layout.isMergeable) {
+            table.clear();
+            emptyTable = table;
+        } else {
+            table.release();
+        }
+        if (overflow != null) {
+            aggregatePartitions(overflow, output);
+        }
+    }
+
+    /** Adds the remaining rows of existing groups to {@code table}, and writes all others to {@code overflow}. */
+    private void divertNewGroups(BatchReader reader, GroupTable table, PartitionedRows overflow) {
+        KeyFinder finder = table.createFinder();
+        Pipeline writer = new Pipeline(_ -> overflow.createWriter(), driver);
+        BatchGatherer gatherer = new BatchGatherer(types);
+        int[] groups = new int[Batch.MAX_ROW_COUNT];
+        int[] selection = new int[Batch.MAX_ROW_COUNT];
+        for (Batch batch = reader.readBatch(); batch != null; batch = reader.readBatch()) {
+            finder.findKeys(Columns.selectColumns(batch, keyColumns), batch.rowCount(), groups);
+            int existingCount = Selections.selectNonNegative(groups, batch.rowCount(), selection);
+            addRows(table, gatherer.gatherRows(batch.columns(), selection, existingCount));
+            int newCount = Selections.selectNegative(groups, batch.rowCount(), selection);
+            writer.processBatch(gatherer.gatherRows(batch.columns(), selection, newCount));
+        }
+        writer.finish();
+        overflow.finishWriting();
+    }
+
+    private void addRows(GroupTable table, Batch batch) {
+        if (hasStateRows) {
+            table.addStateRows(batch);
+        } else {
+            table.addInput(batch);
+        }
+    }
+
+    private GroupTable takeTable() {
+        GroupTable table = emptyTable == null ? new GroupTable(layout, driver) : emptyTable;
+        emptyTable = null;
+        return table;
+    }
+
+    private void releaseEmptyTable() {
+        if (emptyTable != null) {
+            takeTable().release();
+        }
+    }
+}
