@@ -71,17 +71,14 @@ public final class BatchDecoder {
 
         private long[] readLongs(ByteBuffer input, int count) {
             longs = Buffers.ensureCapacity(longs, count);
-            long base = input.getLong();
-            int width = input.get();
-            PackedIntegers.unpackValues(input.array(), skipBytes(input, count * width), width, base, count, longs);
+            BitPacking packing = new BitPacking(input.getLong(), input.get());
+packing.unpackValues(input.array(), skipBytes(input, packing.countBytes(count)), count, longs);
             return longs;
         }
 
         private int[] readCodes(ByteBuffer input, int rowCount) {
             ints = Buffers.ensureCapacity(ints, rowCount);
-            skipBytes(input, Long.BYTES); // The base of codes is 0.
-            int width = input.get();
-            PackedIntegers.unpackDistances(input.array(), skipBytes(input, rowCount * width), width, rowCount, ints);
+            Codes.narrowCodes(readLongs(input, rowCount), rowCount, ints);
             return ints;
         }
 

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * batch      = rowCount:i32 columnCount:i32 column*
  * column     = tag:u8 hasNulls:u8 [one bit per row] (longs | doubles | text | dictionary | objects)
- * longs      = base:i64 width:u8 distance*
+ * longs      = base:i64 fieldCount:u8 word*
  * text       = lengths:longs byte*
  * dictionary = size:i32 byteCount:i32 entries:text codes:longs
  * objects    = byteCount:i32 value*
@@ -95,12 +95,11 @@ public final class BatchEncoder {
     }
 
     private void writePacked(long[] values, int count, long minimum, long maximum) {
-        int width = PackedIntegers.getWidth(maximum - minimum);
-        reserveBytes(Long.BYTES + 1 + count * width);
-        buffer.putLong(minimum).put((byte) width);
-        PackedIntegers.packValues(values, count, minimum, width, buffer.array(), buffer.position());
-        buffer.position(buffer.position() + count * width);
-    }
+        BitPacking packing = BitPacking.fromRange(minimum, maximum);
+reserveBytes(Long.BYTES + 1 + packing.countBytes(count));
+buffer.putLong(packing.base()).put((byte) packing.fieldCount());
+packing.packValues(values, count, buffer.array(), buffer.position());
+buffer.position(buffer.position() + packing.countBytes(count)); }
 
     private void writeText(TextVector vector, int rowCount) {
         long[] lengths = reserveIntegers(rowCount);
@@ -133,9 +132,7 @@ public final class BatchEncoder {
         writeText(dictionary.getEntries(), dictionary.getSize());
         buffer.putInt(entriesOffset - Integer.BYTES, buffer.position() - entriesOffset);
         long[] codes = reserveIntegers(rowCount);
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            codes[rowIndex] = vector.codes()[rowIndex];
-        }
+        Codes.widenCodes(vector.codes(), 0, rowCount, codes);
         writePacked(codes, rowCount, 0, dictionary.getSize() - 1L);
     }
 

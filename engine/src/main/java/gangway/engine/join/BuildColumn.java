@@ -5,7 +5,7 @@ import gangway.columnar.Buffers;
 import org.jspecify.annotations.Nullable;
 import gangway.columnar.DataType;
 import java.util.List;
-import gangway.engine.vector.Codes;
+import gangway.columnar.Codes;
 import gangway.columnar.VectorBuilder;
 import gangway.columnar.PackedIntegers;
 import gangway.columnar.DictionaryVector;

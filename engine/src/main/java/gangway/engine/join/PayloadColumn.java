@@ -1,6 +1,6 @@
 package gangway.engine.join;
 
-import gangway.engine.vector.Codes;
+import gangway.columnar.Codes;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;

@@ -1,6 +1,6 @@
 package gangway.engine.key;
 
-import gangway.engine.vector.Codes;
+import gangway.columnar.Codes;
 import gangway.columnar.Buffers;
 import gangway.columnar.Dictionary;
 import gangway.columnar.DictionaryVector;

@@ -1,6 +1,6 @@
-package gangway.engine.vector;
+package gangway.columnar;
 
-/** Converts between dictionary codes and the 64-bit codes of keys and packed rows. */
+/** Converts between dictionary codes and the 64-bit integers that packing works on. */
 public final class Codes {
     private Codes() {}
 
