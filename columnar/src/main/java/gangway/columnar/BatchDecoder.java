@@ -72,7 +72,7 @@ public final class BatchDecoder {
         private long[] readLongs(ByteBuffer input, int count) {
             longs = Buffers.ensureCapacity(longs, count);
             BitPacking packing = new BitPacking(input.getLong(), input.get());
-packing.unpackValues(input.array(), skipBytes(input, packing.countBytes(count)), count, longs);
+            packing.unpackValues(input.array(), skipBytes(input, packing.countBytes(count)), count, longs);
             return longs;
         }
 

@@ -96,10 +96,11 @@ public final class BatchEncoder {
 
     private void writePacked(long[] values, int count, long minimum, long maximum) {
         BitPacking packing = BitPacking.fromRange(minimum, maximum);
-reserveBytes(Long.BYTES + 1 + packing.countBytes(count));
-buffer.putLong(packing.base()).put((byte) packing.fieldCount());
-packing.packValues(values, count, buffer.array(), buffer.position());
-buffer.position(buffer.position() + packing.countBytes(count)); }
+        reserveBytes(Long.BYTES + 1 + packing.countBytes(count));
+        buffer.putLong(packing.base()).put((byte) packing.fieldCount());
+        packing.packValues(values, count, buffer.array(), buffer.position());
+        buffer.position(buffer.position() + packing.countBytes(count));
+    }
 
     private void writeText(TextVector vector, int rowCount) {
         long[] lengths = reserveIntegers(rowCount);

@@ -1,7 +1,8 @@
 package gangway.columnar;
 
-import java.util.Arrays;
 import gangway.columnar.simd.BitFieldLoops;
+import java.util.Arrays;
+
 /**
  * Frame-of-reference packing with as many values in each 64-bit word as fit. Value {@code i} is field
  * {@code i / wordCount} of word {@code i % wordCount}, so that each field takes one vector loop. It is denser than
@@ -26,7 +27,8 @@ record BitPacking(long base, int fieldCount) {
         Arrays.fill(target, offset, offset + countBytes(count), (byte) 0);
         int wordCount = countBytes(count) / Long.BYTES;
         for (int field = 0, start = 0; field < fieldCount && start < count; field++, start += wordCount) {
-            BitFieldLoops.packField(values, start, Math.min(wordCount, count - start), base, field * getBitCount(), target, offset);
+            BitFieldLoops.packField(
+                    values, start, Math.min(wordCount, count - start), base, field * getBitCount(), target, offset);
         }
     }
 
@@ -36,7 +38,15 @@ record BitPacking(long base, int fieldCount) {
         }
         int wordCount = countBytes(count) / Long.BYTES;
         for (int field = 0, start = 0; field < fieldCount && start < count; field++, start += wordCount) {
-            BitFieldLoops.unpackField(source, offset, field * getBitCount(), getBitCount(), base, values, start, Math.min(wordCount, count - start));
+            BitFieldLoops.unpackField(
+                    source,
+                    offset,
+                    field * getBitCount(),
+                    getBitCount(),
+                    base,
+                    values,
+                    start,
+                    Math.min(wordCount, count - start));
         }
     }
 

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 public final class Gatherer {
     private final VectorBuilder builder;
     private long[] longs = {};
-private int[] codes = {};
+    private int[] codes = {};
     private boolean[] nulls = {};
 
     public Gatherer(DataType type) {
@@ -22,7 +22,8 @@ private int[] codes = {};
         }
         builder.clear();
         builder.appendSelected(source, selection, 0, count);
-        return builder.build(); }
+        return builder.build();
+    }
 
     /** Returns the selected rows, valid as long as {@code source} is and until the next call. */
     public Vector gather(Vector source, RowSelection selection) {
@@ -47,7 +48,9 @@ private int[] codes = {};
             return null;
         }
         nulls = Buffers.ensureCapacity(nulls, count);
-gatherFlags(source, selection, 0, count, nulls, 0); return nulls; }
+        gatherFlags(source, selection, 0, count, nulls, 0);
+        return nulls;
+    }
 
     private boolean @Nullable [] gatherNulls(boolean @Nullable [] source, RowSelection selection) {
         if (source == null) {

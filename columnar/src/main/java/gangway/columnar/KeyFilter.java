@@ -1,7 +1,8 @@
 package gangway.columnar;
 
-import com.google.common.primitives.UnsignedLongs;
 import com.google.common.math.IntMath;
+import com.google.common.primitives.UnsignedLongs;
+
 /**
  * A superset of some integers: a bitmap, indexed by the distance from the least integer modulo the bitmap's size. It is
  * exact within their range if that fits, and otherwise a Bloom filter whose one hash keeps nearby keys in one cache

@@ -100,10 +100,16 @@ public final class PackedIntegers {
                     distances[index] = (char) CHAR_VIEW.get(source, offset + index * 2);
                 }
             }
-            case 4 -> { for (int index = WidthLoops.widenInts(source, offset, count, distances); index < count; index++) {
-distances[index] = (int) INT_VIEW.get(source, offset + index * 4); } }
-default -> { for (int index = 0; index < count; index++) {
-distances[index] = (int) INT_VIEW.get(source, offset + index * 8); } }
+            case 4 -> {
+                for (int index = WidthLoops.widenInts(source, offset, count, distances); index < count; index++) {
+                    distances[index] = (int) INT_VIEW.get(source, offset + index * 4);
+                }
+            }
+            default -> {
+                for (int index = 0; index < count; index++) {
+                    distances[index] = (int) INT_VIEW.get(source, offset + index * 8);
+                }
+            }
         }
     }
 

@@ -1,9 +1,10 @@
 package gangway.columnar;
 
-import java.util.stream.IntStream;
-import java.util.function.IntPredicate;
 import gangway.columnar.simd.BitmapLoops;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
 /**
  * A subset of the rows of one batch: a bitmap, and on demand a list of indexes. Not thread-safe.
  *
@@ -13,7 +14,8 @@ public final class RowSelection {
     /** Below one row in this many, visiting the selected rows is faster than a vector loop over the batch. */
     private static final int SPARSE_RATIO = 6;
 
-    private static final int[] ALL_ROWS = IntStream.range(0, Batch.MAX_ROW_COUNT).toArray();
+    private static final int[] ALL_ROWS =
+            IntStream.range(0, Batch.MAX_ROW_COUNT).toArray();
 
     private final long[] bitmap = new long[Batch.MAX_ROW_COUNT / Long.SIZE];
 
@@ -26,7 +28,6 @@ public final class RowSelection {
     private int count;
 
     /** Selects all {@code rowCount} rows of a new batch. */
-    
     public RowSelection selectAll(int rowCount) {
         int fullWordCount = rowCount / Long.SIZE;
         Arrays.fill(bitmap, 0, fullWordCount, -1L);
@@ -161,7 +162,7 @@ public final class RowSelection {
     private void listRows() {
         // The scalar loop mispredicts a branch for most words that have a bit set.
         if (count > getWordCount() / 2) {
- rows = Buffers.ensureCapacity(rows, batchRowCount);
+            rows = Buffers.ensureCapacity(rows, batchRowCount);
             BitmapLoops.compactValues(ALL_ROWS, batchRowCount, bitmap, rows);
             return;
         }

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BatchCodecTest {
     private final BatchEncoder encoder = new BatchEncoder();
@@ -52,5 +55,24 @@ class BatchCodecTest {
 
         assertThat(decoded.toRows(types)).isEqualTo(batch.toRows(types));
         return ((DictionaryVector) decoded.getColumn(0)).dictionary();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 17, 100, 2047, 2048})
+    void restoresIntegersOfEveryBitWidth(int rowCount) {
+        BatchEncoder encoder = new BatchEncoder();
+        for (int bitCount = Long.SIZE; bitCount > 0; bitCount--) {
+            int shift = Long.SIZE - bitCount;
+            long[] values = new Random(bitCount)
+                    .longs(rowCount)
+                    .map(value -> value >> shift)
+                    .toArray();
+
+            byte[] page = encoder.encodeBatch(new Batch(rowCount, new LongVector(values, null)));
+
+            assertThat(((LongVector) new BatchDecoder().decodeBatch(page).getColumn(0)).values())
+                    .startsWith(values);
+            assertThat(page.length).isLessThan(30 + Long.BYTES * rowCount / (Long.SIZE / Math.max(4, bitCount)));
+        }
     }
 }

@@ -1,12 +1,14 @@
 package gangway.columnar;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import gangway.columnar.simd.FlagLoops;
 import java.util.Arrays;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.IntStream;
 import java.util.Random;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+
 class RowSelectionTest {
     private final RowSelection selection = new RowSelection();
 
@@ -21,9 +23,11 @@ class RowSelectionTest {
             for (int round = 0; round < 10; round++) {
                 int[] results = random.ints(rowCount, 0, 2).toArray();
                 retainRows((firstKind + round) % 5, results, expected);
-                expected = Arrays.stream(expected).filter(row -> results[row] == 1).toArray();
+                expected =
+                        Arrays.stream(expected).filter(row -> results[row] == 1).toArray();
 
-                assertThat(Arrays.copyOf(selection.getRows(), selection.getCount())).isEqualTo(expected);
+                assertThat(Arrays.copyOf(selection.getRows(), selection.getCount()))
+                        .isEqualTo(expected);
                 assertGatheredRows(expected, rowCount);
             }
         }
@@ -34,9 +38,13 @@ class RowSelectionTest {
         FlagLoops.flagEqual(results, results.length, 0, isRejected);
         switch (kind) {
             case 0 -> selection.retainAtLeast(results, 1);
-            case 1 -> selection.retainTrue(new LongVector(Arrays.stream(results).asLongStream().toArray(), null));
+            case 1 ->
+                selection.retainTrue(
+                        new LongVector(Arrays.stream(results).asLongStream().toArray(), null));
             case 2 -> selection.retainFlags(isRejected, false);
-            case 3 -> selection.retainAccepted(Arrays.stream(selectedRows).map(row -> results[row]).toArray());
+            case 3 ->
+                selection.retainAccepted(
+                        Arrays.stream(selectedRows).map(row -> results[row]).toArray());
             default -> selection.retainIf(index -> results[selectedRows[index]] == 1);
         }
     }
@@ -46,7 +54,8 @@ class RowSelectionTest {
         IntStream.range(0, rowCount).forEach(row -> source.appendValue(row % 3 == 0 ? null : Long.valueOf(row)));
         Vector gathered = new Gatherer(DataType.BIGINT).gather(source.build(), selection);
         for (int index = 0; index < expected.length; index++) {
-            assertThat(Values.getValue(DataType.BIGINT, gathered, index)).isEqualTo(Values.getValue(DataType.BIGINT, source.build(), expected[index]));
+            assertThat(Values.getValue(DataType.BIGINT, gathered, index))
+                    .isEqualTo(Values.getValue(DataType.BIGINT, source.build(), expected[index]));
         }
     }
 }

@@ -1,10 +1,9 @@
 package gangway.engine;
 
+import gangway.columnar.KeyFilter;
+import gangway.engine.context.BatchSource;
 import gangway.engine.context.TaskContext;
 import gangway.engine.join.KeySummary;
-import gangway.engine.context.BatchSource;
-import gangway.columnar.KeyFilter;
-import gangway.columnar.ValueDomain;
 import gangway.plan.node.ColumnDomain;
 import gangway.plan.node.PlanNode;
 import gangway.plan.node.ScanColumn;
@@ -46,10 +45,11 @@ record RuntimeFilter(int column, Supplier<@Nullable KeySummary> keys) {
                 domains.add(new ColumnDomain(column, keys.domain()));
             }
         }
-        BatchSource source = context.openSource(new PlanNode.TableScan(scan.scanId(), scan.tableId(), scan.columns(), domains));
+        BatchSource source =
+                context.openSource(new PlanNode.TableScan(scan.scanId(), scan.tableId(), scan.columns(), domains));
         // The lowest join comes first, because the planner expects it to be the most selective.
         for (RuntimeFilter filter : filters.reversed()) {
-            if (filter.keys.get() instanceof KeySummary(_, KeyFilter keyFilter) && keyFilter != null) {
+            if (filter.keys.get() instanceof KeySummary(var _, KeyFilter keyFilter) && keyFilter != null) {
                 source.addKeyFilter(filter.column, keyFilter);
             }
         }

@@ -194,7 +194,7 @@ final class StepPlanner {
         if (builtJoin == null) {
             addNode(node.build(), buildFilters, join::createBuildCollector);
             steps.add(join::startBuild);
-steps.add(Step.createSerial(_ -> join.finishBuild()));
+            steps.add(Step.createSerial(_ -> join.finishBuild()));
         }
         addNode(node.probe(), probeFilters, driver -> join.createProbe(consumer, driver));
         steps.add(_ -> join.startRemainingOutput(consumer));
@@ -217,8 +217,8 @@ steps.add(Step.createSerial(_ -> join.finishBuild()));
         SharedAggregation aggregation = new SharedAggregation(layout, resources);
         addNode(node.input(), inputFilters, aggregation::createCollector);
         steps.add(_ -> aggregation.finishInput());
-steps.add(driver -> aggregation.startOutput(consumer, driver));
-steps.add(Step.createSerial(_ -> aggregation.releaseInput()));
+        steps.add(driver -> aggregation.startOutput(consumer, driver));
+        steps.add(Step.createSerial(_ -> aggregation.releaseInput()));
     }
 
     private void addRecursion(PlanNode.Recursion node, OperatorFactory consumer) {

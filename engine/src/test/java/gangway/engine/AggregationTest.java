@@ -1,8 +1,5 @@
 package gangway.engine;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.Objects;
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
@@ -15,14 +12,17 @@ import gangway.plan.node.PlanNode;
 import gangway.plan.node.SortKey;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -111,15 +111,15 @@ class AggregationTest {
     }
 
     /** Narrow windows are partitioned into key slices, and wide ones by hash. */
-@ParameterizedTest(name = "keyCount={0}, windowSize={1}")
-@CsvSource({"1, 30000", "2, 60000", "3, 60000", "1, 2", "1, 4000", "3, 4000"})
-void matchesReferenceWhenOneDriverReusesItsTableForEachPartition(int keyCount, int windowSize) {
+    @ParameterizedTest(name = "keyCount={0}, windowSize={1}")
+    @CsvSource({"1, 30000", "2, 60000", "3, 60000", "1, 2", "1, 4000", "3, 4000"})
+    void matchesReferenceWhenOneDriverReusesItsTableForEachPartition(int keyCount, int windowSize) {
         Random random = new Random(KeyHash.hashLong(keyCount));
         TestHost host = new TestHost(TestHost.Mode.ONE_DRIVER);
         List<List<Object>> values = TestRows.drawRows(random, TestRows.TYPES, 999, 100);
         // Keys are drawn from a sliding window, which makes even a single driver partition its rows.
-List<List<Object>> rows = TestRows.createRows(130_000, index -> {
-long key = 16 * (index + random.nextInt(windowSize));
+        List<List<Object>> rows = TestRows.createRows(130_000, index -> {
+            long key = 16 * (index + random.nextInt(windowSize));
             return TestRows.concatenateRows(values.get((int) (key % 999)), List.of(key));
         });
         List<DataType> types = new ArrayList<>(TestRows.TYPES);
@@ -136,19 +136,34 @@ long key = 16 * (index + random.nextInt(windowSize));
     }
 
     /** The last rows end the advance of the keys, with a NULL, an outlier or a return to early keys. */
-@ParameterizedTest
-@EnumSource
-void countsEveryRowOfAdvancingKeys(TestHost.Mode mode) {
-AggregateCall countDistinct = new AggregateCall(AggregateFunction.COUNT, List.of(0), List.of(DataType.BIGINT), true, AggregateCall.NO_FILTER, List.of(), DataType.BIGINT);
-for (Long lastKey : Arrays.asList(null, 7L, 1L << 50, Long.MIN_VALUE)) {
-TestHost host = new TestHost(mode);
-List<List<Object>> rows = TestRows.createRows(150_000, index -> TestRows.createRow(index > 149_990 ? lastKey : Long.valueOf(8 * (index / 2 + index * 31 % 900) - 5000)));
-List<AggregateCall> calls = Objects.equals(lastKey, 7L) ? List.of(COUNT_ROWS, countDistinct) : List.of(COUNT_ROWS);
+    @ParameterizedTest
+    @EnumSource
+    void countsEveryRowOfAdvancingKeys(TestHost.Mode mode) {
+        AggregateCall countDistinct = new AggregateCall(
+                AggregateFunction.COUNT,
+                List.of(0),
+                List.of(DataType.BIGINT),
+                true,
+                AggregateCall.NO_FILTER,
+                List.of(),
+                DataType.BIGINT);
+        for (Long lastKey : Arrays.asList(null, 7L, 1L << 50, Long.MIN_VALUE)) {
+            TestHost host = new TestHost(mode);
+            List<List<Object>> rows = TestRows.createRows(
+                    150_000,
+                    index -> TestRows.createRow(
+                            index > 149_990 ? lastKey : Long.valueOf(8 * (index / 2 + index * 31 % 900) - 5000)));
+            List<AggregateCall> calls =
+                    Objects.equals(lastKey, 7L) ? List.of(COUNT_ROWS, countDistinct) : List.of(COUNT_ROWS);
 
-TestRows.assertSameRowsInAnyOrder(host.runPlan(createSingleStep(host.addTable(List.of(DataType.BIGINT), rows), List.of(0), calls)), computeExpected(rows, List.of(0), calls));
-} }
+            TestRows.assertSameRowsInAnyOrder(
+                    host.runPlan(createSingleStep(host.addTable(List.of(DataType.BIGINT), rows), List.of(0), calls)),
+                    computeExpected(rows, List.of(0), calls));
+        }
+    }
 
-@Test void partitionsAgainWhenOnePartitionExceedsMemory() {
+    @Test
+    void partitionsAgainWhenOnePartitionExceedsMemory() {
         int groupCount = 100_000;
         String padding = "x".repeat(300);
         TestHost host = new TestHost(TestHost.Mode.THREE_DRIVERS_SPILLING);

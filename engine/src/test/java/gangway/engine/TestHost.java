@@ -1,12 +1,12 @@
 package gangway.engine;
 
-import gangway.columnar.LongVector;
-import gangway.columnar.KeyFilter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import gangway.columnar.Batch;
 import gangway.columnar.DataType;
+import gangway.columnar.KeyFilter;
+import gangway.columnar.LongVector;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.columnar.ValueDomain;
@@ -189,7 +189,9 @@ class TestHost implements TaskContext {
             public void addKeyFilter(int columnIndex, KeyFilter keys) {
                 DataType type = scan.getOutputTypes().get(columnIndex);
                 for (int count = morsels.size(); count > 0; count--) {
-                    morsels.add(morsels.remove().stream().filter(row -> mayContainKey(keys, type, row.get(columnIndex))).toList());
+                    morsels.add(morsels.remove().stream()
+                            .filter(row -> mayContainKey(keys, type, row.get(columnIndex)))
+                            .toList());
                 }
                 morsels.removeIf(List::isEmpty);
             }
@@ -239,7 +241,9 @@ class TestHost implements TaskContext {
         if (value == null) {
             return false;
         }
-        long key = ((LongVector) Batch.fromRows(List.of(type), List.of(List.of(value))).getColumn(0)).values()[0];
+        long key = ((LongVector)
+                        Batch.fromRows(List.of(type), List.of(List.of(value))).getColumn(0))
+                .values()[0];
         int[] results = {0};
         keys.testDistances(results, 1, key, 1);
         return results[0] == 1 && keys.mayOverlap(key, key);

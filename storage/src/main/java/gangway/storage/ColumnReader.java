@@ -1,6 +1,5 @@
 package gangway.storage;
 
-import gangway.columnar.RowSelection;
 import com.google.common.io.ByteStreams;
 import gangway.columnar.Buffers;
 import gangway.columnar.DataType;
@@ -9,6 +8,7 @@ import gangway.columnar.DictionaryVector;
 import gangway.columnar.DoubleVector;
 import gangway.columnar.Gatherer;
 import gangway.columnar.LongVector;
+import gangway.columnar.RowSelection;
 import gangway.columnar.TextVector;
 import gangway.columnar.ValueCodec;
 import gangway.columnar.Vector;
@@ -23,8 +23,8 @@ final class ColumnReader {
     private final Gatherer payloadGatherer = new Gatherer(DataType.TEXT);
     private final VectorBuilder builder;
     private @Nullable RowGroup currentRowGroup;
-private @Nullable Chunk currentChunk;
-private double[] doubles = {};
+    private @Nullable Chunk currentChunk;
+    private double[] doubles = {};
     private byte[] payload = {};
     private int[] offsets = {};
 
@@ -42,7 +42,8 @@ private double[] doubles = {};
     }
 
     /** Returns null if the segment was written without the column. */
-    @Nullable Chunk findChunk(RowGroup rowGroup) {
+    @Nullable
+    Chunk findChunk(RowGroup rowGroup) {
         if (!rowGroup.equals(currentRowGroup)) {
             currentChunk = rowGroup.findChunk(column.columnId());
             currentRowGroup = rowGroup;

@@ -1,9 +1,9 @@
 package gangway.storage;
 
-import gangway.columnar.RowSelection;
 import com.google.common.base.Suppliers;
 import gangway.columnar.DataType;
 import gangway.columnar.Dictionary;
+import gangway.columnar.RowSelection;
 import gangway.columnar.TextVector;
 import gangway.columnar.ValueDomain;
 import gangway.columnar.Values;

@@ -1,9 +1,8 @@
 package gangway.storage;
 
-import gangway.columnar.RowSelection;
 import gangway.columnar.Buffers;
-import gangway.columnar.Gatherer;
 import gangway.columnar.PackedIntegers;
+import gangway.columnar.RowSelection;
 import gangway.columnar.simd.FlagLoops;
 import gangway.columnar.simd.WidthLoops;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +23,9 @@ final class IntegerBlockReader {
             PackedIntegers.gatherDistances(packed, block.width(), selection.getRows(), selection.getCount(), distances);
         } else {
             int[] blockDistances = readBlockDistances(file, block, selection.getBatchRowCount());
-if (!selection.isWholeBatch()) { selection.gatherInts(blockDistances, blockDistances); }
+            if (!selection.isWholeBatch()) {
+                selection.gatherInts(blockDistances, blockDistances);
+            }
         }
         return distances;
     }

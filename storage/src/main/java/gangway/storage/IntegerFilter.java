@@ -39,8 +39,8 @@ final class IntegerFilter {
         if (!block.isWide() && end - start <= FLAG_COUNT) {
             setFlags(block, members, start, end, (byte) 1);
             int[] distances = reader.readDistances(file, block, selection);
-replaceByFlags(distances, selection.getCount(), flags);
-selection.retainAccepted(distances);
+            replaceByFlags(distances, selection.getCount(), flags);
+            selection.retainAccepted(distances);
             setFlags(block, members, start, end, (byte) 0);
             if (block.getDistance(block.nullMarker()) < FLAG_COUNT) {
                 return; // No two distances share a flag, so the flags were exact.
@@ -97,7 +97,7 @@ selection.retainAccepted(distances);
         }
     }
 
-private void setFlags(IntegerBlock block, long[] members, int start, int end, byte flag) {
+    private void setFlags(IntegerBlock block, long[] members, int start, int end, byte flag) {
         if (flags.length == 0) {
             flags = new byte[FLAG_COUNT];
         }

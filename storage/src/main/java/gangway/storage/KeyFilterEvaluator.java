@@ -1,8 +1,9 @@
 package gangway.storage;
 
-import org.jspecify.annotations.Nullable;
-import gangway.columnar.RowSelection;
 import gangway.columnar.KeyFilter;
+import gangway.columnar.RowSelection;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Applies a join's {@link KeyFilter} to an integer column for as long as it drops enough rows to pay for itself. Not
  * thread-safe.
@@ -33,7 +34,8 @@ final class KeyFilterEvaluator {
     /** Returns false if the zone map shows that the block has no key. */
     boolean mayMatchBlock(RowGroup rowGroup, int blockIndex) {
         IntegerBlock block = findBlock(rowGroup, blockIndex);
-        return block == null || (block.minimum() <= block.maximum() && keys.mayOverlap(block.minimum(), block.maximum()));
+        return block == null
+                || (block.minimum() <= block.maximum() && keys.mayOverlap(block.minimum(), block.maximum()));
     }
 
     void filterRows(RowGroup rowGroup, int blockIndex, RowSelection selection) {

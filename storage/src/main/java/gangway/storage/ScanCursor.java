@@ -1,12 +1,12 @@
 package gangway.storage;
 
-import gangway.columnar.KeyFilter;
-import java.util.Collections;
-import java.util.ArrayList;
-import gangway.columnar.RowSelection;
 import gangway.columnar.Batch;
+import gangway.columnar.KeyFilter;
+import gangway.columnar.RowSelection;
 import gangway.columnar.Vector;
 import gangway.storage.TableScan.Morsel;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,11 +23,11 @@ public final class ScanCursor {
     private final FilterEvaluator[] filters;
     private final @Nullable Chunk[] filterChunks;
     private final boolean[] isFilterUndecided;
-    
-/** Tends to the order of increasing pass rate. */
-private final List<KeyFilterEvaluator> keyFilters = new ArrayList<>();
 
-private final RowSelection selection = new RowSelection();
+    /** Tends to the order of increasing pass rate. */
+    private final List<KeyFilterEvaluator> keyFilters = new ArrayList<>();
+
+    private final RowSelection selection = new RowSelection();
     private @Nullable Morsel morsel;
     private int nextBlockIndex;
     private long scannedRowCount;
@@ -116,8 +116,13 @@ private final RowSelection selection = new RowSelection();
             if (match == ZoneMatch.NONE) {
                 return false;
             }
-            isFilterUndecided[index] = match == ZoneMatch.UNKNOWN; }
-for (KeyFilterEvaluator keyFilter : keyFilters) { if (!keyFilter.mayMatchBlock(rowGroup, blockIndex)) { return false; } }
+            isFilterUndecided[index] = match == ZoneMatch.UNKNOWN;
+        }
+        for (KeyFilterEvaluator keyFilter : keyFilters) {
+            if (!keyFilter.mayMatchBlock(rowGroup, blockIndex)) {
+                return false;
+            }
+        }
         return true;
     }
 
@@ -133,7 +138,7 @@ for (KeyFilterEvaluator keyFilter : keyFilters) { if (!keyFilter.mayMatchBlock(r
             }
         }
         applyKeyFilters(rowGroup, blockIndex);
-RoaringBitmap deletedRows = current.source().deletedRows;
+        RoaringBitmap deletedRows = current.source().deletedRows;
         int firstRowIndex = rowGroup.getFirstRowIndex(blockIndex);
         if (deletedRows != null && deletedRows.intersects(firstRowIndex, (long) firstRowIndex + blockRowCount)) {
             int[] rows = selection.getRows();
@@ -144,7 +149,9 @@ RoaringBitmap deletedRows = current.source().deletedRows;
     private void applyKeyFilters(RowGroup rowGroup, int blockIndex) {
         for (int index = 0; index < keyFilters.size() && selection.getCount() > 0; index++) {
             keyFilters.get(index).filterRows(rowGroup, blockIndex, selection);
-            if (index > 0 && keyFilters.get(index).getPassRate() < keyFilters.get(index - 1).getPassRate()) {
+            if (index > 0
+                    && keyFilters.get(index).getPassRate()
+                            < keyFilters.get(index - 1).getPassRate()) {
                 Collections.swap(keyFilters, index - 1, index);
             }
         }
@@ -153,7 +160,7 @@ RoaringBitmap deletedRows = current.source().deletedRows;
     private Batch decodeRows(RowGroup rowGroup, int blockIndex) {
         Vector[] columns = new Vector[readers.length];
         for (int index = 0; index < readers.length; index++) {
-            
+
             columns[index] = readers[index].readVector(rowGroup, blockIndex, selection);
         }
         return new Batch(selection.getCount(), columns);

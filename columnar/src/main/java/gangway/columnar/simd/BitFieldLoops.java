@@ -1,13 +1,14 @@
 package gangway.columnar.simd;
 
-import java.lang.invoke.MethodHandles;
-import jdk.incubator.vector.LongVector;
-import java.nio.ByteOrder;
-import jdk.incubator.vector.VectorOperators;
-import jdk.incubator.vector.ByteVector;
-import java.lang.invoke.VarHandle;
 import static gangway.columnar.simd.Lanes.BYTES;
 import static gangway.columnar.simd.Lanes.LONGS;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorOperators;
 
 /** Moves consecutive values to and from the same bit field of consecutive little-endian 64-bit words. */
 public final class BitFieldLoops {
@@ -33,7 +34,8 @@ public final class BitFieldLoops {
     }
 
     /** Reverses {@link #packField} for a field of {@code bitCount} bits, which is positive. */
-    public static void unpackField(byte[] words, int offset, int shift, int bitCount, long base, long[] values, int start, int count) {
+    public static void unpackField(
+            byte[] words, int offset, int shift, int bitCount, long base, long[] values, int start, int count) {
         long mask = -1L >>> (Long.SIZE - bitCount);
         int bound = Lanes.getLoopBound(count);
         for (int index = 0; index < bound; index += LONGS.length()) {

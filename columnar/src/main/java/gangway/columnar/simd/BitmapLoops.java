@@ -1,10 +1,10 @@
 package gangway.columnar.simd;
 
-import jdk.incubator.vector.LongVector;
 import static gangway.columnar.simd.Lanes.INTS;
 import static gangway.columnar.simd.Lanes.LONGS;
 
 import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
 
@@ -31,8 +31,14 @@ public final class BitmapLoops {
     public static void markBetween(long[] values, int count, long lower, long upper, long[] bitmap) {
         int bound = Lanes.getLoopBound(count);
         for (int index = 0; index < bound; index += INTS.length()) {
-            long lowBits = LongVector.fromArray(LONGS, values, index).sub(lower).compare(VectorOperators.ULE, upper - lower).toLong();
-            long highBits = LongVector.fromArray(LONGS, values, index + LONGS.length()).sub(lower).compare(VectorOperators.ULE, upper - lower).toLong();
+            long lowBits = LongVector.fromArray(LONGS, values, index)
+                    .sub(lower)
+                    .compare(VectorOperators.ULE, upper - lower)
+                    .toLong();
+            long highBits = LongVector.fromArray(LONGS, values, index + LONGS.length())
+                    .sub(lower)
+                    .compare(VectorOperators.ULE, upper - lower)
+                    .toLong();
             bitmap[index >>> 6] |= (lowBits | (highBits << LONGS.length())) << index;
         }
         for (int index = bound; index < count; index++) {
@@ -72,7 +78,9 @@ public final class BitmapLoops {
         int targetCount = 0;
         for (int index = 0; index < bound; index += LONGS.length()) {
             long bits = (bitmap[index >>> 6] >>> index) & ((1L << LONGS.length()) - 1);
-            LongVector.fromArray(LONGS, values, index).compress(VectorMask.fromLong(LONGS, bits)).intoArray(target, targetCount);
+            LongVector.fromArray(LONGS, values, index)
+                    .compress(VectorMask.fromLong(LONGS, bits))
+                    .intoArray(target, targetCount);
             targetCount += Long.bitCount(bits);
         }
         for (int index = bound; index < count; index++) {

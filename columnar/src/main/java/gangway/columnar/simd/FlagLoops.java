@@ -1,16 +1,15 @@
 package gangway.columnar.simd;
 
-import java.nio.ByteOrder;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import static gangway.columnar.simd.Lanes.BYTES;
 import static gangway.columnar.simd.Lanes.INTS;
 import static gangway.columnar.simd.Lanes.LONGS;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorMask;
-import jdk.incubator.vector.VectorSpecies;
 
 /** Converts between one flag per row, such as a vector's NULL flags, and other representations. */
 public final class FlagLoops {
@@ -82,8 +81,8 @@ public final class FlagLoops {
     /** Writes eight flags to each byte from {@code offset}, the first in the lowest bit. */
     public static void packFlags(boolean[] flags, int count, byte[] target, int offset) {
         int bound = Lanes.getWordLoopBound(count);
-for (int index = 0; index < bound; index += Long.SIZE) {
-WORDS.set(target, offset + (index >>> 3), loadWord(flags, index));
+        for (int index = 0; index < bound; index += Long.SIZE) {
+            WORDS.set(target, offset + (index >>> 3), loadWord(flags, index));
         }
         for (int index = bound, bits = 0; index < count; index++) {
             int bitIndex = index & 7;
@@ -94,8 +93,8 @@ WORDS.set(target, offset + (index >>> 3), loadWord(flags, index));
 
     public static void unpackFlags(byte[] source, int offset, int count, boolean[] flags) {
         int bound = Lanes.getWordLoopBound(count);
-for (int index = 0; index < bound; index += Long.SIZE) {
-storeWord((long) WORDS.get(source, offset + (index >>> 3)), flags, index);
+        for (int index = 0; index < bound; index += Long.SIZE) {
+            storeWord((long) WORDS.get(source, offset + (index >>> 3)), flags, index);
         }
         for (int index = bound; index < count; index++) {
             flags[index] = ((source[offset + (index >>> 3)] >> (index & 7)) & 1) != 0;
@@ -105,7 +104,12 @@ storeWord((long) WORDS.get(source, offset + (index >>> 3)), flags, index);
     /** Returns the 64 flags from {@code offset} as bits. */
     static long loadWord(boolean[] flags, int offset) {
         long bits = VectorMask.fromArray(BYTES, flags, offset).toLong();
-        return BYTES.length() == Long.SIZE ? bits : bits | (VectorMask.fromArray(BYTES, flags, offset + Integer.SIZE).toLong() << Integer.SIZE);
+        return BYTES.length() == Long.SIZE
+                ? bits
+                : bits
+                        | (VectorMask.fromArray(BYTES, flags, offset + Integer.SIZE)
+                                        .toLong()
+                                << Integer.SIZE);
     }
 
     static void storeWord(long bits, boolean[] flags, int offset) {

@@ -14,7 +14,7 @@ final class Lanes {
 
     static final VectorSpecies<Byte> BYTES = INTS.withLanes(byte.class);
 
-private Lanes() {}
+    private Lanes() {}
 
     /** Returns how many of {@code count} elements a vector loop handles: a multiple of the lane count of {@link #INTS}. */
     static int getLoopBound(int count) {

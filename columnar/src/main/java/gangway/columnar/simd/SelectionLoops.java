@@ -1,17 +1,13 @@
 package gangway.columnar.simd;
 
 import static gangway.columnar.simd.Lanes.INTS;
-import static gangway.columnar.simd.Lanes.LONGS;
 
 import jdk.incubator.vector.IntVector;
-import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
-import org.jspecify.annotations.Nullable;
 
 /** Builds lists of selected rows. Each method may overwrite the rest of the first {@code count} target elements. */
 public final class SelectionLoops {
-    
 
     private SelectionLoops() {}
 
@@ -36,6 +32,4 @@ public final class SelectionLoops {
         }
         return offset;
     }
-
-
 }

@@ -1,7 +1,8 @@
 package gangway.columnar.simd;
 
-import jdk.incubator.vector.ByteVector;
 import static gangway.columnar.simd.Lanes.BYTES;
+
+import jdk.incubator.vector.ByteVector;
 
 /** Searches the bytes of many strings at once. */
 public final class TextLoops {
@@ -15,10 +16,17 @@ public final class TextLoops {
         int middle = literal.length / 2;
         int last = literal.length - 1;
         int position = start;
-        for (int bound = start + Lanes.getWordLoopBound(end - last - start); position < bound; position += BYTES.length()) {
-            long candidates = ByteVector.fromArray(BYTES, bytes, position).eq(literal[0]).toLong()
-                    & ByteVector.fromArray(BYTES, bytes, position + middle).eq(literal[middle]).toLong()
-                    & ByteVector.fromArray(BYTES, bytes, position + last).eq(literal[last]).toLong();
+        for (int bound = start + Lanes.getWordLoopBound(end - last - start);
+                position < bound;
+                position += BYTES.length()) {
+            long candidates =
+                    ByteVector.fromArray(BYTES, bytes, position).eq(literal[0]).toLong()
+                            & ByteVector.fromArray(BYTES, bytes, position + middle)
+                                    .eq(literal[middle])
+                                    .toLong()
+                            & ByteVector.fromArray(BYTES, bytes, position + last)
+                                    .eq(literal[last])
+                                    .toLong();
             if (candidates != 0) {
                 return position + Long.numberOfTrailingZeros(candidates);
             }

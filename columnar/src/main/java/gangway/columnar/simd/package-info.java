@@ -1,5 +1,5 @@
 /**
- * The loops that the JIT compiler does not vectorize by itself, written with the Vector API: selection, compaction, and
+ * The loops that the JIT compiler does not vectorize by itself, written with the Vector API: selection, compaction, search, and
  * conversion between lane widths. No other package uses that incubating API.
  *
  * <p>Each vector loop is followed by a scalar loop with the same result. It handles the last rows, and all rows on a

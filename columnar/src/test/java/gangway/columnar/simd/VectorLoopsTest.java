@@ -84,8 +84,10 @@ class VectorLoopsTest {
             byte[] bytes = new byte[count];
             System.arraycopy(literal, 0, bytes, position, literal.length);
 
-            assertThat(TextLoops.skipToCandidate(bytes, position / 3, count, literal)).isEqualTo(position);
-            assertThat(TextLoops.skipToCandidate(bytes, position + 1, count, literal)).isEqualTo(count);
+            assertThat(TextLoops.skipToCandidate(bytes, position / 3, count, literal))
+                    .isEqualTo(position);
+            assertThat(TextLoops.skipToCandidate(bytes, position + 1, count, literal))
+                    .isEqualTo(count);
         }
     }
 
@@ -121,5 +123,15 @@ class VectorLoopsTest {
 
     private IntStream getIndexes() {
         return IntStream.range(0, count);
+    }
+
+    @Test
+    void findsTheBoundsOfInts() {
+        int[] values = random.ints(count).toArray();
+
+        assertThat(ReductionLoops.findBounds(values, count))
+                .isEqualTo(new ReductionLoops.Bounds(
+                        Arrays.stream(values).min().orElse(Integer.MAX_VALUE),
+                        Arrays.stream(values).max().orElse(Integer.MIN_VALUE)));
     }
 }

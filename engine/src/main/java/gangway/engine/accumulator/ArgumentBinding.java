@@ -1,17 +1,15 @@
 package gangway.engine.accumulator;
 
-import gangway.expression.AggregateFunction;
-import gangway.columnar.RowSelection;
 import com.google.common.primitives.Ints;
 import gangway.columnar.Batch;
 import gangway.columnar.Buffers;
 import gangway.columnar.DataType;
-import gangway.columnar.Gatherer;
 import gangway.columnar.LongVector;
+import gangway.columnar.RowSelection;
 import gangway.columnar.Vector;
-import gangway.columnar.simd.SelectionLoops;
 import gangway.engine.vector.BatchGatherer;
 import gangway.engine.vector.Columns;
+import gangway.expression.AggregateFunction;
 import gangway.plan.node.AggregateCall;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,10 +20,10 @@ public final class ArgumentBinding {
     private final List<DataType> inputTypes;
     private final int[] argumentColumns;
     private final int filterColumn;
-private final boolean ignoresNulls;
+    private final boolean ignoresNulls;
 
-/** Whether the call needs only the number of selected rows, and not their values. */
-private final boolean isCount;
+    /** Whether the call needs only the number of selected rows, and not their values. */
+    private final boolean isCount;
 
     private @Nullable BatchGatherer gatherer;
     private @Nullable RowSelection selection;
@@ -38,8 +36,8 @@ private final boolean isCount;
         call.orderBy().forEach(key -> columns.add(key.column()));
         argumentColumns = Ints.toArray(columns);
         filterColumn = call.filterColumn();
-ignoresNulls = !call.argumentColumns().isEmpty() && call.function().ignoresNulls();
-isCount = call.function() == AggregateFunction.COUNT && call.isDecomposable();
+        ignoresNulls = !call.argumentColumns().isEmpty() && call.function().ignoresNulls();
+        isCount = call.function() == AggregateFunction.COUNT && call.isDecomposable();
     }
 
     public List<DataType> getArgumentTypes() {
@@ -69,6 +67,11 @@ isCount = call.function() == AggregateFunction.COUNT && call.isDecomposable();
         }
         selectedGroups = Buffers.ensureCapacity(selectedGroups, rowCount);
         selection.gatherInts(groups, selectedGroups);
-        accumulator.addValues(selectedGroups, isCount ? new Vector[0] : gatherer.gatherRows(arguments, selection).columns(), selection.getCount());
+        accumulator.addValues(
+                selectedGroups,
+                isCount
+                        ? new Vector[0]
+                        : gatherer.gatherRows(arguments, selection).columns(),
+                selection.getCount());
     }
 }

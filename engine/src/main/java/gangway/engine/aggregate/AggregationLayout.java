@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
 import gangway.columnar.DataType;
+import gangway.columnar.TypeKind;
 import gangway.engine.vector.Columns;
 import gangway.plan.node.AggregateCall;
 import gangway.plan.node.PlanNode;
@@ -52,5 +53,14 @@ public final class AggregationLayout {
 
     int[] getKeyColumns(boolean isStateRow) {
         return isStateRow ? stateKeyColumns : inputKeyColumns;
+    }
+
+    /** Returns whether the memory of a table follows from its group count. */
+    boolean hasFixedSizeStates() {
+        return isMergeable
+                && stateRowTypes.stream()
+                        .allMatch(type -> type.hasFixedScale()
+                                || type.getRepresentation() == TypeKind.Representation.LONG
+                                || type.getRepresentation() == TypeKind.Representation.DOUBLE);
     }
 }

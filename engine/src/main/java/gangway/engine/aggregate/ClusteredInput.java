@@ -1,22 +1,23 @@
 package gangway.engine.aggregate;
 
-import gangway.columnar.LongVector;
-import org.jspecify.annotations.Nullable;
-import java.util.Queue;
-import gangway.engine.pipeline.OperatorFactory;
-import gangway.engine.key.CodeRange;
-import java.util.List;
-import gangway.engine.pipeline.StreamingOperator;
-import gangway.engine.memory.MemoryReservation;
-import gangway.engine.pipeline.Operator;
-import gangway.engine.memory.TaskResources;
 import gangway.columnar.Batch;
 import gangway.columnar.BatchDecoder;
-import java.util.ArrayDeque;
-import gangway.engine.pipeline.Driver;
 import gangway.columnar.BatchEncoder;
-import gangway.engine.pipeline.Pipeline;
+import gangway.columnar.LongVector;
 import gangway.columnar.TypeKind;
+import gangway.engine.key.CodeRange;
+import gangway.engine.memory.MemoryReservation;
+import gangway.engine.memory.TaskResources;
+import gangway.engine.pipeline.Driver;
+import gangway.engine.pipeline.Operator;
+import gangway.engine.pipeline.OperatorFactory;
+import gangway.engine.pipeline.Pipeline;
+import gangway.engine.pipeline.StreamingOperator;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Holds back the input of an aggregation while its first key advances through a range of integers, as keys that correlate
  * with load order do. Each page then covers a small part of the range, so the pages' bounds already partition the rows:
@@ -28,8 +29,8 @@ final class ClusteredInput {
     private static final int MIN_BATCH_ROW_COUNT = Batch.MAX_ROW_COUNT / 8;
     private static final long MAX_SPAN_PER_ROW = 4096;
 
-/** A narrower batch is typical of a small set of groups. */
-private static final long MIN_SPAN = 4096;
+    /** A narrower batch is typical of a small set of groups. */
+    private static final long MIN_SPAN = 4096;
 
     /** With more rows for each value of the range, a driver's own table removes enough of them. */
     private static final int MAX_ROWS_PER_VALUE = 8;
@@ -51,7 +52,8 @@ private static final long MIN_SPAN = 4096;
     private long narrowSpanSum;
 
     ClusteredInput(AggregationLayout layout, TaskResources resources) {
-        isAbandoned = layout.keyTypes.isEmpty() || layout.keyTypes.getFirst().getRepresentation() != TypeKind.Representation.LONG;
+        isAbandoned = layout.keyTypes.isEmpty()
+                || layout.keyTypes.getFirst().getRepresentation() != TypeKind.Representation.LONG;
         keyColumn = isAbandoned ? 0 : layout.inputKeyColumns[0];
         memory = resources.createReservation();
     }
@@ -64,10 +66,11 @@ private static final long MIN_SPAN = 4096;
 
     /** Returns slices that cover all input, or none if the input must be aggregated in the ordinary way. */
     synchronized List<KeySlice> divideIntoSlices() {
-        List<KeySlice> slices = isAbandoned || pages.isEmpty() ? List.of() : KeySlice.dividePages(List.copyOf(pages), keyColumn);
+        List<KeySlice> slices =
+                isAbandoned || pages.isEmpty() ? List.of() : KeySlice.dividePages(List.copyOf(pages), keyColumn);
         if (!slices.isEmpty()) {
             pages.clear();
-memory.resize(retainedBytes);
+            memory.resize(retainedBytes);
         }
         return slices;
     }
@@ -109,7 +112,8 @@ memory.resize(retainedBytes);
         isAbandoned |= range.isNullable()
                 || 4 * narrowBatchCount < 3 * (pages.size() + 1)
                 || totalRange.getSpan() < 0
-                || totalRange.getSpan() - narrowSpanSum / narrowBatchCount < (rowCount - TRIAL_ROW_COUNT) / MAX_ROWS_PER_VALUE;
+                || totalRange.getSpan() - narrowSpanSum / narrowBatchCount
+                        < (rowCount - TRIAL_ROW_COUNT) / MAX_ROWS_PER_VALUE;
         return !isAbandoned;
     }
 
@@ -147,7 +151,8 @@ memory.resize(retainedBytes);
             range.clear();
             range.includeCodes((LongVector) batch.getColumn(keyColumn), batch.rowCount());
             return recordBatch(range, batch.rowCount())
-                    && tryAddPage(new Page(encoder.encodeBatch(batch), batch.rowCount(), range.getMinimum(), range.getMaximum()));
+                    && tryAddPage(new Page(
+                            encoder.encodeBatch(batch), batch.rowCount(), range.getMinimum(), range.getMaximum()));
         }
     }
 }

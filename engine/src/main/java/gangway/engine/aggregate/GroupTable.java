@@ -2,12 +2,14 @@ package gangway.engine.aggregate;
 
 import gangway.columnar.Batch;
 import gangway.columnar.Buffers;
+import gangway.columnar.LongVector;
 import gangway.columnar.Vector;
 import gangway.engine.accumulator.Accumulator;
 import gangway.engine.accumulator.Accumulators;
 import gangway.engine.accumulator.ArgumentBinding;
 import gangway.engine.accumulator.MergeableAccumulator;
 import gangway.engine.context.BatchReader;
+import gangway.engine.key.BitmapKeyIndex;
 import gangway.engine.key.KeyFinder;
 import gangway.engine.key.KeyTable;
 import gangway.engine.memory.MemoryReservation;
@@ -18,14 +20,23 @@ import gangway.engine.vector.Columns;
 import gangway.engine.vector.Selections;
 import gangway.plan.node.AggregateCall;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** The groups of one driver or one partition, with the state of every call. Not thread-safe. */
 final class GroupTable {
+    private static final int PRESET_BYTES_PER_VALUE = 4 * Long.BYTES;
+
+    private record PresetKeys(BitmapKeyIndex index, KeyFinder finder, long[] buffer) {}
+
     private final AggregationLayout layout;
     private final KeyTable keys;
     private final Accumulator[] accumulators;
     private final ArgumentBinding[] bindings;
     private final MemoryReservation memory;
+
+    /** If not null, it numbers the groups instead of {@link #keys}. */
+    private @Nullable PresetKeys presetKeys;
+
     private int[] groups = {};
 
     GroupTable(AggregationLayout layout, Driver driver) {
@@ -46,6 +57,9 @@ final class GroupTable {
 
     /** Without key columns there is one group, even before the first row. */
     int getGroupCount() {
+        if (presetKeys != null) {
+            return presetKeys.index.getKeyCount();
+        }
         return layout.keyTypes.isEmpty() ? 1 : keys.getKeyCount();
     }
 
@@ -53,9 +67,17 @@ final class GroupTable {
         keys.expectKeys(groupCount);
     }
 
-    void expectFirstKeyRange(long minimum, long maximum) { keys.expectFirstColumnRange(minimum, maximum); }
+    /**
+     * Gives an empty table with one key column the groups of {@code index}, which must include every key that is added
+     * before {@link #clear}. Does nothing if there is no memory for all of them.
+     */
+    void presetGroups(BitmapKeyIndex index) {
+        if (memory.tryResize((long) PRESET_BYTES_PER_VALUE * layout.stateRowTypes.size() * index.getKeyCount())) {
+            presetKeys = new PresetKeys(index, index.createFinder(), new long[Batch.MAX_ROW_COUNT]);
+        }
+    }
 
-/** Adds rows of the plan node's input. */
+    /** Adds rows of the plan node's input. */
     void addInput(Batch batch) {
         if (layout.hasStateInput) {
             addStateRows(batch);
@@ -108,7 +130,7 @@ final class GroupTable {
 
     /** Returns a finder of the groups. Afterwards only rows of existing groups may be added. */
     KeyFinder createFinder() {
-        return keys.createFinder();
+        return presetKeys == null ? keys.createFinder() : presetKeys.finder;
     }
 
     /** Pushes the state rows to {@code consumer}, and releases the table. */
@@ -119,21 +141,21 @@ final class GroupTable {
 
     BatchReader readStateRows() {
         return new RangeReader(
-                getGroupCount(),
-                (startGroup, count) -> createStateRows(keys.getKeys(startGroup, count), startGroup, count));
+                getGroupCount(), (startGroup, count) -> createStateRows(getKeys(startGroup, count), startGroup, count));
     }
 
     BatchReader readResults() {
         return new RangeReader(getGroupCount(), (startGroup, count) -> {
             Vector[] results = new Vector[accumulators.length];
             Arrays.setAll(results, callIndex -> accumulators[callIndex].getResults(startGroup, count));
-            return new Batch(count, Columns.concatenateColumns(keys.getKeys(startGroup, count), results));
+            return new Batch(count, Columns.concatenateColumns(getKeys(startGroup, count), results));
         });
     }
 
     /** Removes all groups, and keeps the arrays and the reservation. Requires mergeable calls and no finder. */
     void clear() {
         keys.clear();
+        presetKeys = null;
         for (Accumulator accumulator : accumulators) {
             accumulator.clear();
             accumulator.growGroups(getGroupCount());
@@ -153,11 +175,20 @@ final class GroupTable {
     private void assignGroups(Batch batch, int[] keyColumns) {
         groups = Buffers.ensureCapacity(groups, batch.rowCount());
         if (keyColumns.length > 0) {
-            keys.insertKeys(Columns.selectColumns(batch, keyColumns), batch.rowCount(), groups);
+            KeyFinder numbering = presetKeys == null ? keys::insertKeys : presetKeys.finder;
+            numbering.findKeys(Columns.selectColumns(batch, keyColumns), batch.rowCount(), groups);
             for (Accumulator accumulator : accumulators) {
-                accumulator.growGroups(keys.getKeyCount());
+                accumulator.growGroups(getGroupCount());
             }
         }
+    }
+
+    private Vector[] getKeys(int startGroup, int count) {
+        if (presetKeys == null) {
+            return keys.getKeys(startGroup, count);
+        }
+        presetKeys.index.listKeys(startGroup, count, presetKeys.buffer);
+        return new Vector[] {new LongVector(presetKeys.buffer, null)};
     }
 
     private Batch createStateRows(Vector[] keyColumns, int startGroup, int count) {

@@ -1,18 +1,18 @@
 package gangway.engine.aggregate;
 
+import gangway.columnar.Batch;
+import gangway.columnar.BatchDecoder;
+import gangway.columnar.DataType;
 import gangway.columnar.LongVector;
+import gangway.columnar.RowSelection;
+import gangway.engine.aggregate.ClusteredInput.Page;
+import gangway.engine.context.BatchReader;
 import gangway.engine.pipeline.Driver;
 import gangway.engine.vector.BatchGatherer;
-import java.util.List;
-import gangway.engine.context.BatchReader;
-import gangway.columnar.Batch;
-import gangway.columnar.DataType;
-import gangway.columnar.RowSelection;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
-import gangway.columnar.BatchDecoder;
-import gangway.engine.aggregate.ClusteredInput.Page;
+import java.util.List;
 
 /**
  * The rows of a {@link ClusteredInput} whose key lies between two inclusive bounds.
@@ -32,8 +32,15 @@ record KeySlice(int keyColumn, long minimum, long maximum, List<Page> pages) {
 
     /** Returns disjoint slices that cover {@code allPages}, or none if the pages overlap too much. */
     static List<KeySlice> dividePages(List<Page> allPages, int keyColumn) {
-        List<Page> sortedPages = allPages.stream().sorted(Comparator.comparingLong(Page::minimum)).toList();
-        long medianSpan = allPages.stream().mapToLong(page -> page.maximum() - page.minimum()).sorted().skip(allPages.size() / 2).findFirst().orElse(0);
+        List<Page> sortedPages = allPages.stream()
+                .sorted(Comparator.comparingLong(Page::minimum))
+                .toList();
+        long medianSpan = allPages.stream()
+                .mapToLong(page -> page.maximum() - page.minimum())
+                .sorted()
+                .skip(allPages.size() / 2)
+                .findFirst()
+                .orElse(0);
         List<KeySlice> slices = new ArrayList<>();
         List<Page> openPages = new ArrayList<>();
         long readCount = 0;

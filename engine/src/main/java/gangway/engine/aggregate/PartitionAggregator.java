@@ -1,27 +1,30 @@
 package gangway.engine.aggregate;
 
-import gangway.engine.vector.BatchGatherer;
-import gangway.columnar.DataType;
-import org.jspecify.annotations.Nullable;
-import java.util.Queue;
-import java.util.List;
-import gangway.engine.context.BatchReader;
-import gangway.engine.vector.Selections;
-import gangway.engine.pipeline.Operator;
-import gangway.engine.pipeline.Pipeline;
-import gangway.engine.key.KeyFinder;
 import gangway.columnar.Batch;
-import gangway.engine.partition.PartitionedRows;
+import gangway.columnar.DataType;
+import gangway.engine.context.BatchReader;
+import gangway.engine.key.BitmapKeyIndex;
+import gangway.engine.key.KeyFinder;
 import gangway.engine.partition.KeyQuotient;
 import gangway.engine.partition.Partition;
+import gangway.engine.partition.PartitionedRows;
 import gangway.engine.pipeline.Driver;
+import gangway.engine.pipeline.Operator;
+import gangway.engine.pipeline.Pipeline;
+import gangway.engine.vector.BatchGatherer;
 import gangway.engine.vector.Columns;
+import gangway.engine.vector.Selections;
+import java.util.List;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
 /** Computes the results of hash partitions or key slices, which share no group, one at a time. Confined to one driver. */
 final class PartitionAggregator {
-    /** Bounds the index that is allocated before its memory is reserved. */
-private static final int MAX_EXPECTED_GROUP_COUNT = 1 << 17;
 
-private final AggregationLayout layout;
+    /** Limits the bitmap of a slice, whose memory is not reserved, to 4 MiB. */
+    private static final int MAX_RANKED_ROW_COUNT = 1 << 16;
+
+    private final AggregationLayout layout;
     private final boolean hasStateRows;
     private final List<DataType> types;
     private final int[] keyColumns;
@@ -46,8 +49,16 @@ private final AggregationLayout layout;
     void aggregateSlices(Queue<KeySlice> slices, Operator output) {
         for (KeySlice slice = slices.poll(); slice != null && output.needsInput(); slice = slices.poll()) {
             GroupTable table = takeTable();
-            table.expectGroups(Math.clamp(slice.countRows() / 2, 0, MAX_EXPECTED_GROUP_COUNT));
-            table.expectFirstKeyRange(slice.minimum(), slice.maximum());
+            table.expectGroups(expectedGroupCount);
+            if (keyColumns.length == 1
+                    && layout.hasFixedSizeStates()
+                    && BitmapKeyIndex.isSuitable(
+                            slice.maximum() - slice.minimum(), Math.min(slice.countRows(), MAX_RANKED_ROW_COUNT))) {
+                // A second pass costs less than the cache misses of an index with four bytes for each value of the
+                // range.
+                table.presetGroups(new BitmapKeyIndex(
+                        slice.openReader(types, driver), slice.keyColumn(), slice.minimum(), slice.maximum()));
+            }
             aggregateRows(slice.openReader(types, driver), table, 0, output);
         }
         releaseEmptyTable();

@@ -1,25 +1,16 @@
 package gangway.engine.aggregate;
 
 import gangway.columnar.Batch;
-import gangway.columnar.DataType;
 import gangway.engine.context.BatchReader;
-import gangway.engine.key.KeyFinder;
 import gangway.engine.memory.TaskResources;
-import gangway.engine.partition.KeyQuotient;
-import gangway.engine.partition.Partition;
 import gangway.engine.partition.PartitionedRows;
 import gangway.engine.pipeline.Driver;
 import gangway.engine.pipeline.Operator;
 import gangway.engine.pipeline.OperatorFactory;
 import gangway.engine.pipeline.Pipeline;
 import gangway.engine.pipeline.Step;
-import gangway.engine.vector.BatchGatherer;
-import gangway.engine.vector.Columns;
-import gangway.engine.vector.Selections;
-import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -38,11 +29,10 @@ public final class SharedAggregation {
     private final AggregationLayout layout;
     private final TaskResources resources;
     private final ClusteredInput clusteredInput;
-private final Queue<KeySlice> slices = new ConcurrentLinkedQueue<>();
+    private final Queue<KeySlice> slices = new ConcurrentLinkedQueue<>();
     private final AtomicInteger collectorCount = new AtomicInteger();
     private final Queue<GroupTable> finishedTables = new ConcurrentLinkedQueue<>();
     private volatile @Nullable PartitionedRows partitions;
-    
 
     public SharedAggregation(AggregationLayout layout, TaskResources resources) {
         this.layout = layout;
@@ -70,13 +60,13 @@ private final Queue<KeySlice> slices = new ConcurrentLinkedQueue<>();
     /** Starts the {@link Step} that pushes the results to {@code consumer}, after that of {@link #finishInput}. */
     public Step.@Nullable SharedWork startOutput(OperatorFactory consumer, Driver driver) {
         if (!slices.isEmpty()) {
-return participant -> {
-Pipeline output = new Pipeline(consumer, participant);
-new PartitionAggregator(layout, false, participant).aggregateSlices(slices, output);
-output.finish();
-};
-}
-GroupTable merged = partitions == null ? mergeTables(driver) : null;
+            return participant -> {
+                Pipeline output = new Pipeline(consumer, participant);
+                new PartitionAggregator(layout, false, participant).aggregateSlices(slices, output);
+                output.finish();
+            };
+        }
+        GroupTable merged = partitions == null ? mergeTables(driver) : null;
         if (merged != null) {
             Pipeline.runPipeline(merged.readResults(), consumer, driver);
             merged.release();
@@ -91,14 +81,20 @@ GroupTable merged = partitions == null ? mergeTables(driver) : null;
         rows.finishWriting();
         return participant -> {
             Pipeline output = new Pipeline(consumer, participant);
-            new PartitionAggregator(layout, layout.isMergeable, participant).aggregatePartitions(rows, output); output.finish(); }; }
+            new PartitionAggregator(layout, layout.isMergeable, participant).aggregatePartitions(rows, output);
+            output.finish();
+        };
+    }
 
-/** Frees the input, after the output step. */
-public void releaseInput() { clusteredInput.release(); }
+    /** Frees the input, after the output step. */
+    public void releaseInput() {
+        clusteredInput.release();
+    }
 
-private Operator createHashCollector(Driver driver) {
-collectorCount.incrementAndGet();
-return layout.isMergeable ? new Collector(driver) : getPartitions().createWriter(); }
+    private Operator createHashCollector(Driver driver) {
+        collectorCount.incrementAndGet();
+        return layout.isMergeable ? new Collector(driver) : getPartitions().createWriter();
+    }
 
     /** Merges the finished tables into the largest. Returns null, and leaves the rest queued, if memory is refused. */
     private @Nullable GroupTable mergeTables(Driver driver) {
@@ -123,17 +119,10 @@ return layout.isMergeable ? new Collector(driver) : getPartitions().createWriter
         return merged;
     }
 
-
-
-
-
-
-
-
-
     private synchronized PartitionedRows getPartitions() {
         if (partitions == null) {
-            partitions = new PartitionedRows(layout.getRowTypes(layout.isMergeable), layout.getKeyColumns(layout.isMergeable), 0, resources);
+            partitions = new PartitionedRows(
+                    layout.getRowTypes(layout.isMergeable), layout.getKeyColumns(layout.isMergeable), 0, resources);
         }
         return partitions;
     }

@@ -1,8 +1,8 @@
 package gangway.engine.context;
 
-import gangway.columnar.KeyFilter;
 import gangway.columnar.Batch;
 import gangway.columnar.DataType;
+import gangway.columnar.KeyFilter;
 import gangway.engine.vector.RowBuffer;
 import java.util.List;
 import java.util.Queue;

@@ -1,19 +1,20 @@
 package gangway.engine.join;
 
-import gangway.engine.key.CodeRange;
 import gangway.columnar.Buffers;
-import org.jspecify.annotations.Nullable;
-import gangway.columnar.DataType;
-import java.util.List;
 import gangway.columnar.Codes;
-import gangway.columnar.VectorBuilder;
-import gangway.columnar.PackedIntegers;
-import gangway.columnar.DictionaryVector;
-import gangway.columnar.Vector;
-import java.util.ArrayList;
-import gangway.columnar.LongVector;
+import gangway.columnar.DataType;
 import gangway.columnar.Dictionary;
+import gangway.columnar.DictionaryVector;
+import gangway.columnar.LongVector;
+import gangway.columnar.PackedIntegers;
+import gangway.columnar.Vector;
+import gangway.columnar.VectorBuilder;
+import gangway.engine.key.CodeRange;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** One column of {@link BuildRows}, with one block for each batch. One thread appends; afterwards any may read. */
 final class BuildColumn {
     /** A join that builds a few rows should not copy a large dictionary. */
@@ -28,7 +29,8 @@ final class BuildColumn {
 
     private record IntegerBlock(byte[] distances, long base, int width, boolean @Nullable [] nulls) implements Block {}
 
-    private record DictionaryBlock(byte[] codes, int width, Dictionary dictionary, boolean @Nullable [] nulls) implements Block {}
+    private record DictionaryBlock(byte[] codes, int width, Dictionary dictionary, boolean @Nullable [] nulls)
+            implements Block {}
 
     private final DataType type;
     private final List<Block> blocks = new ArrayList<>();
@@ -54,15 +56,18 @@ final class BuildColumn {
             range.includeRange(blockRange);
             int width = PackedIntegers.getWidth(blockRange.getSpan());
             long base = blockRange.getMinimum();
-            blocks.add(new IntegerBlock(packValues(integers.values(), rowCount, base, width), base, width, copyNulls(vector, rowCount)));
+            blocks.add(new IntegerBlock(
+                    packValues(integers.values(), rowCount, base, width), base, width, copyNulls(vector, rowCount)));
             return unpackedBytes;
         }
         hasOnlyIntegers = false;
-        if (vector instanceof DictionaryVector(int[] codes, Dictionary dictionary, _) && shouldKeep(dictionary, rowCount)) {
+        if (vector instanceof DictionaryVector(int[] codes, Dictionary dictionary, var _)
+                && shouldKeep(dictionary, rowCount)) {
             widenedCodes = Buffers.ensureCapacity(widenedCodes, rowCount);
             Codes.widenCodes(codes, 0, rowCount, widenedCodes);
             int width = PackedIntegers.getWidth(dictionary.getSize() - 1L);
-            blocks.add(new DictionaryBlock(packValues(widenedCodes, rowCount, 0, width), width, dictionary, copyNulls(vector, rowCount)));
+            blocks.add(new DictionaryBlock(
+                    packValues(widenedCodes, rowCount, 0, width), width, dictionary, copyNulls(vector, rowCount)));
             unpackedBytes += dictionary.equals(lastDictionary) ? 0 : countBytes(dictionary);
             lastDictionary = dictionary;
             return unpackedBytes;
@@ -80,7 +85,8 @@ final class BuildColumn {
     }
 
     /** Returns the range of the values, or null unless every block holds integers. */
-    @Nullable CodeRange getRange() {
+    @Nullable
+    CodeRange getRange() {
         return hasOnlyIntegers ? range : null;
     }
 
@@ -110,7 +116,8 @@ final class BuildColumn {
     /** Each change of dictionary makes the table copy it, which must cost no more than copying the rows. */
     private boolean shouldKeep(Dictionary dictionary, int rowCount) {
         return dictionary.equals(lastDictionary)
-                || (dictionary.getSize() <= (lastDictionary == null ? MAX_DICTIONARY_SIZE : rowCount) && countBytes(dictionary) <= MAX_DICTIONARY_BYTES);
+                || (dictionary.getSize() <= (lastDictionary == null ? MAX_DICTIONARY_SIZE : rowCount)
+                        && countBytes(dictionary) <= MAX_DICTIONARY_BYTES);
     }
 
     private static long countBytes(Dictionary dictionary) {

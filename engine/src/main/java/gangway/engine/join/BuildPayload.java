@@ -1,26 +1,28 @@
 package gangway.engine.join;
 
-import gangway.columnar.Buffers;
-import java.util.concurrent.atomic.AtomicInteger;
 import com.google.common.primitives.Ints;
 import gangway.columnar.Batch;
+import gangway.columnar.Buffers;
 import gangway.columnar.LongVector;
 import gangway.columnar.Vector;
 import gangway.engine.key.CodeRange;
 import gangway.engine.key.PackedRows;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** The build columns that a join emits or tests, packed by row and stored in key order. Thread-safe. */
 final class BuildPayload {
     /** Computes the positions of the rows of one input batch. Confined to one driver. */
-@FunctionalInterface
-interface PositionFinder { void findPositions(int batchIndex, int rowCount, int[] positions); }
+    @FunctionalInterface
+    interface PositionFinder {
+        void findPositions(int batchIndex, int rowCount, int[] positions);
+    }
 
-private final int[] buildColumns;
+    private final int[] buildColumns;
     private final PayloadColumn[] columns;
     private final PackedRows rows;
-private final AtomicInteger claimedBatchCount = new AtomicInteger();
+    private final AtomicInteger claimedBatchCount = new AtomicInteger();
 
     /** Allocates the rows of {@code input}, which {@link #storeRows} fills. */
     BuildPayload(JoinLayout layout, BuildRows input, Runnable checkpoint) {
@@ -31,7 +33,9 @@ private final AtomicInteger claimedBatchCount = new AtomicInteger();
             int buildColumn = buildColumns[index];
             columns[index] = new PayloadColumn(layout.buildTypes.get(buildColumn), input, buildColumn);
             CodeRange integerRange = input.getRange(buildColumn);
-            ranges[index] = integerRange != null ? integerRange : measureCodes(columns[index], input.selectColumns(buildColumn));
+            ranges[index] = integerRange != null
+                    ? integerRange
+                    : measureCodes(columns[index], input.selectColumns(buildColumn));
             checkpoint.run();
         }
         rows = new PackedRows(ranges, input.getRowCount());
@@ -46,11 +50,14 @@ private final AtomicInteger claimedBatchCount = new AtomicInteger();
         int[] positions = new int[Math.min(input.getRowCount(), Batch.MAX_ROW_COUNT)];
         long[][] buffers = new long[columns.length][positions.length];
         LongVector[] codes = new LongVector[columns.length];
-        PackedRows.Writer writer = rows.new Writer();
-        for (int batchIndex = claimedBatchCount.getAndIncrement(); batchIndex < batches.size(); batchIndex = claimedBatchCount.getAndIncrement()) {
+        PackedRows.Writer writer = rows.createWriter();
+        for (int batchIndex = claimedBatchCount.getAndIncrement();
+                batchIndex < batches.size();
+                batchIndex = claimedBatchCount.getAndIncrement()) {
             Batch batch = batches.get(batchIndex);
             for (int index = 0; index < columns.length; index++) {
-                codes[index] = columns[index].encodeValues(batch.getColumn(index), input.getFirstRow(batchIndex), batch.rowCount(), buffers[index]);
+                codes[index] = columns[index].encodeValues(
+                        batch.getColumn(index), input.getFirstRow(batchIndex), batch.rowCount(), buffers[index]);
             }
             finder.findPositions(batchIndex, batch.rowCount(), positions);
             writer.storeRows(codes, batch.rowCount(), positions);
@@ -72,7 +79,7 @@ private final AtomicInteger claimedBatchCount = new AtomicInteger();
 
     /** Reads build rows by position. Confined to one driver. */
     final class Reader {
-        private final PackedRows.Reader packedRows = rows.new Reader();
+        private final PackedRows.Reader packedRows = rows.createReader();
         private final PayloadColumn.Decoder[] decoders = new PayloadColumn.Decoder[columns.length];
         private int loadedCount;
 
@@ -93,12 +100,12 @@ private final AtomicInteger claimedBatchCount = new AtomicInteger();
     }
 
     private static CodeRange measureCodes(PayloadColumn column, List<Batch> batches) {
-long[] buffer = {};
+        long[] buffer = {};
         CodeRange range = new CodeRange();
         int firstRow = 0;
         for (Batch batch : batches) {
             buffer = Buffers.ensureCapacity(buffer, batch.rowCount());
-range.includeCodes(
+            range.includeCodes(
                     column.encodeValues(batch.getColumn(0), firstRow, batch.rowCount(), buffer), batch.rowCount());
             firstRow += batch.rowCount();
         }

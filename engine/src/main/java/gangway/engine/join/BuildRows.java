@@ -1,16 +1,17 @@
 package gangway.engine.join;
 
-import java.util.AbstractList;
-import gangway.engine.key.CodeRange;
-import gangway.columnar.DataType;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import gangway.columnar.Vector;
 import com.google.common.collect.Iterables;
 import gangway.columnar.Batch;
-import java.util.ArrayList;
+import gangway.columnar.DataType;
+import gangway.columnar.Vector;
+import gangway.engine.key.CodeRange;
 import gangway.engine.vector.Columns;
+import java.util.AbstractList;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The input of a {@link JoinTable}. Building a table takes several passes over it, so integers are packed while they are
  * in the CPU cache. One thread appends; afterwards each view may be read on its own thread.
@@ -63,7 +64,8 @@ final class BuildRows {
     }
 
     /** Returns the range of a column, or null unless every batch holds it as a {@link LongVector}. */
-    @Nullable CodeRange getRange(int columnIndex) {
+    @Nullable
+    CodeRange getRange(int columnIndex) {
         return columns[columnIndex].getRange();
     }
 

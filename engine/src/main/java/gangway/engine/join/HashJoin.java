@@ -1,9 +1,7 @@
 package gangway.engine.join;
 
-import gangway.columnar.RowSelection;
 import gangway.columnar.Batch;
-import gangway.columnar.Buffers;
-import gangway.columnar.ValueDomain;
+import gangway.columnar.RowSelection;
 import gangway.engine.memory.MemoryReservation;
 import gangway.engine.memory.TaskResources;
 import gangway.engine.partition.PartitionedRows;
@@ -13,9 +11,7 @@ import gangway.engine.pipeline.OperatorFactory;
 import gangway.engine.pipeline.Pipeline;
 import gangway.engine.pipeline.Step;
 import gangway.engine.vector.BatchGatherer;
-import gangway.engine.vector.Selections;
 import gangway.plan.node.JoinKey;
-import gangway.plan.node.JoinType;
 import gangway.plan.node.PlanNode;
 import java.util.HashMap;
 import java.util.Map;
@@ -53,34 +49,39 @@ public final class HashJoin {
     }
 
     /** Starts the {@link Step} that turns the collected rows into a table. */
-public Step.@Nullable SharedWork startBuild(Driver driver) {
+    public Step.@Nullable SharedWork startBuild(Driver driver) {
         SpilledSides sides = spilled;
         if (sides != null) {
             Pipeline writer = createSpillWriter(driver);
             finishedBuffers.forEach(buffer -> buffer.moveRows(writer));
             writer.finish();
-            sides.build().finishWriting(); return null;
+            sides.build().finishWriting();
+            return null;
         }
         BuildRows rows = new BuildRows(layout.buildTypes);
         finishedBuffers.forEach(buffer -> rows.absorbRows(buffer.removeRows()));
         JoinTable newTable = new JoinTable(layout, layout.keys, rows, driver::checkpoint);
-table = newTable;
+        table = newTable;
         for (JoinKey key : layout.keys) {
             if (!key.nullsEqual() && !layout.type.emitsUnmatchedProbeRows()) {
                 keySummaries.put(
                         key,
-                        KeySummary.summarizeColumn(layout.buildTypes.get(key.buildColumn()), rows, key.buildColumn(), newTable.bitmap));
+                        KeySummary.summarizeColumn(
+                                layout.buildTypes.get(key.buildColumn()), rows, key.buildColumn(), newTable.bitmap));
             }
         }
         finishedBuffers.forEach(buffer -> tableMemory.absorbReservation(buffer.memory));
-        return participant -> newTable.storeRows(participant::checkpoint); }
+        return participant -> newTable.storeRows(participant::checkpoint);
+    }
 
-/** Frees the collected rows. */
-public void finishBuild() {
-if (table != null) {
-table.releaseInput();
-// The buffers reserved more than the table needs, so only rounding can make this an increase.
-var _ = tableMemory.tryResize(table.getRetainedBytes()); } }
+    /** Frees the collected rows. */
+    public void finishBuild() {
+        if (table != null) {
+            table.releaseInput();
+            // The buffers reserved more than the table needs, so only rounding can make this an increase.
+            var _ = tableMemory.tryResize(table.getRetainedBytes());
+        }
+    }
 
     /**
      * Returns the values outside which the probe column of {@code key} cannot affect the output, or null if unknown.
@@ -126,8 +127,8 @@ var _ = tableMemory.tryResize(table.getRetainedBytes()); } }
 
     public void releaseTable() {
         table = null;
-keySummaries.clear();
-tableMemory.release();
+        keySummaries.clear();
+        tableMemory.release();
     }
 
     private Pipeline createSpillWriter(Driver driver) {
@@ -184,7 +185,7 @@ tableMemory.release();
                 gatherer = new BatchGatherer(layout.buildTypes);
             }
             selection.selectAll(batch.rowCount()).retainFlags(nulls, false);
-Batch rows = gatherer.gatherRows(batch.columns(), selection);
+            Batch rows = gatherer.gatherRows(batch.columns(), selection);
             rows.columns()[key.buildColumn()] =
                     rows.getColumn(key.buildColumn()).withNulls(null);
             return rows;

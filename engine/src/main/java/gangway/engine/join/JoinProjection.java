@@ -37,7 +37,6 @@ final class JoinProjection {
         }
     }
 
-    
     Batch projectPairs(ProbeRows probeRows, int[] buildRows, int count) {
         build.loadRows(buildRows, count);
         Vector[] vectors = new Vector[columns.length];
@@ -73,8 +72,6 @@ final class JoinProjection {
         }
         return new Batch(count, vectors);
     }
-
-
 
     private Vector getNullColumn(int index, int count) {
         VectorBuilder builder = nullColumns[index];

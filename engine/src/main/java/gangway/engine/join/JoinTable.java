@@ -1,18 +1,19 @@
 package gangway.engine.join;
 
-import gangway.columnar.RowSelection;
-import gangway.engine.vector.BatchGatherer;
 import static java.util.Objects.requireNonNull;
 
 import gangway.columnar.Batch;
+import gangway.columnar.RowSelection;
 import gangway.columnar.TypeKind;
+import gangway.engine.key.BitmapKeyIndex;
 import gangway.engine.key.CodeRange;
 import gangway.engine.key.KeyFinder;
 import gangway.engine.key.KeyTable;
+import gangway.engine.vector.BatchGatherer;
 import gangway.engine.vector.Columns;
-import gangway.engine.vector.Selections;
 import gangway.plan.node.JoinKey;
 import gangway.plan.node.JoinType;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -29,14 +30,14 @@ final class JoinTable {
     static final int INDEX_BYTES_PER_ROW = 56;
 
     /** {@code positions} is null if each row's position is its key's id. */
-private record Input(BuildRows rows, int @Nullable [] positions) {}
+    private record Input(BuildRows rows, int @Nullable [] positions) {}
 
-final List<JoinKey> keys;
+    final List<JoinKey> keys;
     final int rowCount;
     final BuildPayload payload;
 
-/** Null unless the key is one dense integer. */
-final @Nullable BitmapKeyIndex bitmap;
+    /** Null unless the key is one dense integer. */
+    final @Nullable BitmapKeyIndex bitmap;
     /** The first position of each key, and the row count; null if the keys are unique or pairs are not needed. */
     final int @Nullable [] keyOffsets;
     /** If the join tracks build rows: a flag for each position, or for each key id if pairs are not needed. */
@@ -50,9 +51,9 @@ final @Nullable BitmapKeyIndex bitmap;
     private final @Nullable BuildRows nullAwareRows;
 
     /** What {@link #storeRows} needs, until {@link #releaseInput}. */
-private @Nullable Input input;
+    private @Nullable Input input;
 
-private @Nullable JoinTable allCandidates;
+    private @Nullable JoinTable allCandidates;
     private @Nullable JoinTable nullCandidates;
 
     /** Indexes the keys of {@code rows}. The table is complete after {@link #storeRows}. */
@@ -61,7 +62,7 @@ private @Nullable JoinTable allCandidates;
         this.keys = keys;
         rowCount = rows.getRowCount();
         nullAwareRows = layout.type == JoinType.NULL_AWARE_MARK ? rows : null;
-        bitmap = tryCreateBitmap(rows);
+        bitmap = tryCreateBitmap(rows, checkpoint);
         int[] idByRow = null;
         int keyCount;
         long keyBytes;
@@ -88,7 +89,9 @@ private @Nullable JoinTable allCandidates;
         flagIndexByPosition = layout.tracksBuildRows() && !layout.needsPairs() ? idByRow : null;
         input = new Input(rows, flagIndexByPosition == null ? idByRow : Columns.createRange(0, rowCount));
         payload = new BuildPayload(layout, rows, checkpoint);
-        indexBytes = keyBytes + (keyOffsets == null ? 0 : (long) Integer.BYTES * keyCount) + (Integer.BYTES + 1L) * matchFlags.length;
+        indexBytes = keyBytes
+                + (keyOffsets == null ? 0 : (long) Integer.BYTES * keyCount)
+                + (Integer.BYTES + 1L) * matchFlags.length;
     }
 
     /** Returns a complete table that the calling driver has built alone. */
@@ -108,8 +111,10 @@ private @Nullable JoinTable allCandidates;
         payload.storeRows(
                 rows,
                 knownPositions == null
-                        ? (batchIndex, count, positions) -> finder.findKeys(keyBatches.get(batchIndex).columns(), count, positions)
-                        : (batchIndex, count, positions) -> System.arraycopy(knownPositions, rows.getFirstRow(batchIndex), positions, 0, count),
+                        ? (batchIndex, count, positions) ->
+                                finder.findKeys(keyBatches.get(batchIndex).columns(), count, positions)
+                        : (batchIndex, count, positions) ->
+                                System.arraycopy(knownPositions, rows.getFirstRow(batchIndex), positions, 0, count),
                 checkpoint);
     }
 
@@ -122,9 +127,9 @@ private @Nullable JoinTable allCandidates;
     }
 
     /** For a null-aware join, includes the input rows and a table of candidates. */
-long getRetainedBytes() {
-long tableBytes = indexBytes + payload.getRetainedBytes();
-return nullAwareRows == null ? tableBytes : nullAwareRows.getUnpackedBytes() + 2 * tableBytes;
+    long getRetainedBytes() {
+        long tableBytes = indexBytes + payload.getRetainedBytes();
+        return nullAwareRows == null ? tableBytes : nullAwareRows.getUnpackedBytes() + 2 * tableBytes;
     }
 
     boolean isMatched(int position) {
@@ -134,8 +139,8 @@ return nullAwareRows == null ? tableBytes : nullAwareRows.getUnpackedBytes() + 2
     /** For a null-aware join, returns all rows, indexed without the last key. */
     synchronized JoinTable getAllCandidates() {
         if (allCandidates == null) {
-            allCandidates = buildTable(
-                    layout, layout.candidateKeys, requireNonNull(nullAwareRows), JoinTable::skipCheckpoint);
+            allCandidates =
+                    buildTable(layout, layout.candidateKeys, requireNonNull(nullAwareRows), JoinTable::skipCheckpoint);
         }
         return allCandidates;
     }
@@ -144,13 +149,13 @@ return nullAwareRows == null ? tableBytes : nullAwareRows.getUnpackedBytes() + 2
     synchronized JoinTable getNullCandidates() {
         if (nullCandidates == null) {
             BuildRows nullRows = new BuildRows(layout.buildTypes);
-BatchGatherer gatherer = new BatchGatherer(layout.buildTypes);
-RowSelection selection = new RowSelection();
+            BatchGatherer gatherer = new BatchGatherer(layout.buildTypes);
+            RowSelection selection = new RowSelection();
             for (Batch batch : requireNonNull(nullAwareRows).getBatches()) {
                 boolean[] nulls = batch.getColumn(keys.getLast().buildColumn()).nulls();
                 if (nulls != null) {
                     selection.selectAll(batch.rowCount()).retainFlags(nulls, true);
-nullRows.appendBatch(gatherer.gatherRows(batch.columns(), selection));
+                    nullRows.appendBatch(gatherer.gatherRows(batch.columns(), selection));
                 }
             }
             nullCandidates = buildTable(layout, layout.candidateKeys, nullRows, JoinTable::skipCheckpoint);
@@ -161,7 +166,7 @@ nullRows.appendBatch(gatherer.gatherRows(batch.columns(), selection));
     /** For use under the table's lock: a driver that yielded there would leave the waiting drivers holding every core. */
     private static void skipCheckpoint() {}
 
-    private @Nullable BitmapKeyIndex tryCreateBitmap(BuildRows rows) {
+    private @Nullable BitmapKeyIndex tryCreateBitmap(BuildRows rows, Runnable checkpoint) {
         if (keys.size() != 1 || keys.getFirst().nullsEqual()) {
             return null;
         }
@@ -170,14 +175,25 @@ nullRows.appendBatch(gatherer.gatherRows(batch.columns(), selection));
             return null;
         }
         CodeRange range = requireNonNull(rows.getRange(keyColumn));
-        return BitmapKeyIndex.isSuitable(range, rowCount)
-                ? new BitmapKeyIndex(rows.selectColumns(keyColumn), range)
-                : null;
+        if (range.isNullable() || !BitmapKeyIndex.isSuitable(range.getSpan(), rowCount)) {
+            return null;
+        }
+        Iterator<Batch> batches = rows.selectColumns(keyColumn).iterator();
+        return new BitmapKeyIndex(
+                () -> {
+                    checkpoint.run();
+                    return batches.hasNext() ? batches.next() : null;
+                },
+                0,
+                range.getMinimum(),
+                range.getMaximum());
     }
 
-    private int[] getKeyColumns() { return JoinLayout.getColumns(keys, JoinKey::buildColumn); }
+    private int[] getKeyColumns() {
+        return JoinLayout.getColumns(keys, JoinKey::buildColumn);
+    }
 
-private int[] computeIds(KeyFinder numbering, BuildRows rows, Runnable checkpoint) {
+    private int[] computeIds(KeyFinder numbering, BuildRows rows, Runnable checkpoint) {
         int[] idByRow = new int[rowCount];
         int[] ids = new int[Math.min(rowCount, Batch.MAX_ROW_COUNT)];
         int firstRow = 0;

@@ -1,18 +1,21 @@
 package gangway.engine.join;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
+
 import gangway.columnar.Batch;
-import java.util.List;
-import gangway.columnar.Values;
-import gangway.columnar.LongVector;
-import gangway.columnar.TypeKind;
-import java.util.Set;
-import java.util.HashSet;
 import gangway.columnar.DataType;
 import gangway.columnar.KeyFilter;
-import gangway.engine.key.CodeRange;
+import gangway.columnar.LongVector;
+import gangway.columnar.TypeKind;
 import gangway.columnar.ValueDomain;
+import gangway.columnar.Values;
+import gangway.engine.key.BitmapKeyIndex;
+import gangway.engine.key.CodeRange;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The build values of a join key, as filters for the scan of the probe side.
  *
@@ -23,9 +26,11 @@ public record KeySummary(ValueDomain domain, @Nullable KeyFilter keyFilter) {
     private static final int MAX_LISTED_ROW_COUNT = 32;
 
     /** Returns null if there is no useful summary. {@code bitmap}, if not null, indexes {@code keyColumn}. */
-    static @Nullable KeySummary summarizeColumn(DataType type, BuildRows rows, int keyColumn, @Nullable BitmapKeyIndex bitmap) {
+    static @Nullable KeySummary summarizeColumn(
+            DataType type, BuildRows rows, int keyColumn, @Nullable BitmapKeyIndex bitmap) {
         boolean isInteger = type.getRepresentation() == TypeKind.Representation.LONG;
-        if (rows.getRowCount() <= MAX_LISTED_ROW_COUNT && (isInteger || type.getRepresentation() == TypeKind.Representation.TEXT)) {
+        if (rows.getRowCount() <= MAX_LISTED_ROW_COUNT
+                && (isInteger || type.getRepresentation() == TypeKind.Representation.TEXT)) {
             return new KeySummary(listMembers(type, rows.selectColumns(keyColumn)), null);
         }
         if (!isInteger) {
@@ -41,7 +46,8 @@ public record KeySummary(ValueDomain domain, @Nullable KeyFilter keyFilter) {
             }
         }
         return new KeySummary(
-                new ValueDomain.Range(Values.boxLong(type, range.getMinimum()), true, Values.boxLong(type, range.getMaximum()), true),
+                new ValueDomain.Range(
+                        Values.boxLong(type, range.getMinimum()), true, Values.boxLong(type, range.getMaximum()), true),
                 keyFilter);
     }
 

@@ -1,11 +1,11 @@
 package gangway.engine.join;
 
-import gangway.columnar.Codes;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import gangway.columnar.Batch;
 import gangway.columnar.Buffers;
+import gangway.columnar.Codes;
 import gangway.columnar.DataType;
 import gangway.columnar.Dictionary;
 import gangway.columnar.DictionaryVector;
@@ -125,8 +125,4 @@ final class PayloadColumn {
                 || (values instanceof DictionaryVector encoded
                         && encoded.dictionary().equals(commonDictionary));
     }
-
-
-
-
 }

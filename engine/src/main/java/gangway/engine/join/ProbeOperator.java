@@ -1,15 +1,14 @@
 package gangway.engine.join;
 
-import gangway.columnar.RowSelection;
-import gangway.columnar.simd.FlagLoops;
 import gangway.columnar.Batch;
 import gangway.columnar.Buffers;
 import gangway.columnar.LongVector;
+import gangway.columnar.RowSelection;
 import gangway.columnar.Vector;
+import gangway.columnar.simd.FlagLoops;
 import gangway.engine.pipeline.Driver;
 import gangway.engine.pipeline.Operator;
 import gangway.engine.pipeline.StreamingOperator;
-import gangway.engine.vector.Selections;
 import gangway.plan.node.JoinType;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -38,7 +37,7 @@ final class ProbeOperator extends StreamingOperator {
     private @Nullable RowMatcher nullBuildKeyMatcher;
     private @Nullable RowMatcher nullProbeKeyMatcher;
     private final ProbeFlags reusedFlags;
-private final RowSelection emittedRows = new RowSelection();
+    private final RowSelection emittedRows = new RowSelection();
     private int[] selection = {};
     private long[] marks = {};
 
@@ -92,12 +91,14 @@ private final RowSelection emittedRows = new RowSelection();
             return;
         }
         ProbeRows rows = new ProbeRows.Selected(probe, emittedRows.selectAll(rowCount));
-if (layout.type.hasMark()) {
-downstream.processBatch(output.projectProbeRows(rows, createMarks(flags, rowCount), rowCount));
-return; }
-emittedRows.retainFlags(flags.isMatched(), layout.type == JoinType.SEMI);
-if (emittedRows.getCount() > 0) {
-downstream.processBatch(output.projectProbeRows(rows, null, emittedRows.getCount())); }
+        if (layout.type.hasMark()) {
+            downstream.processBatch(output.projectProbeRows(rows, createMarks(flags, rowCount), rowCount));
+            return;
+        }
+        emittedRows.retainFlags(flags.isMatched(), layout.type == JoinType.SEMI);
+        if (emittedRows.getCount() > 0) {
+            downstream.processBatch(output.projectProbeRows(rows, null, emittedRows.getCount()));
+        }
     }
 
     /** Emits the output that depends on the matches of build rows, after all probe rows have been matched. */
@@ -123,7 +124,7 @@ downstream.processBatch(output.projectProbeRows(rows, null, emittedRows.getCount
     }
 
     private boolean emitPairs(ProbeRows probeRows, int[] buildRows, int count) {
-        downstream.processBatch(output.projectPairs( probeRows, buildRows, count));
+        downstream.processBatch(output.projectPairs(probeRows, buildRows, count));
         return downstream.needsInput();
     }
 

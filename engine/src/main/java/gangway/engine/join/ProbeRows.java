@@ -1,9 +1,10 @@
 package gangway.engine.join;
 
-import gangway.columnar.Vector;
 import gangway.columnar.Batch;
 import gangway.columnar.Gatherer;
 import gangway.columnar.RowSelection;
+import gangway.columnar.Vector;
+
 /** The rows of a probe batch that contribute to one batch of output. */
 sealed interface ProbeRows {
     Batch batch();

@@ -1,16 +1,12 @@
 package gangway.engine.join;
 
-import gangway.columnar.RowSelection;
 import gangway.columnar.Batch;
 import gangway.columnar.Buffers;
-import gangway.columnar.Gatherer;
+import gangway.columnar.RowSelection;
 import gangway.columnar.Vector;
-import gangway.columnar.simd.FlagLoops;
-import gangway.columnar.simd.SelectionLoops;
 import gangway.engine.key.KeyFinder;
 import gangway.engine.pipeline.Driver;
 import gangway.engine.vector.Columns;
-import gangway.engine.vector.Selections;
 import gangway.expression.evaluation.Filter;
 import gangway.plan.node.JoinKey;
 import org.jspecify.annotations.Nullable;
@@ -118,7 +114,8 @@ final class RowMatcher {
     }
 
     /** Applies the residual to the pairs of {@code candidateRows} and {@code matches}; returns whether more are needed. */
-    private boolean processPairs(ProbeRows candidateRows, int[] matches, int candidateCount, boolean @Nullable [] probeFlags) {
+    private boolean processPairs(
+            ProbeRows candidateRows, int[] matches, int candidateCount, boolean @Nullable [] probeFlags) {
         ProbeRows rows = candidateRows;
         int count = candidateCount;
         if (residual != null && count > 0) {

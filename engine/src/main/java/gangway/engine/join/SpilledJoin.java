@@ -99,7 +99,10 @@ final class SpilledJoin {
             @Nullable ProbeFlagQueue earlierFlags,
             @Nullable ProbeFlagQueue laterFlags) {
         ProbeOperator operator = new ProbeOperator(
-                layout, JoinTable.buildTable(layout, layout.keys, chunk.removeRows(), driver::checkpoint), driver, output);
+                layout,
+                JoinTable.buildTable(layout, layout.keys, chunk.removeRows(), driver::checkpoint),
+                driver,
+                output);
 
         BatchReader reader = probe.openReader(driver);
         for (Batch batch = reader.readBatch(); batch != null && operator.needsInput(); batch = reader.readBatch()) {

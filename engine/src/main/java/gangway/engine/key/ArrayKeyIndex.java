@@ -18,11 +18,8 @@ final class ArrayKeyIndex extends PackedKeyIndex {
         }
     }
 
-    /** Returns an index of the keys of {@code previous}, repacked as {@code keyWords}. An empty array is reused. */
-static ArrayKeyIndex replaceIndex(PackedKeyIndex previous, int bitCount, long[][] keyWords) {
-return previous instanceof ArrayKeyIndex array && array.keyCount == 0 && array.slots.length == 1 << bitCount ? array : new ArrayKeyIndex(bitCount, keyWords, previous.keyCount); }
-
-@Override void insertKeys(Workspace workspace, int rowCount, int[] ids) {
+    @Override
+    void insertKeys(Workspace workspace, int rowCount, int[] ids) {
         long[] keys = workspace.words[0];
         // The lookups are independent of each other, so their cache misses overlap; those of insertions would not.
         if (gatherIds(slots, keys, rowCount, ids) >= 0) {

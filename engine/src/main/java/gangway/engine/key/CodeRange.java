@@ -13,9 +13,12 @@ public final class CodeRange {
     private long[] nonNullValues = {};
 
     public void clear() {
-minimum = Long.MAX_VALUE; maximum = Long.MIN_VALUE; isNullable = false; }
+        minimum = Long.MAX_VALUE;
+        maximum = Long.MIN_VALUE;
+        isNullable = false;
+    }
 
-public void includeRange(CodeRange other) {
+    public void includeRange(CodeRange other) {
         minimum = Math.min(minimum, other.minimum);
         maximum = Math.max(maximum, other.maximum);
         isNullable |= other.isNullable;

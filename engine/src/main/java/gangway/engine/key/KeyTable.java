@@ -34,7 +34,6 @@ public final class KeyTable {
     private PackedKeyIndex index = new ArrayKeyIndex(0, new long[1][0], 0);
     private long nextDensityCheckKeyCount;
     private int expectedKeyCount;
-private @Nullable LongVector expectedBounds;
 
     public KeyTable(List<DataType> types) {
         this.types = types;
@@ -56,13 +55,7 @@ private @Nullable LongVector expectedBounds;
         expectedKeyCount = keyCount;
     }
 
-    /** Lays out an empty table for a first column of integers between two bounds, instead of growing its field. */
-public void expectFirstColumnRange(long minimum, long maximum) {
-expectedBounds = new LongVector(new long[] {minimum, maximum}, null);
-layout = null;
-nextDensityCheckKeyCount = Long.MAX_VALUE; }
-
-public int getKeyCount() {
+    public int getKeyCount() {
         return index.keyCount;
     }
 
@@ -197,8 +190,7 @@ public int getKeyCount() {
                 ranges[columnIndex].includeCodes(unpackCodes(columnIndex, startId, count), count);
             }
         }
-        if (expectedBounds != null) { ranges[0].includeCodes(expectedBounds, 2); }
-return ranges;
+        return ranges;
     }
 
     private void rebuildIndex(KeyLayout newLayout, int rowCount) {
@@ -220,7 +212,7 @@ return ranges;
         }
         layout = newLayout;
         index = isDense(newLayout, rowCount)
-                ? ArrayKeyIndex.replaceIndex(index, newLayout.getBitCount(), keyWords)
+                ? new ArrayKeyIndex(newLayout.getBitCount(), keyWords, keyCount)
                 : new HashKeyIndex(newLayout.getBitCount(), keyWords, keyCount, expectedKeyCount);
         nextDensityCheckKeyCount = 2L * Math.max(expectedKeyCount, keyCount + rowCount);
     }

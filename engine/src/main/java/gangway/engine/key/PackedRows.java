@@ -1,9 +1,12 @@
 package gangway.engine.key;
 
-import gangway.columnar.Buffers;
-import gangway.engine.vector.Prefetcher;
 import static com.google.common.base.Preconditions.checkArgument;
+
+import gangway.columnar.Buffers;
 import gangway.columnar.LongVector;
+import gangway.columnar.simd.ReductionLoops;
+import gangway.engine.vector.Prefetcher;
+
 /**
  * A fixed number of rows of 64-bit codes, each packed like a key into adjacent words, or into one int if it fits. Reading
  * a random row costs one cache miss instead of one per column. Each {@link Writer} may run on its own thread, and after
@@ -29,6 +32,14 @@ public final class PackedRows {
 
     public long getRetainedBytes() {
         return (long) Integer.BYTES * narrowRows.length + (long) Long.BYTES * words.length;
+    }
+
+    public Writer createWriter() {
+        return new Writer();
+    }
+
+    public Reader createReader() {
+        return new Reader();
     }
 
     /** Stores rows by position. Confined to one thread. */
@@ -58,7 +69,8 @@ public final class PackedRows {
         public void loadRows(int[] positions, int count) {
             loadedCount = count;
             if (Prefetcher.exceedsCache(getRetainedBytes())) {
-                prefetchRows(Prefetcher.findMinimum(positions, count), Prefetcher.findMaximum(positions, count));
+                ReductionLoops.Bounds bounds = ReductionLoops.findBounds(positions, count);
+                prefetchRows(bounds.minimum(), bounds.maximum());
             }
             for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
                 long[] target = Buffers.ensureCapacity(loadedWords[wordIndex], count);
@@ -91,7 +103,8 @@ public final class PackedRows {
         }
     }
 
-    private static void scatterWords(long[] source, int[] positions, int count, long[] words, int stride, int wordIndex) {
+    private static void scatterWords(
+            long[] source, int[] positions, int count, long[] words, int stride, int wordIndex) {
         for (int index = 0; index < count; index++) {
             words[positions[index] * stride + wordIndex] = source[index];
         }
@@ -103,7 +116,8 @@ public final class PackedRows {
         }
     }
 
-    private static void gatherWords(long[] words, int stride, int wordIndex, int[] positions, int count, long[] target) {
+    private static void gatherWords(
+            long[] words, int stride, int wordIndex, int[] positions, int count, long[] target) {
         for (int index = 0; index < count; index++) {
             target[index] = words[positions[index] * stride + wordIndex];
         }

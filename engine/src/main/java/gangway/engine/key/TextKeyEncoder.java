@@ -1,7 +1,7 @@
 package gangway.engine.key;
 
-import gangway.columnar.Codes;
 import gangway.columnar.Buffers;
+import gangway.columnar.Codes;
 import gangway.columnar.Dictionary;
 import gangway.columnar.DictionaryVector;
 import gangway.columnar.LongVector;
@@ -110,8 +110,6 @@ final class TextKeyEncoder implements KeyEncoder {
             isIdentity &= codeByEntry[entryIndex] == entryIndex;
         }
     }
-
-
 
     private void encodeWithCache(TextVector entries, int[] entryIndexes, int rowCount) {
         if (isIdentity) {

@@ -1,10 +1,8 @@
 package gangway.engine.operator;
 
-import gangway.columnar.RowSelection;
 import gangway.columnar.Batch;
-import gangway.columnar.Buffers;
 import gangway.columnar.DataType;
-import gangway.columnar.Vector;
+import gangway.columnar.RowSelection;
 import gangway.engine.pipeline.Driver;
 import gangway.engine.pipeline.Operator;
 import gangway.engine.pipeline.StreamingOperator;
@@ -19,7 +17,6 @@ public final class FilterOperator extends StreamingOperator {
     private final Filter filter;
     private final int[] outputColumns;
     private final BatchGatherer gatherer;
-    
 
     public FilterOperator(
             Expression condition, List<DataType> inputTypes, int[] outputColumns, Driver driver, Operator downstream) {

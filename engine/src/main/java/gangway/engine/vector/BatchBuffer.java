@@ -87,8 +87,6 @@ public final class BatchBuffer {
         return new Batch(rowCount, vectors);
     }
 
-
-
     /** Removes all rows and keeps the buffers. */
     public void clear() {
         for (ColumnBuffer column : columns) {

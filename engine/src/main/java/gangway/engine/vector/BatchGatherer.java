@@ -1,10 +1,10 @@
 package gangway.engine.vector;
 
-import gangway.columnar.RowSelection;
 import gangway.columnar.Batch;
 import gangway.columnar.Buffers;
 import gangway.columnar.DataType;
 import gangway.columnar.Gatherer;
+import gangway.columnar.RowSelection;
 import gangway.columnar.Vector;
 import java.util.List;
 

@@ -102,8 +102,6 @@ public final class ColumnBuffer {
         return values.getRetainedBytes() + (Integer.BYTES + 1L) * codes.length;
     }
 
-
-
     int getTextBytes() {
         return values.getType().getRepresentation() == TypeKind.Representation.TEXT
                 ? ((TextVector) values.build()).offsets()[values.getRowCount()]

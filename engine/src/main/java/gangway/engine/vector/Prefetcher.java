@@ -23,7 +23,9 @@ public final class Prefetcher {
     /** Prefetches the elements from {@code start} up to {@code end} for {@code rowCount} accesses. */
     public void prefetchRange(long[] array, int start, int end, int rowCount) {
         long bits = loadedBits;
-        for (int index = skipCached(start, end, Long.BYTES, rowCount); index < end; index += CACHE_LINE_BYTES / Long.BYTES) {
+        for (int index = skipCached(start, end, Long.BYTES, rowCount);
+                index < end;
+                index += CACHE_LINE_BYTES / Long.BYTES) {
             bits |= array[index];
         }
         loadedBits = bits;
@@ -31,7 +33,9 @@ public final class Prefetcher {
 
     public void prefetchRange(int[] array, int start, int end, int rowCount) {
         long bits = loadedBits;
-        for (int index = skipCached(start, end, Integer.BYTES, rowCount); index < end; index += CACHE_LINE_BYTES / Integer.BYTES) {
+        for (int index = skipCached(start, end, Integer.BYTES, rowCount);
+                index < end;
+                index += CACHE_LINE_BYTES / Integer.BYTES) {
             bits |= array[index];
         }
         loadedBits = bits;
@@ -39,23 +43,6 @@ public final class Prefetcher {
 
     public static boolean exceedsCache(long arrayBytes) {
         return arrayBytes >= MIN_ARRAY_BYTES;
-    }
-
-    
-    public static int findMinimum(int[] indexes, int count) {
-        int minimum = indexes[0];
-        for (int index = 0; index < count; index++) {
-            minimum = Math.min(minimum, indexes[index]);
-        }
-        return minimum;
-    }
-
-    public static int findMaximum(int[] indexes, int count) {
-        int maximum = 0;
-        for (int index = 0; index < count; index++) {
-            maximum = Math.max(maximum, indexes[index]);
-        }
-        return maximum;
     }
 
     /** Returns the first element to load, or {@code end} if the loads would cost more than the misses. */

@@ -1,10 +1,10 @@
 package gangway.expression.evaluation;
 
-import gangway.columnar.simd.FlagLoops;
 import gangway.columnar.DataType;
 import gangway.columnar.LongVector;
 import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
+import gangway.columnar.simd.FlagLoops;
 import gangway.expression.kernel.Buffers;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +17,7 @@ final class BranchSelector {
     private final Vector[] branchResults;
     private final VectorBuilder builder;
     private final Buffers buffers = new Buffers();
-private final Buffers choiceBuffers = new Buffers();
+    private final Buffers choiceBuffers = new Buffers();
 
     BranchSelector(DataType type, int branchCount) {
         branchResults = new Vector[branchCount];
@@ -28,9 +28,9 @@ private final Buffers choiceBuffers = new Buffers();
     static boolean @Nullable [] excludeOthers(
             long[] choices, int branchIndex, boolean @Nullable [] excluded, int rowCount, Buffers buffers) {
         boolean[] others = buffers.getFlags(rowCount);
-FlagLoops.flagEqual(choices, rowCount, branchIndex, others);
-for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-others[rowIndex] ^= true;
+        FlagLoops.flagEqual(choices, rowCount, branchIndex, others);
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            others[rowIndex] ^= true;
         }
         return buffers.mergeFlags(others, excluded, rowCount);
     }
@@ -81,8 +81,8 @@ others[rowIndex] ^= true;
                 Arrays.fill(merged, 0, rowCount, false);
             }
             boolean[] isChosen = choiceBuffers.getFlags(rowCount);
-FlagLoops.flagEqual(choices, rowCount, branchIndex, isChosen);
-addChosenFlags(nulls, isChosen, merged, rowCount);
+            FlagLoops.flagEqual(choices, rowCount, branchIndex, isChosen);
+            addChosenFlags(nulls, isChosen, merged, rowCount);
         }
         return merged;
     }

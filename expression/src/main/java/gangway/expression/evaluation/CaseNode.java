@@ -14,7 +14,7 @@ final class CaseNode implements Node {
     private final Operand[] results;
     private final BranchSelector selector;
     private final Buffers buffers = new Buffers();
-private final Buffers conditionBuffers = new Buffers();
+    private final Buffers conditionBuffers = new Buffers();
 
     CaseNode(Operand[] conditions, Operand[] results, DataType type) {
         this.conditions = conditions;
@@ -53,6 +53,4 @@ private final Buffers conditionBuffers = new Buffers();
             choices[rowIndex] += ((branchIndex - 1 - choices[rowIndex]) >>> 63) & ~values[rowIndex];
         }
     }
-
-
 }

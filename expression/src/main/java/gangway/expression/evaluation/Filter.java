@@ -1,16 +1,15 @@
 package gangway.expression.evaluation;
 
-import gangway.columnar.RowSelection;
 import gangway.columnar.Batch;
 import gangway.columnar.LongVector;
-import gangway.columnar.simd.SelectionLoops;
+import gangway.columnar.RowSelection;
 import gangway.expression.EvaluationContext;
 import gangway.expression.Expression;
 
 /** Selects the rows for which a predicate is true. Confined to one driver. */
 public final class Filter {
     private final Node root;
-private final RowSelection selection = new RowSelection();
+    private final RowSelection selection = new RowSelection();
 
     private Filter(Node root) {
         this.root = root;

@@ -35,9 +35,10 @@ final class LogicalNode implements Node {
                     : BranchSelector.excludeOthers(undecided, 1, excluded, rowCount, operandBuffers);
             LongVector operand = (LongVector) operands[index].node().evaluate(batch, skipped);
             boolean[] nulls = Buffers.isSameArray(operand.nulls(), skipped) ? null : operand.nulls();
-long[] values = operandBuffers.replaceNulls(operand.withNulls(nulls), isConjunction && !isNullFalse ? 1 : 0, rowCount);
-decideRows(values, isConjunction ? 0 : 1, undecided, rowCount);
-resultNulls = isNullFalse ? null : resultBuffers.mergeFlags(resultNulls, nulls, rowCount);
+            long[] values = operandBuffers.replaceNulls(
+                    operand.withNulls(nulls), isConjunction && !isNullFalse ? 1 : 0, rowCount);
+            decideRows(values, isConjunction ? 0 : 1, undecided, rowCount);
+            resultNulls = isNullFalse ? null : resultBuffers.mergeFlags(resultNulls, nulls, rowCount);
         }
         if (resultNulls != null) {
             resultNulls = keepUndecidedFlags(resultNulls, undecided, rowCount);
@@ -53,10 +54,6 @@ resultNulls = isNullFalse ? null : resultBuffers.mergeFlags(resultNulls, nulls, 
             undecided[rowIndex] &= values[rowIndex] ^ decidingValue;
         }
     }
-
-
-
-
 
     private boolean[] keepUndecidedFlags(boolean[] flags, long[] undecided, int rowCount) {
         boolean[] results = resultBuffers.getFlags(rowCount);

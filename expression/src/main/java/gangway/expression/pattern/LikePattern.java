@@ -1,11 +1,10 @@
 package gangway.expression.pattern;
 
-import java.util.Arrays;
-import gangway.columnar.simd.TextLoops;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.columnar.simd.TextLoops;
 import gangway.expression.text.OutputBuffer;
 import gangway.expression.text.TextRows;
 import gangway.expression.text.Utf8Text;
@@ -14,6 +13,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -58,7 +58,8 @@ public final class LikePattern {
             return new LiteralWord(bits, mask);
         }
 
-        boolean matchesWord(long word) { return (word & mask) == bits;
+        boolean matchesWord(long word) {
+            return (word & mask) == bits;
         }
     }
 
@@ -90,7 +91,8 @@ public final class LikePattern {
         middleSegments = segments.toArray(byte[][]::new);
         leadingBytes = LiteralWord.fromSegment(prefix, false);
         trailingBytes = LiteralWord.fromSegment(suffix == null ? prefix : suffix, true);
-middleLiteral = findLongestLiteral(middleSegments); }
+        middleLiteral = findLongestLiteral(middleSegments);
+    }
 
     private static byte[] findLongestLiteral(byte[][] segments) {
         byte[] longest = {};
@@ -142,7 +144,9 @@ middleLiteral = findLongestLiteral(middleSegments); }
     /** Writes 1 to {@code results} for each of the first {@code rowCount} rows that matches, and 0 for the others. */
     public void matchRows(TextRows rows, int rowCount, long[] results) {
         Arrays.fill(results, 0, rowCount, 0);
-        for (int rowIndex = findCandidate(rows, 0, rowCount); rowIndex < rowCount; rowIndex = findCandidate(rows, rowIndex + 1, rowCount)) {
+        for (int rowIndex = findCandidate(rows, 0, rowCount);
+                rowIndex < rowCount;
+                rowIndex = findCandidate(rows, rowIndex + 1, rowCount)) {
             results[rowIndex] = matches(rows.bytes(), rows.getStart(rowIndex), rows.getEnd(rowIndex)) ? 1 : 0;
         }
     }

@@ -1,12 +1,12 @@
 package gangway.expression.evaluation;
 
-import gangway.columnar.RowSelection;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gangway.columnar.Batch;
 import gangway.columnar.DataType;
 import gangway.columnar.LongVector;
+import gangway.columnar.RowSelection;
 import gangway.columnar.SqlException;
 import gangway.columnar.Values;
 import gangway.columnar.Vector;
@@ -161,7 +161,7 @@ class EvaluatorTest {
 
     private static void assertSelection(Expression predicate, Batch batch, List<Object> expected) {
         RowSelection selection = Filter.compile(predicate, CONTEXT).selectRows(batch);
-assertThat(Arrays.copyOf(selection.getRows(), selection.getCount()))
+        assertThat(Arrays.copyOf(selection.getRows(), selection.getCount()))
                 .as("%s", predicate)
                 .isEqualTo(IntStream.range(0, expected.size())
                         .filter(index -> expected.get(index) instanceof Boolean isTrue && isTrue)

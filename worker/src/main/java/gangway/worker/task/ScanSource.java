@@ -1,8 +1,7 @@
 package gangway.worker.task;
 
-import java.util.Map;
-import gangway.columnar.KeyFilter;
 import com.google.common.collect.Lists;
+import gangway.columnar.KeyFilter;
 import gangway.engine.context.BatchReader;
 import gangway.engine.context.BatchSource;
 import gangway.engine.context.DriverContext;
@@ -18,13 +17,14 @@ import gangway.storage.StoredColumn;
 import gangway.storage.TableScan;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** Presents the task's shards of one table, as of the grant's catalog version, to the engine. Thread-safe. */
 final class ScanSource implements BatchSource {
     private final TableScan scan;
     private final ScanAssignment scannedShards;
     private final List<ScanCursor> cursors = new ArrayList<>();
-private final List<Map.Entry<Integer, KeyFilter>> keyFilters = new ArrayList<>();
+    private final List<Map.Entry<Integer, KeyFilter>> keyFilters = new ArrayList<>();
 
     ScanSource(SegmentStore store, PlanNode.TableScan node, TaskAssignment.ShardScan assignment) {
         List<ShardVersion> shards = new ArrayList<>(assignment.shards().length);
@@ -42,11 +42,14 @@ private final List<Map.Entry<Integer, KeyFilter>> keyFilters = new ArrayList<>()
     }
 
     @Override
-public void addKeyFilter(int columnIndex, KeyFilter keys) { keyFilters.add(Map.entry(columnIndex, keys)); }
+    public void addKeyFilter(int columnIndex, KeyFilter keys) {
+        keyFilters.add(Map.entry(columnIndex, keys));
+    }
 
-@Override public BatchReader openReader(DriverContext driver) {
+    @Override
+    public BatchReader openReader(DriverContext driver) {
         ScanCursor cursor = scan.openCursor();
-keyFilters.forEach(filter -> cursor.addKeyFilter(filter.getKey(), filter.getValue()));
+        keyFilters.forEach(filter -> cursor.addKeyFilter(filter.getKey(), filter.getValue()));
         synchronized (this) {
             cursors.add(cursor);
         }

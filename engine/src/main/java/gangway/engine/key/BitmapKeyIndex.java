@@ -1,14 +1,13 @@
-package gangway.engine.join;
+package gangway.engine.key;
 
-import gangway.engine.vector.Prefetcher;
-import gangway.columnar.KeyFilter;
 import gangway.columnar.Batch;
 import gangway.columnar.Buffers;
+import gangway.columnar.KeyFilter;
 import gangway.columnar.LongVector;
 import gangway.columnar.Vector;
-import gangway.engine.key.CodeRange;
-import gangway.engine.key.KeyFinder;
-import java.util.List;
+import gangway.columnar.simd.ReductionLoops;
+import gangway.engine.context.BatchReader;
+import gangway.engine.vector.Prefetcher;
 
 /**
  * Numbers integer keys by their rank in a bitmap of their range. A lookup is one load and a population count, with no
@@ -16,7 +15,7 @@ import java.util.List;
  *
  * <p>Each word covers 32 values: the lower half is their bitmap, and the upper half counts the keys of earlier words.
  */
-final class BitmapKeyIndex {
+public final class BitmapKeyIndex {
     /** At this density the bitmap takes 64 bytes per key, about twice as much as a hash table. */
     private static final long MAX_SPAN_PER_KEY = 256;
 
@@ -29,57 +28,74 @@ final class BitmapKeyIndex {
     private final long[] words;
     private final int keyCount;
 
-    /** Indexes the only column of {@code batches}. */
-    BitmapKeyIndex(List<Batch> batches, CodeRange range) {
-        minimum = range.getMinimum();
-        absentOffset = range.getSpan() + 1;
+    /** Indexes a column of {@code rows}, which has no NULL and lies between two inclusive bounds. */
+    public BitmapKeyIndex(BatchReader rows, int keyColumn, long minimum, long maximum) {
+        this.minimum = minimum;
+        absentOffset = maximum - minimum + 1;
         words = new long[(int) (absentOffset / Integer.SIZE) + 1];
-        for (Batch batch : batches) {
-            setBits(words, minimum, ((LongVector) batch.getColumn(0)).values(), batch.rowCount());
+        for (Batch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
+            setBits(words, minimum, ((LongVector) batch.getColumn(keyColumn)).values(), batch.rowCount());
         }
         keyCount = storeRanks(words);
     }
 
-    static boolean isSuitable(CodeRange range, int rowCount) {
-        return !range.isNullable()
-                && Long.compareUnsigned(
-                                range.getSpan(),
-                                Math.min(Integer.MAX_VALUE, MIN_MAX_SPAN + MAX_SPAN_PER_KEY * rowCount))
-                        < 0;
+    /** {@code span} is the unsigned difference between the bounds of the keys. */
+    public static boolean isSuitable(long span, long rowCount) {
+        return Long.compareUnsigned(span, Math.min(Integer.MAX_VALUE, MIN_MAX_SPAN + MAX_SPAN_PER_KEY * rowCount)) < 0;
     }
 
-    int getKeyCount() {
+    public int getKeyCount() {
         return keyCount;
     }
 
-    long getRetainedBytes() {
+    public long getRetainedBytes() {
         return (long) Long.BYTES * words.length;
     }
 
     /** Requires a filter with the same minimum. */
-    void addKeysTo(KeyFilter filter) {
+    public void addKeysTo(KeyFilter filter) {
         for (int wordIndex = 0; wordIndex < words.length; wordIndex++) {
             filter.addBits(wordIndex, (int) words[wordIndex]);
         }
     }
 
+    /** Writes the {@code count} keys from {@code startId} to {@code keys}. */
+    public void listKeys(int startId, int count, long[] keys) {
+        int wordIndex = 0;
+        for (int step = Integer.highestOneBit(words.length); step > 0; step >>>= 1) {
+            if (wordIndex + step < words.length && (words[wordIndex + step] >>> Integer.SIZE) <= startId) {
+                wordIndex += step;
+            }
+        }
+        for (int index = (int) (words[wordIndex] >>> Integer.SIZE) - startId; index < count; wordIndex++) {
+            long firstKey = minimum + (long) Integer.SIZE * wordIndex;
+            for (int bits = (int) words[wordIndex]; bits != 0 && index < count; bits &= bits - 1, index++) {
+                if (index >= 0) {
+                    keys[index] = firstKey + Integer.numberOfTrailingZeros(bits);
+                }
+            }
+        }
+    }
+
     /** Returns a finder that ignores NULL flags. */
-    KeyFinder createFinder() {
+    public KeyFinder createFinder() {
         return new Finder();
     }
 
     /** Only the middle of its three loops is scalar, and being short, it keeps many cache misses in flight. */
     private final class Finder implements KeyFinder {
         private final Prefetcher prefetcher = new Prefetcher();
-private int[] bitsUpToKey = {};
+        private int[] bitsUpToKey = {};
 
         @Override
         public void findKeys(Vector[] keys, int rowCount, int[] ids) {
             bitsUpToKey = Buffers.ensureCapacity(bitsUpToKey, rowCount);
             computeOffsets(((LongVector) keys[0]).values(), rowCount, minimum, absentOffset, ids);
-            if (Prefetcher.exceedsCache(getRetainedBytes())) {
-prefetcher.prefetchRange(words, Prefetcher.findMinimum(ids, rowCount) >>> 5, Prefetcher.findMaximum(ids, rowCount) >>> 5, rowCount); }
-loadWords(words, ids, rowCount, bitsUpToKey);
+            if (rowCount > 0 && Prefetcher.exceedsCache(getRetainedBytes())) {
+                ReductionLoops.Bounds offsets = ReductionLoops.findBounds(ids, rowCount);
+                prefetcher.prefetchRange(words, offsets.minimum() >>> 5, offsets.maximum() >>> 5, rowCount);
+            }
+            loadWords(words, ids, rowCount, bitsUpToKey);
             addRanks(bitsUpToKey, rowCount, ids);
         }
     }

@@ -1,0 +1,36 @@
+package gangway.columnar.simd;
+
+import static gangway.columnar.simd.Lanes.INTS;
+
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.VectorOperators;
+
+/** Reductions of ints, which the JIT compiler leaves scalar, unlike those of longs. */
+public final class ReductionLoops {
+    /** Inclusive bounds. Those of no values are {@code Integer.MAX_VALUE} and {@code Integer.MIN_VALUE}. */
+    public record Bounds(int minimum, int maximum) {}
+
+    private ReductionLoops() {}
+
+    public static Bounds findBounds(int[] values, int count) {
+        int bound = Lanes.getLoopBound(count);
+        int minimum = Integer.MAX_VALUE;
+        int maximum = Integer.MIN_VALUE;
+        if (bound > 0) {
+            IntVector minima = IntVector.broadcast(INTS, minimum);
+            IntVector maxima = IntVector.broadcast(INTS, maximum);
+            for (int index = 0; index < bound; index += INTS.length()) {
+                IntVector next = IntVector.fromArray(INTS, values, index);
+                minima = minima.min(next);
+                maxima = maxima.max(next);
+            }
+            minimum = minima.reduceLanes(VectorOperators.MIN);
+            maximum = maxima.reduceLanes(VectorOperators.MAX);
+        }
+        for (int index = bound; index < count; index++) {
+            minimum = Math.min(minimum, values[index]);
+            maximum = Math.max(maximum, values[index]);
+        }
+        return new Bounds(minimum, maximum);
+    }
+}
