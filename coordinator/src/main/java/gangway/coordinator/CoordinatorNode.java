@@ -70,7 +70,7 @@ public final class CoordinatorNode implements AutoCloseable {
         sqlServer.start(sessions, authenticator, credentials == null ? null : credentials.sslContext());
         QueueHistory history = new QueueHistory();
         resources.register(Thread.startVirtualThread(() -> history.runSampler(queries.getControlPlane()))::interrupt);
-        resources.register(HttpApiServer.start(config, httpPort, queries, history, authenticator::authenticate)::close);
+        resources.register(HttpApiServer.start(config, httpPort, queries, history, authenticator)::close);
     }
 
     @Override

@@ -101,7 +101,7 @@ final class RpcEndpointTest {
         trustManagers.init(KeyStore.getInstance(keyStoreFile.toFile(), Credentials.KEY_STORE_PASSWORD.toCharArray()));
         SSLContext context = SSLContext.getInstance("TLSv1.3");
         context.init(null, trustManagers.getTrustManagers(), null);
-        return new Credentials(credentials.directory(), context);
+        return new Credentials(credentials.directory(), context, credentials.clusterSecret());
     }
 
     private RpcEndpoint startEndpoint(Credentials nodeCredentials) throws IOException {

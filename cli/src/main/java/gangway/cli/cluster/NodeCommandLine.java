@@ -109,7 +109,7 @@ final class NodeCommandLine {
         String managers = cluster.listNodes(NodeRole.MANAGER).stream()
                 .map(manager -> manager.host() + ":" + manager.port())
                 .collect(joining(","));
-        addWords("--name", node.name(), "--data-directory", node.dataDirectory());
+        addWords("--name", node.name(), "--data-directory", node.dataDirectory(), "--log-file", node.logFile());
         addWords("--managers", managers, "--port", node.port());
         if (node.sqlPort() != null && node.httpPort() != null) {
             addWords("--sql-port", node.sqlPort(), "--http-port", node.httpPort());

@@ -15,6 +15,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -82,6 +83,49 @@ class ClientSecurityTest {
         assertThat(sendHttp("ana", "wrong", "POST", "", "SELECT 1").statusCode())
                 .isEqualTo(401);
         assertThat(sendHttp("admin", "", "POST", "", "SELECT 1").statusCode()).isEqualTo(401);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"require", "disable"})
+    void authenticatesWithAndWithoutChannelBinding(String mode) throws SQLException {
+        try (SqlClient client = connect("ana", PASSWORD, "require&channelBinding=" + mode)) {
+            client.assertRows("SELECT session_user", "ana");
+        }
+    }
+
+    @Test
+    void countsFailedLoginsOverSqlAndHttpTogether() throws Exception {
+        admin.execute("CREATE USER locked PASSWORD '" + PASSWORD + "' TEAM sales");
+        for (int index = 0; index < 5; index++) {
+            SqlClient.assertSqlState("28P01", () -> connect("locked", "wrong", "verify-full"));
+            assertThat(sendRequest("locked", "wrong", "GET", "/metrics", "").statusCode())
+                    .isEqualTo(401);
+        }
+
+        SqlClient.assertSqlState("53300", () -> connect("locked", PASSWORD, "verify-full"));
+        assertThat(sendRequest("locked", PASSWORD, "GET", "/metrics", "").statusCode())
+                .isEqualTo(429);
+        assertThat(directory.resolve("coordinator.log"))
+                .content(UTF_8)
+                .contains("user=locked client_address=127.0.0.1 failure_count=10");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"manager", "coordinator", "worker"})
+    void createsADataDirectoryThatOnlyItsOwnerCanRead(String role) throws IOException {
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(directory.resolve(role))))
+                .isEqualTo("rwx------");
+    }
+
+    @Test
+    void letsOnlyAdministratorsActForTeamAdmin() throws SQLException {
+        admin.execute("CREATE USER assistant PASSWORD '" + PASSWORD + "' TEAM admin");
+        SqlClient.assertSqlState("42501", () -> connect("assistant", PASSWORD, "verify-full"));
+
+        admin.execute("ALTER USER assistant TEAM sales, admin");
+        try (SqlClient assistant = connect("assistant", PASSWORD, "verify-full")) {
+            assistant.assertError("42501", "SET ROLE admin");
+        }
     }
 
     @ParameterizedTest

@@ -65,7 +65,7 @@ class MonitoringTest extends ClientTestBase {
                 .contains("gangway_coordinator_queries")
                 .doesNotContain("gangway_team");
         assertThat(Files.readString(cluster.getDirectory().resolve("logs/coordinator-0.log")))
-                .containsPattern("event=query_ended ticket_id=[0-9]+ team=.* run_ms=[0-9]{4,} sqlstate=00000")
-                .containsPattern("event=query_ended ticket_id=[0-9]+ .* sqlstate=22P02 message=.*0\\\\nforged");
+                .containsPattern("message=\"Query ended\" ticket_id=[0-9]+ team=.* run_ms=[0-9]{4,} sqlstate=00000")
+                .containsPattern("message=\"Query ended\" ticket_id=[0-9]+ .* sqlstate=22P02 error=.*0\\\\nforged");
     }
 }

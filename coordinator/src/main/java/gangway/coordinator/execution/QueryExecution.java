@@ -27,8 +27,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Takes one statement from its submission through any number of attempts to its end.
@@ -37,7 +35,6 @@ import org.slf4j.LoggerFactory;
  * mutable state is confined to them.
  */
 final class QueryExecution implements Attempt.Listener {
-    private static final Logger LOG = LoggerFactory.getLogger(QueryExecution.class);
     private static final SqlError TIMED_OUT =
             new SqlError(SqlState.QUERY_CANCELED, "canceling statement due to statement timeout");
     private static final SqlError PLAN_INVALID = new SqlError(
@@ -138,7 +135,7 @@ final class QueryExecution implements Attempt.Listener {
             }
         } catch (RuntimeException | Error exception) {
             if (!(exception instanceof SqlException)) {
-                LOG.error("event=internal_error ticket_id={}", currentTicketId, exception);
+                TicketLog.logInternalError(currentTicketId, exception);
             }
             cancelQuery(SqlError.fromThrowable(exception));
         }
@@ -338,7 +335,7 @@ final class QueryExecution implements Attempt.Listener {
                     .retainProfile(currentTicketId, requireNonNull(profile).addReports(reports));
         } catch (RuntimeException exception) {
             // A plan that can't be formatted must not fail its query.
-            LOG.warn("event=profile_failed ticket_id={}", currentTicketId, exception);
+            TicketLog.logInternalError(currentTicketId, exception);
         }
     }
 

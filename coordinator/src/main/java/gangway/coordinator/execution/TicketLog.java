@@ -8,46 +8,45 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
-import tools.jackson.databind.json.JsonMapper;
+import org.slf4j.spi.LoggingEventBuilder;
 
-/** Logs what happens to tickets as {@code key=value} pairs. Text values are JSON strings, so they can't forge a line. */
+/** Logs what happens to tickets. Every event has the field {@code ticket_id}. */
 final class TicketLog {
-    private static final Logger LOG = LoggerFactory.getLogger("gangway.tickets");
+    private static final Logger LOG = LoggerFactory.getLogger(TicketLog.class);
     private static final Duration SLOW_RUN_TIME = Duration.ofSeconds(1);
 
     private TicketLog() {}
 
     static void logRetry(Grant grant, SqlError error) {
-        LOG.info(
-                "event=attempt_failed ticket_id={} team={} attempt={} {}",
-                grant.ticketId(),
-                quoteText(grant.team()),
-                grant.attempt(),
-                formatError(error));
+        LoggingEventBuilder event = startEvent(Level.INFO, grant.ticketId())
+                .addKeyValue("team", grant.team())
+                .addKeyValue("attempt", grant.attempt());
+        addOutcome(event, error).log("Attempt failed");
     }
 
     /** Logs a failed or slow query at level INFO and any other at DEBUG. {@code runTime} is that of the last attempt. */
     static void logEnd(
             long ticketId, QueryRequest request, Duration elapsedTime, Duration runTime, @Nullable SqlError error) {
         Level level = error != null || runTime.compareTo(SLOW_RUN_TIME) >= 0 ? Level.INFO : Level.DEBUG;
-        if (LOG.isEnabledForLevel(level)) {
-            LOG.atLevel(level)
-                    .log(
-                            "event=query_ended ticket_id={} team={} user={} elapsed_ms={} run_ms={} {}",
-                            ticketId,
-                            quoteText(request.team()),
-                            quoteText(request.userName()),
-                            elapsedTime.toMillis(),
-                            runTime.toMillis(),
-                            error == null ? "sqlstate=00000" : formatError(error));
-        }
+        LoggingEventBuilder event = startEvent(level, ticketId)
+                .addKeyValue("team", request.team())
+                .addKeyValue("user", request.userName())
+                .addKeyValue("elapsed_ms", elapsedTime.toMillis())
+                .addKeyValue("run_ms", runTime.toMillis());
+        addOutcome(event, error).log("Query ended");
     }
 
-    private static String formatError(SqlError error) {
-        return "sqlstate=" + error.state().getCode() + " message=" + quoteText(error.message());
+    static void logInternalError(long ticketId, Throwable cause) {
+        startEvent(Level.ERROR, ticketId).setCause(cause).log("Internal error");
     }
 
-    private static String quoteText(String text) {
-        return JsonMapper.shared().writeValueAsString(text);
+    private static LoggingEventBuilder startEvent(Level level, long ticketId) {
+        return LOG.atLevel(level).addKeyValue("ticket_id", ticketId);
+    }
+
+    private static LoggingEventBuilder addOutcome(LoggingEventBuilder event, @Nullable SqlError error) {
+        return error == null
+                ? event.addKeyValue("sqlstate", "00000")
+                : event.addKeyValue("sqlstate", error.state().getCode()).addKeyValue("error", error.message());
     }
 }

@@ -21,6 +21,7 @@ import gangway.coordinator.monitoring.ClusterOverview;
 import gangway.coordinator.monitoring.PrometheusScrape;
 import gangway.coordinator.monitoring.QueueHistory;
 import gangway.coordinator.monitoring.SharedRead;
+import gangway.coordinator.security.Authenticator;
 import gangway.coordinator.security.Identity;
 import gangway.coordinator.state.SettingValue;
 import gangway.coordinator.system.ClusterReader;
@@ -30,7 +31,6 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Objects;
-import java.util.function.BiFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -71,15 +71,9 @@ public final class HttpApiServer implements AutoCloseable {
 
     /**
      * Listens on {@code port}, with TLS if the node has credentials.
-     *
-     * @param authenticator maps a user name and a password to an identity, or throws {@link SqlException}
      */
     public static HttpApiServer start(
-            NodeConfig config,
-            int port,
-            QueryService queries,
-            QueueHistory history,
-            BiFunction<String, String, Identity> authenticator)
+            NodeConfig config, int port, QueryService queries, QueueHistory history, Authenticator authenticator)
             throws IOException {
         Credentials credentials = config.credentials();
         HttpServer server = credentials == null ? HttpServer.create() : createTlsServer(credentials);
@@ -131,18 +125,18 @@ public final class HttpApiServer implements AutoCloseable {
             sendHealth(exchange);
         } else if (path.equals("/metrics")) {
             Requests.checkMethod(exchange, "GET");
-            guard.requirePasswordIfSecured(exchange.getRequestHeaders());
+            guard.requirePasswordIfSecured(exchange);
             sendMetrics(exchange);
         } else if (path.startsWith(ConsoleResource.PATH_PREFIX)) {
-            console.routeRequest(exchange, guard.authenticateUser(exchange.getRequestHeaders()));
+            console.routeRequest(exchange, guard.authenticateUser(exchange));
         } else if (path.equals("/") || path.startsWith(ConsoleAssets.PATH_PREFIX)) {
             Requests.checkMethod(exchange, "GET", "HEAD");
             ConsoleAssets.sendAsset(exchange);
         } else if (path.equals("/v1/queries")) {
             Requests.checkMethod(exchange, "POST");
-            tickets.submitQuery(exchange, guard.authenticateUser(exchange.getRequestHeaders()));
+            tickets.submitQuery(exchange, guard.authenticateUser(exchange));
         } else if (ticketPath.matches()) {
-            Identity identity = guard.authenticateUser(exchange.getRequestHeaders());
+            Identity identity = guard.authenticateUser(exchange);
             long ticketId = Long.parseLong(ticketPath.group("ticketId"));
             if (ticketPath.group("result") != null) {
                 Requests.checkMethod(exchange, "GET");
@@ -192,7 +186,7 @@ public final class HttpApiServer implements AutoCloseable {
         int status = switch (error.state()) {
             case INVALID_AUTHORIZATION_SPECIFICATION, INVALID_PASSWORD -> HTTP_UNAUTHORIZED;
             case INSUFFICIENT_PRIVILEGE -> HTTP_FORBIDDEN;
-            case INSUFFICIENT_RESOURCES -> HTTP_TOO_MANY_REQUESTS;
+            case INSUFFICIENT_RESOURCES, TOO_MANY_CONNECTIONS -> HTTP_TOO_MANY_REQUESTS;
             case CANNOT_CONNECT_NOW, SERIALIZATION_FAILURE, IO_ERROR -> HTTP_UNAVAILABLE;
             case INTERNAL_ERROR -> HTTP_INTERNAL_ERROR;
             default -> HTTP_BAD_REQUEST;

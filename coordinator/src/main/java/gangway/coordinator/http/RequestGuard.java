@@ -6,21 +6,22 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
 import com.sun.net.httpserver.Headers;
+import com.sun.net.httpserver.HttpExchange;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.coordinator.security.Authenticator;
 import gangway.coordinator.security.Identity;
 import java.util.Base64;
 import java.util.Objects;
-import java.util.function.BiFunction;
 
 /** Checks where a request comes from and who sends it. */
 final class RequestGuard {
     private static final String BASIC_PREFIX = "Basic ";
 
     private final boolean usesTls;
-    private final BiFunction<String, String, Identity> authenticator;
+    private final Authenticator authenticator;
 
-    RequestGuard(boolean usesTls, BiFunction<String, String, Identity> authenticator) {
+    RequestGuard(boolean usesTls, Authenticator authenticator) {
         this.usesTls = usesTls;
         this.authenticator = authenticator;
     }
@@ -48,21 +49,25 @@ final class RequestGuard {
     }
 
     /** Admits any user, and on a local cluster also a request that names none. */
-    void requirePasswordIfSecured(Headers headers) {
+    void requirePasswordIfSecured(HttpExchange exchange) {
         if (usesTls) {
-            authenticateUser(headers);
+            authenticateUser(exchange);
         }
     }
 
-    Identity authenticateUser(Headers headers) {
-        String credentials = decodeCredentials(Objects.requireNonNullElse(headers.getFirst("Authorization"), ""));
+    Identity authenticateUser(HttpExchange exchange) {
+        String credentials = decodeCredentials(
+                Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst("Authorization"), ""));
         int separatorIndex = credentials.indexOf(':');
         if (separatorIndex <= 0) {
             throw new SqlException(
                     SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
                     "the request needs a Basic Authorization header with a user name");
         }
-        return authenticator.apply(credentials.substring(0, separatorIndex), credentials.substring(separatorIndex + 1));
+        return authenticator.authenticate(
+                credentials.substring(0, separatorIndex),
+                credentials.substring(separatorIndex + 1),
+                exchange.getRemoteAddress().getAddress());
     }
 
     /** Returns {@code user:password}, or the empty string if the header is malformed. */

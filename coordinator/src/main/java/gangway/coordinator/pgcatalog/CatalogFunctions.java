@@ -84,6 +84,12 @@ public final class CatalogFunctions {
                 findSchema(arguments)
                         .map(schema ->
                                 CatalogView.isTemporarySchema(schema) && !schema.equals(view.getTemporarySchema()));
+            case "pg_function_is_visible" ->
+                FunctionEntry.findEntry(arguments.getInt(0)).map(_ -> true);
+            case "pg_get_function_arguments" ->
+                FunctionEntry.findEntry(arguments.getInt(0)).map(FunctionEntry::formatArguments);
+            case "pg_get_function_result" ->
+                FunctionEntry.findEntry(arguments.getInt(0)).map(FunctionEntry::formatResult);
             case "pg_get_expr" -> Optional.of(arguments.getString(0));
             case "pg_get_viewdef" -> findRelation(arguments).map(RelationEntry::findViewSql);
             case "pg_relation_is_publishable" -> findRelation(arguments).map(_ -> false);
@@ -121,10 +127,7 @@ public final class CatalogFunctions {
             case "pg_relation_size" ->
                 findRelation(arguments).filter(RelationEntry::isReadable).map(this::countStoredBytes);
             // No object of these kinds exists, and PostgreSQL returns NULL for an identifier that names none.
-            case "pg_function_is_visible",
-                    "pg_get_constraintdef",
-                    "pg_get_function_arguments",
-                    "pg_get_function_result",
+            case "pg_get_constraintdef",
                     "pg_get_indexdef",
                     "pg_get_partkeydef",
                     "pg_get_ruledef",
@@ -234,6 +237,7 @@ public final class CatalogFunctions {
                 .map(type -> PostgresTypes.applyModifier(type, modifier)
                         .toString()
                         .replaceFirst("( with(?:out)? time zone)(\\(\\d+\\))", "$2$1"))
+                .or(() -> FunctionEntry.findPseudoTypeName(oid))
                 .orElse(oid == 0 ? "-" : "???");
     }
 }

@@ -16,6 +16,14 @@ final class InformationSchemaRows {
 
     private InformationSchemaRows() {}
 
+    static Stream<CatalogRow> listCharacterSets() {
+        return Stream.of(new CatalogRow()
+                .set("character_set_name", "UTF8")
+                .set("character_repertoire", "UCS")
+                .set("form_of_use", "UTF8")
+                .set("default_collate_catalog", CatalogView.DATABASE_NAME));
+    }
+
     static Stream<CatalogRow> listSchemata(CatalogObjects objects) {
         return objects.listSchemas()
                 .filter(schema -> objects.request().access().hasSchemaPrivilege(schema, Privilege.USAGE))

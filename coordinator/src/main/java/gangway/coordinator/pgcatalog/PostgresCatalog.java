@@ -93,6 +93,7 @@ public final class PostgresCatalog {
             case "pg_tables" -> RelationRows.listTables(objects);
             case "pg_views" -> RelationRows.listViews(objects);
             case "pg_type" -> ServerRows.listTypes();
+            case "pg_proc" -> FunctionEntry.listRows();
             case "pg_database" -> ServerRows.listDatabases();
             case "pg_am" -> ServerRows.listAccessMethods();
             case "pg_collation" -> ServerRows.listCollations();
@@ -104,6 +105,7 @@ public final class PostgresCatalog {
             case "pg_auth_members" -> ServerRows.listMemberships(objects);
             case "pg_stat_activity" ->
                 sessions.listSessions(objects.request().identity()).stream().map(ServerRows::describeActivity);
+            case "character_sets" -> InformationSchemaRows.listCharacterSets();
             case "schemata" -> InformationSchemaRows.listSchemata(objects);
             case "tables" -> InformationSchemaRows.listTables(objects);
             case "views" -> InformationSchemaRows.listViews(objects);

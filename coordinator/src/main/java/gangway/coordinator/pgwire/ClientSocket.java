@@ -1,14 +1,21 @@
 package gangway.coordinator.pgwire;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.security.cert.X509Certificate;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
+import jdk.net.ExtendedSocketOptions;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A client's byte stream, with or without TLS.
@@ -20,34 +27,50 @@ final class ClientSocket {
     private static final int MIN_READ_AHEAD_BYTES = 512;
     private static final int MAX_READ_AHEAD_BYTES = 16 << 20;
 
+    // With the kernel's defaults, a client whose machine is lost keeps its session and ticket for over two hours.
+    private static final int KEEP_ALIVE_IDLE_SECONDS = 60;
+    private static final int KEEP_ALIVE_INTERVAL_SECONDS = 30;
+    private static final int KEEP_ALIVE_PROBE_COUNT = 8;
+
     private final Socket tcpSocket;
     private final Queue<ByteBuffer> readAheadChunks = new ArrayDeque<>(0);
     private InputStream input;
     private OutputStream output;
-    private boolean isEncrypted;
+    private @Nullable SSLSocket tlsSocket;
     private boolean isReading;
 
     ClientSocket(Socket tcpSocket) throws IOException {
         this.tcpSocket = tcpSocket;
         tcpSocket.setTcpNoDelay(true);
         tcpSocket.setKeepAlive(true);
+        tcpSocket.setOption(ExtendedSocketOptions.TCP_KEEPIDLE, KEEP_ALIVE_IDLE_SECONDS);
+        tcpSocket.setOption(ExtendedSocketOptions.TCP_KEEPINTERVAL, KEEP_ALIVE_INTERVAL_SECONDS);
+        tcpSocket.setOption(ExtendedSocketOptions.TCP_KEEPCOUNT, KEEP_ALIVE_PROBE_COUNT);
         input = tcpSocket.getInputStream();
         output = tcpSocket.getOutputStream();
     }
 
     void startTls(SSLContext sslContext) {
         try {
-            Socket tlsSocket = sslContext.getSocketFactory().createSocket(tcpSocket, null, true);
+            tlsSocket = (SSLSocket) sslContext.getSocketFactory().createSocket(tcpSocket, null, true);
             input = tlsSocket.getInputStream();
             output = tlsSocket.getOutputStream();
-            isEncrypted = true;
         } catch (IOException exception) {
             throw new ClientDisconnectedException(exception);
         }
     }
 
     boolean isEncrypted() {
-        return isEncrypted;
+        return tlsSocket != null;
+    }
+
+    InetAddress getClientAddress() {
+        return tcpSocket.getInetAddress();
+    }
+
+    /** Returns the certificate of an encrypted connection. */
+    X509Certificate getServerCertificate() {
+        return (X509Certificate) requireNonNull(tlsSocket).getSession().getLocalCertificates()[0];
     }
 
     /** Blocks until at least one byte is available, and returns the number of bytes read. */

@@ -4,7 +4,6 @@ import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.coordinator.security.Authenticator;
 import gangway.coordinator.security.ScramExchange;
-import gangway.coordinator.security.ScramVerifier;
 import gangway.coordinator.session.Session;
 import gangway.coordinator.session.SessionManager;
 import gangway.coordinator.state.SessionClient;
@@ -78,7 +77,10 @@ final class StartupHandshake {
                     "Connect with sslmode=verify-full and the cluster's ca.crt as sslrootcert.");
         }
         if (authenticator.isPasswordRequired()) {
-            verifyPassword(userName, reader, writer);
+            verifyPassword(
+                    authenticator.startExchange(userName, socket.getClientAddress(), socket.getServerCertificate()),
+                    reader,
+                    writer);
         }
         writer.writeAuthentication(AUTHENTICATION_OK, "");
         Session session = sessions.openSession(authenticator.resolveIdentity(userName), parameters, client);
@@ -123,16 +125,13 @@ final class StartupHandshake {
         return parameters;
     }
 
-    private void verifyPassword(String userName, MessageReader reader, MessageWriter writer) {
-        ScramExchange exchange = authenticator.startExchange(userName);
-        writer.writeAuthentication(AUTHENTICATION_SASL, ScramVerifier.MECHANISM_NAME + "\0\0");
+    private static void verifyPassword(ScramExchange exchange, MessageReader reader, MessageWriter writer) {
+        writer.writeAuthentication(AUTHENTICATION_SASL, String.join("\0", ScramExchange.MECHANISM_NAMES) + "\0\0");
         ClientMessage initialResponse = readSaslResponse(reader, writer);
-        if (!initialResponse.readString().equals(ScramVerifier.MECHANISM_NAME)) {
-            throw new SqlException(
-                    SqlState.PROTOCOL_VIOLATION, "client selected an invalid SASL authentication mechanism");
-        }
+        String mechanismName = initialResponse.readString();
         String clientFirst = ClientMessage.decodeText(initialResponse.readBytes(initialResponse.readInt()));
-        writer.writeAuthentication(AUTHENTICATION_SASL_CONTINUE, exchange.answerFirstMessage(clientFirst));
+        writer.writeAuthentication(
+                AUTHENTICATION_SASL_CONTINUE, exchange.answerFirstMessage(mechanismName, clientFirst));
         String clientFinal = readSaslResponse(reader, writer).readRemainingText();
         writer.writeAuthentication(AUTHENTICATION_SASL_FINAL, exchange.answerFinalMessage(clientFinal));
     }

@@ -1,8 +1,9 @@
 package gangway.coordinator.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
-import com.ongres.scram.common.ScramFunctions;
+import com.google.common.base.Ticker;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
@@ -12,6 +13,8 @@ import gangway.control.catalog.TeamOptions;
 import gangway.control.catalog.User;
 import gangway.coordinator.execution.ControlPlane;
 import gangway.rpc.node.Credentials;
+import java.net.InetAddress;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -28,16 +31,18 @@ import org.jspecify.annotations.Nullable;
 public final class Authenticator {
     public static final String ADMINISTRATOR_NAME = "admin";
 
+    static final int MAX_NAME_BYTES = 63;
+
     private static final Duration MANAGER_TIMEOUT = Duration.ofSeconds(30);
-    private static final int MAX_NAME_BYTES = 63;
-    private static final int SECRET_BYTES = 32;
 
     private final ControlPlane controlPlane;
     private final @Nullable String initialAdministratorVerifier;
-    private final byte[] secret = ScramFunctions.salt(SECRET_BYTES, ScramVerifier.RANDOM);
+    private final @Nullable Credentials credentials;
+    private final LoginLimiter limiter = new LoginLimiter(Ticker.systemTicker());
 
     public Authenticator(ControlPlane controlPlane, @Nullable Credentials credentials) {
         this.controlPlane = controlPlane;
+        this.credentials = credentials;
         initialAdministratorVerifier = credentials == null
                 ? null
                 : ScramVerifier.fromPassword(credentials.readInitialAdminPassword())
@@ -49,15 +54,19 @@ public final class Authenticator {
     }
 
     /** Authenticates a client that sent its password, as HTTP clients do. Blocks, and throws 28P01 on a mismatch. */
-    public Identity authenticate(String userName, String password) {
-        if (isPasswordRequired() && !fetchVerifier(userName).matchesPassword(password)) {
-            throw createPasswordError(userName);
+    public Identity authenticate(String userName, String password, InetAddress clientAddress) {
+        if (isPasswordRequired()) {
+            limiter.checkAttempt(
+                    userName, clientAddress, fetchVerifier(userName).matchesPassword(password));
         }
         return resolveIdentity(userName);
     }
 
-    public ScramExchange startExchange(String userName) {
-        return new ScramExchange(userName, fetchVerifier(userName));
+    public ScramExchange startExchange(String userName, InetAddress clientAddress, X509Certificate serverCertificate) {
+        return new ScramExchange(
+                fetchVerifier(userName),
+                serverCertificate,
+                isProofValid -> limiter.checkAttempt(userName, clientAddress, isProofValid));
     }
 
     /** Returns the default identity of an authenticated user, and creates the user's team on its first use. */
@@ -94,7 +103,7 @@ public final class Authenticator {
                     SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "user \"%s\" does not exist".formatted(userName));
         }
         if (role == null || role.equals(userName)) {
-            return new Identity(userName, user.teams().getFirst(), user.isAdministrator());
+            return createIdentity(user, user.teams().getFirst(), user.isAdministrator());
         }
         if (!catalog.teams().containsKey(role)) {
             throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "team \"%s\" does not exist".formatted(role));
@@ -103,7 +112,18 @@ public final class Authenticator {
             throw new SqlException(
                     SqlState.INSUFFICIENT_PRIVILEGE, "permission denied to set role \"%s\"".formatted(role));
         }
-        return new Identity(userName, role, false);
+        return createIdentity(user, role, false);
+    }
+
+    /** The views of team {@code admin} read every table, so acting for it amounts to being an administrator. */
+    private static Identity createIdentity(User user, String team, boolean isAdministrator) {
+        if (team.equals(ADMINISTRATOR_NAME) && !user.isAdministrator()) {
+            throw new SqlException(
+                    SqlState.INSUFFICIENT_PRIVILEGE,
+                    "user \"%s\" must be an administrator to act for team \"%s\"".formatted(user.name(), team),
+                    "Change the user's TEAM or SUPERUSER attribute with ALTER USER.");
+        }
+        return new Identity(user.name(), team, isAdministrator);
     }
 
     /** Returns a user of the catalog, or one that exists without {@code CREATE USER}, or null. */
@@ -122,7 +142,8 @@ public final class Authenticator {
         awaitManagers(controlPlane.getRegistration());
         User user = findUser(awaitManagers(controlPlane.synchronizeCatalog()), userName);
         return user == null || user.passwordVerifier() == null
-                ? ScramVerifier.createUnmatchable(userName, secret)
+                ? ScramVerifier.createUnmatchable(
+                        userName, requireNonNull(credentials).clusterSecret())
                 : ScramVerifier.parse(user.passwordVerifier());
     }
 
@@ -139,10 +160,5 @@ public final class Authenticator {
                             "no majority of the managers answered within %s s".formatted(MANAGER_TIMEOUT.toSeconds()),
                             exception);
         }
-    }
-
-    static SqlException createPasswordError(String userName) {
-        return new SqlException(
-                SqlState.INVALID_PASSWORD, "password authentication failed for user \"%s\"".formatted(userName));
     }
 }

@@ -1,6 +1,7 @@
 package gangway.expression.function;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import gangway.columnar.DataType;
@@ -33,6 +34,13 @@ final class AggregateSignatures {
 
     static Optional<WindowFunction> findWindowFunction(String name) {
         return Optional.ofNullable(WINDOW_FUNCTIONS_BY_NAME.get(name));
+    }
+
+    static ImmutableListMultimap<String, FunctionSignature> listOverloads() {
+        ImmutableListMultimap.Builder<String, FunctionSignature> overloads = ImmutableListMultimap.builder();
+        AGGREGATES_BY_NAME.forEach((name, function) -> overloads.putAll(name, getOverloads(function)));
+        WINDOW_FUNCTIONS_BY_NAME.forEach((name, function) -> overloads.putAll(name, getOverloads(function)));
+        return overloads.build();
     }
 
     static List<FunctionSignature> getOverloads(AggregateFunction function) {

@@ -1,5 +1,6 @@
 package gangway.expression.function;
 
+import com.google.common.base.Ascii;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Lists;
@@ -33,6 +34,17 @@ public final class FunctionRegistry {
     }
 
     private FunctionRegistry() {}
+
+    /** Returns the overloads of all kinds of function by name, without operators and ordinality variants. */
+    public static ImmutableListMultimap<String, FunctionSignature> listOverloads() {
+        return ImmutableListMultimap.<String, FunctionSignature>builder()
+                .putAll(Multimaps.filterKeys(
+                        NameIndex.OVERLOADS,
+                        name -> Ascii.isLowerCase(name.charAt(0))
+                                && !name.endsWith(FunctionDefinition.ORDINALITY_SUFFIX)))
+                .putAll(AggregateSignatures.listOverloads())
+                .build();
+    }
 
     /** Returns the kind of the functions with the lower-case, unqualified {@code name}. */
     public static Optional<FunctionKind> findKind(String name) {

@@ -1,11 +1,13 @@
 package gangway.rpc.node;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.security.MessageDigest;
 import java.security.cert.CertificateFactory;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
@@ -15,8 +17,9 @@ import javax.net.ssl.TrustManagerFactory;
  * The contents of a credentials directory.
  *
  * @param sslContext presents the node certificate, and trusts only the cluster's certificate authority
+ * @param clusterSecret a value that is equal on all nodes and unknown to clients
  */
-public record Credentials(Path directory, SSLContext sslContext) {
+public record Credentials(Path directory, SSLContext sslContext, byte[] clusterSecret) {
     public static final String AUTHORITY_FILE = "ca.crt";
     public static final String KEY_STORE_FILE = "node.p12";
     public static final String ADMIN_PASSWORD_FILE = "admin-password";
@@ -25,10 +28,10 @@ public record Credentials(Path directory, SSLContext sslContext) {
     public static final String KEY_STORE_PASSWORD = "gangway";
 
     public static Credentials load(Path directory) {
-        try (InputStream authority = Files.newInputStream(directory.resolve(AUTHORITY_FILE));
-                InputStream nodeKey = Files.newInputStream(directory.resolve(KEY_STORE_FILE))) {
+        try (InputStream authority = Files.newInputStream(directory.resolve(AUTHORITY_FILE))) {
+            byte[] keyStoreBytes = Files.readAllBytes(directory.resolve(KEY_STORE_FILE));
             KeyStore keyStore = KeyStore.getInstance("PKCS12");
-            keyStore.load(nodeKey, KEY_STORE_PASSWORD.toCharArray());
+            keyStore.load(new ByteArrayInputStream(keyStoreBytes), KEY_STORE_PASSWORD.toCharArray());
             KeyManagerFactory keyManagers = KeyManagerFactory.getInstance("SunX509");
             keyManagers.init(keyStore, KEY_STORE_PASSWORD.toCharArray());
 
@@ -41,7 +44,8 @@ public record Credentials(Path directory, SSLContext sslContext) {
 
             SSLContext sslContext = SSLContext.getInstance("TLSv1.3");
             sslContext.init(keyManagers.getKeyManagers(), trustManagers.getTrustManagers(), null);
-            return new Credentials(directory, sslContext);
+            return new Credentials(
+                    directory, sslContext, MessageDigest.getInstance("SHA-256").digest(keyStoreBytes));
         } catch (IOException | GeneralSecurityException exception) {
             throw new StartupException("cannot load --credentials %s: %s".formatted(directory, exception), exception);
         }
@@ -50,7 +54,12 @@ public record Credentials(Path directory, SSLContext sslContext) {
     /** Returns the password that user {@code admin} has until it is changed. Workers do not need the file. */
     public String readInitialAdminPassword() {
         try {
-            return Files.readString(directory.resolve(ADMIN_PASSWORD_FILE)).strip();
+            String password =
+                    Files.readString(directory.resolve(ADMIN_PASSWORD_FILE)).strip();
+            if (password.isEmpty()) {
+                throw new StartupException(directory.resolve(ADMIN_PASSWORD_FILE) + " is empty");
+            }
+            return password;
         } catch (IOException exception) {
             throw new StartupException("cannot read the initial admin password: " + exception, exception);
         }

@@ -1,9 +1,11 @@
 package gangway.rpc.node;
 
+import static ch.qos.logback.classic.Level.convertAnSLF4JLevel;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNullElse;
 
+import ch.qos.logback.classic.LoggerContext;
 import gangway.transport.NodeAddress;
 import java.io.Closeable;
 import java.io.IOException;
@@ -13,12 +15,14 @@ import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -69,6 +73,19 @@ public abstract class NodeCommand implements Callable<Integer> {
     private @Nullable Path credentialsDirectory;
 
     @Option(
+            names = "--log-file",
+            paramLabel = "FILE",
+            description = "Logs to this file, and rotates it. Default: standard error.")
+    private @Nullable Path logFile;
+
+    @Option(
+            names = "--log-level",
+            paramLabel = "LEVEL",
+            defaultValue = "INFO",
+            description = "ERROR, WARN, INFO or DEBUG.")
+    private Level logLevel;
+
+    @Option(
             names = OptionDefaults.CONFIG_OPTION,
             paramLabel = "FILE",
             description = "A file of option=value lines. GANGWAY_OPTION variables override it.")
@@ -96,6 +113,7 @@ public abstract class NodeCommand implements Callable<Integer> {
 
     final CommandLine createCommandLine(Map<String, String> environment) {
         return configureCommandLine(new CommandLine(this))
+                .setCaseInsensitiveEnumValuesAllowed(true)
                 .setCommandName("gangway " + role)
                 .setDefaultValueProvider(new OptionDefaults(environment));
     }
@@ -133,14 +151,24 @@ public abstract class NodeCommand implements Callable<Integer> {
     @Override
     public final Integer call() throws Exception {
         NodeConfig config = createConfig();
-        Files.createDirectories(dataDirectory);
+        Files.createDirectories(
+                dataDirectory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
         try (Closeable _ = lockDataDirectory(dataDirectory)) {
+            configureLog();
             AutoCloseable node = startNode(config);
             Runtime.getRuntime().addShutdownHook(new Thread(() -> closeNode(node), "shutdown"));
             LOG.info("Started {} on {}:{}", config.name(), config.advertisedHost(), port);
             Thread.currentThread().join();
         }
         return 0;
+    }
+
+    private void configureLog() {
+        LoggerContext context = (LoggerContext) LoggerFactory.getILoggerFactory();
+        context.getLogger("gangway").setLevel(convertAnSLF4JLevel(logLevel));
+        if (logFile != null) {
+            LogConfigurator.redirectToFile(context, logFile, LogConfigurator.MAX_FILE_BYTES);
+        }
     }
 
     /** Excludes other processes from a node's data directory until the result is closed. */

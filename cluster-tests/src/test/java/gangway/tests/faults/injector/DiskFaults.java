@@ -114,7 +114,9 @@ final class DiskFaults {
     private boolean isRepaired(Loss loss) throws IOException {
         NodeProcess node = loss.node();
         if (node.role == NodeRole.MANAGER) {
-            return node.readBootLog().lines().anyMatch(line -> line.matches(".* - (Following the leader|Leading)"));
+            return node.readBootLog()
+                    .lines()
+                    .anyMatch(line -> line.matches(".* message=(\"Following the leader\"|Leading)"));
         }
         for (Path file : loss.files()) {
             for (NodeProcess peer : cluster.listNodes(node.role)) {

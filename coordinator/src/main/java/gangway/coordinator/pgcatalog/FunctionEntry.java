@@ -1,0 +1,106 @@
+package gangway.coordinator.pgcatalog;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableBiMap;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Streams;
+import gangway.coordinator.security.Authenticator;
+import gangway.coordinator.state.CatalogView;
+import gangway.expression.function.FunctionKind;
+import gangway.expression.function.FunctionRegistry;
+import gangway.expression.library.DeclaredType;
+import gangway.expression.library.DeclaredType.Pseudo;
+import gangway.expression.library.FunctionSignature;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** One overload of a built-in function, as {@code pg_proc} describes it. */
+record FunctionEntry(String name, FunctionSignature signature) {
+    private static final ImmutableBiMap<Pseudo, Integer> PSEUDO_TYPE_OIDS = ImmutableBiMap.of(
+            Pseudo.ANY, 2276, Pseudo.ANYARRAY, 2277, Pseudo.ANYELEMENT, 2283, Pseudo.ANYNONARRAY, 2776);
+
+    private static final ImmutableMap<Integer, FunctionEntry> ENTRIES_BY_OID =
+            FunctionRegistry.listOverloads().entries().stream()
+                    .map(overload -> new FunctionEntry(overload.getKey(), overload.getValue()))
+                    .collect(ImmutableMap.toImmutableMap(FunctionEntry::getOid, entry -> entry));
+
+    static Stream<CatalogRow> listRows() {
+        return ENTRIES_BY_OID.values().stream().map(FunctionEntry::createRow);
+    }
+
+    static Optional<FunctionEntry> findEntry(int oid) {
+        return Optional.ofNullable(ENTRIES_BY_OID.get(oid));
+    }
+
+    static Optional<String> findPseudoTypeName(int typeOid) {
+        return Optional.ofNullable(PSEUDO_TYPE_OIDS.inverse().get(typeOid)).map(FunctionEntry::formatType);
+    }
+
+    String formatResult() {
+        return (getKind() == FunctionKind.SET_RETURNING ? "SETOF " : "") + formatType(signature.result());
+    }
+
+    /** Optional parameters are in brackets. */
+    String formatArguments() {
+        return Streams.mapWithIndex(signature.parameters().stream(), (type, index) -> {
+                    boolean isVariadic = signature.isVariadic()
+                            && index == signature.parameters().size() - 1;
+                    String text = (isVariadic ? "VARIADIC " : "") + formatType(type);
+                    return index < signature.minArgumentCount() ? text : "[" + text + "]";
+                })
+                .collect(Collectors.joining(", "));
+    }
+
+    private int getOid() {
+        return Oids.getFunctionOid(name + "(" + formatArguments() + ")");
+    }
+
+    private FunctionKind getKind() {
+        return FunctionRegistry.findKind(name).orElseThrow();
+    }
+
+    private CatalogRow createRow() {
+        String kindCode = switch (getKind()) {
+            case SCALAR, SET_RETURNING -> "f";
+            case AGGREGATE -> "a";
+            case WINDOW -> "w";
+        };
+        return new CatalogRow()
+                .set("oid", getOid())
+                .set("proname", name)
+                .set("pronamespace", Oids.getSchemaOid(CatalogView.SYSTEM_SCHEMA))
+                .set("proowner", Oids.getRoleOid(Authenticator.ADMINISTRATOR_NAME))
+                .set(
+                        "provariadic",
+                        signature.isVariadic()
+                                ? getTypeOid(signature.parameters().getLast())
+                                : 0)
+                .set("prokind", kindCode)
+                .set("proretset", getKind() == FunctionKind.SET_RETURNING)
+                .set("pronargs", signature.parameters().size())
+                .set("pronargdefaults", signature.parameters().size() - signature.minArgumentCount())
+                .set("prorettype", getTypeOid(signature.result()))
+                .set(
+                        "proargtypes",
+                        signature.parameters().stream()
+                                .map(FunctionEntry::getTypeOid)
+                                .toList())
+                .set("prosrc", name);
+    }
+
+    private static long getTypeOid(DeclaredType type) {
+        return switch (type) {
+            case DeclaredType.Concrete concrete -> concrete.type().getOid();
+            case Pseudo pseudo -> Objects.requireNonNull(PSEUDO_TYPE_OIDS.get(pseudo));
+        };
+    }
+
+    private static String formatType(DeclaredType type) {
+        return switch (type) {
+            case DeclaredType.Concrete concrete -> concrete.type().toString();
+            case Pseudo pseudo -> Identifiers.quoteIfNeeded(Ascii.toLowerCase(pseudo.name()));
+        };
+    }
+}
