@@ -33,6 +33,11 @@ final class ResultSpool implements AutoCloseable {
         return store.addPages(newPages, pages);
     }
 
+    /** Starts to move all pages to disk. Those for which there is no space stay in memory. */
+    synchronized void evictPages() {
+        var _ = store.evictPages(List.copyOf(pages));
+    }
+
     synchronized void markComplete() {
         isComplete = true;
         notifyAll();

@@ -53,9 +53,10 @@ final class RetainedResults {
                 .build();
     }
 
-    /** Keeps a reference to {@code spool}. */
+    /** Keeps a reference to {@code spool}, on disk, so that the memory stays free for running statements. */
     void retainResult(long ticketId, List<OutputColumn> columns, ResultSpool spool) {
         spool.addReference();
+        spool.evictPages();
         entriesByTicketId.put(ticketId, new Entry(columns, spool.getRowCount(), spool));
     }
 

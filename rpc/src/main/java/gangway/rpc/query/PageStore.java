@@ -45,7 +45,9 @@ public final class PageStore implements AutoCloseable {
     private volatile boolean isClosed;
 
     // Guarded by fileLock, which is acquired before this store's monitor.
+    private @Nullable Path path;
     private @Nullable RandomAccessFile file;
+    private boolean keepsFileOpen = true;
     private long fileBytes;
 
     public PageStore(SpoolSpace space) {
@@ -76,6 +78,15 @@ public final class PageStore implements AutoCloseable {
         return CompletableFuture.runAsync(() -> overflow.forEach(this::spillPage), Thread::startVirtualThread);
     }
 
+    /**
+     * Moves {@code pages} to disk, after which the store holds neither memory nor a file descriptor between reads. If the
+     * future fails, the pages are still readable.
+     */
+    public synchronized CompletableFuture<?> evictPages(List<StoredPage> pages) {
+        hasOverflowed = true;
+        return CompletableFuture.runAsync(() -> spillAndCloseFile(pages), Thread::startVirtualThread);
+    }
+
     public byte[] readPage(StoredPage page) {
         byte[] residentBytes = getResidentBytes(page);
         if (residentBytes != null) {
@@ -84,10 +95,15 @@ public final class PageStore implements AutoCloseable {
         byte[] bytes = new byte[page.length];
         synchronized (fileLock) {
             try {
-                requireNonNull(file).seek(page.fileOffset);
-                file.readFully(bytes);
+                RandomAccessFile input = openFile();
+                input.seek(page.fileOffset);
+                input.readFully(bytes);
             } catch (IOException exception) {
                 throw new SqlException(SqlState.IO_ERROR, "could not read spool file: " + exception, exception);
+            } finally {
+                if (!keepsFileOpen) {
+                    closeFile();
+                }
             }
         }
         if (computeChecksum(bytes) != page.checksum) {
@@ -115,7 +131,7 @@ public final class PageStore implements AutoCloseable {
         isClosed = true;
         space.memory().release(memoryBytes);
         if (hasOverflowed) {
-            Thread.startVirtualThread(this::closeFile);
+            Thread.startVirtualThread(this::deleteFile);
         }
     }
 
@@ -129,6 +145,17 @@ public final class PageStore implements AutoCloseable {
 
     private synchronized byte @Nullable [] getResidentBytes(StoredPage page) {
         return page.bytes;
+    }
+
+    private void spillAndCloseFile(List<StoredPage> pages) {
+        synchronized (fileLock) {
+            keepsFileOpen = false;
+            try {
+                pages.forEach(this::spillPage);
+            } finally {
+                closeFile();
+            }
+        }
     }
 
     private void spillPage(StoredPage page) {
@@ -155,22 +182,36 @@ public final class PageStore implements AutoCloseable {
     /** Unlike a channel, a {@link RandomAccessFile} stays open when one of its readers is interrupted. */
     private RandomAccessFile openFile() throws IOException {
         if (file == null) {
-            Path path = Files.createTempFile(space.directory(), "pages-", ".tmp");
+            if (isClosed) {
+                throw new IOException("the store is closed");
+            }
+            if (path == null) {
+                path = Files.createTempFile(space.directory(), "pages-", ".tmp");
+            }
             file = new RandomAccessFile(path.toFile(), "rw");
-            Files.delete(path);
         }
         return file;
     }
 
     private void closeFile() {
+        try (RandomAccessFile _ = file) {
+            file = null;
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    private void deleteFile() {
         synchronized (fileLock) {
-            space.disk().release(fileBytes);
             try {
-                if (file != null) {
-                    file.close();
+                closeFile();
+                if (path != null) {
+                    Files.deleteIfExists(path);
                 }
             } catch (IOException exception) {
                 throw new UncheckedIOException(exception);
+            } finally {
+                space.disk().release(fileBytes);
             }
         }
     }

@@ -1,4 +1,6 @@
 package gangway.rpc.query;
+import java.lang.management.ManagementFactory;
+import com.sun.management.UnixOperatingSystemMXBean;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -37,6 +39,41 @@ class PageStoreTest {
         }
         assertThat(space.memory().getReservedBytes()).isZero();
         assertThat(directory).isEmptyDirectory();
+    }
+
+    @Test
+    void evictsPagesWithoutHoldingMemoryOrFileDescriptors() throws Exception {
+        SpoolSpace space = new SpoolSpace(new ByteQuota(100_000), new ByteQuota(1_000_000), directory);
+        var system = (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+        long descriptorCount = system.getOpenFileDescriptorCount();
+        List<PageStore> stores = Stream.generate(() -> new PageStore(space)).limit(200).toList();
+        List<byte[]> pages = createPages(3);
+
+        for (PageStore store : stores) {
+            handles.clear();
+            store.addPages(pages, handles).join();
+            store.evictPages(handles).join();
+            assertThat(Lists.transform(handles, store::readPage)).containsExactlyElementsOf(pages);
+        }
+
+        assertThat(space.memory().getReservedBytes()).isZero();
+        assertThat(system.getOpenFileDescriptorCount()).isLessThan(descriptorCount + stores.size() / 2);
+        stores.forEach(PageStore::close);
+        while (space.disk().getReservedBytes() > 0) {
+            Thread.sleep(1);
+        }
+        assertThat(directory).isEmptyDirectory();
+    }
+
+    @Test
+    void keepsPagesInMemoryIfEvictionExceedsDiskQuota() {
+        List<byte[]> pages = createPages(6);
+        try (PageStore store = new PageStore(new SpoolSpace(new ByteQuota(1_000), new ByteQuota(0), directory))) {
+            store.addPages(pages, handles).join();
+
+            assertThatThrownBy(() -> store.evictPages(handles).join()).hasCauseInstanceOf(SqlException.class);
+            assertThat(Lists.transform(handles, store::readPage)).containsExactlyElementsOf(pages);
+        }
     }
 
     @Test
