@@ -64,6 +64,10 @@ final class MessageWriter {
         if (completeLength > 0) {
             sendBuffer();
         }
+    }
+
+    /** Frees a grown buffer after a {@link #flush}, so that idle connections use little memory. */
+    void shrinkBuffer() {
         if (buffer.getBytes().length > MAX_IDLE_BUFFER_BYTES) {
             buffer = new OutputBuffer();
         }

@@ -1,4 +1,5 @@
 package gangway.coordinator.pgwire;
+import gangway.coordinator.state.TransactionStatus;
 
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlState;
@@ -116,5 +117,9 @@ final class QueryProtocol {
         writer.writeReadyForQuery(session.getTransactionStatus());
         writer.flush();
         reader.shrinkBuffer();
+        // Inside a transaction, the next fetch from a cursor needs the buffer again.
+        if (session.getTransactionStatus() == TransactionStatus.IDLE) {
+            writer.shrinkBuffer();
+        }
     }
 }

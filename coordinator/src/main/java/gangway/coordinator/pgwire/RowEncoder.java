@@ -1,4 +1,5 @@
 package gangway.coordinator.pgwire;
+import static java.util.Objects.requireNonNullElse;
 
 import gangway.columnar.Batch;
 import gangway.columnar.DataType;
@@ -16,16 +17,23 @@ import org.jspecify.annotations.Nullable;
 /** Writes rows as DataRow messages, straight from their vectors into the connection's buffer. */
 final class RowEncoder implements RowStream.RowConsumer {
     private static final int NULL_LENGTH = -1;
+    private static final boolean[] NO_NULLS = {};
 
     private final MessageWriter writer;
     private final DataType[] types;
     /** Null for a column in binary format. */
     private final @Nullable TextCodec[] textCodecs;
 
+    /** The NULL flags of the current batch, which would otherwise cost two interface calls per value. */
+    private final boolean[][] nullsByColumn;
+
+    private boolean hasBatch;
+
     RowEncoder(MessageWriter writer, List<ResultColumn> columns, ValueFormats formats, SessionValues session) {
         this.writer = writer;
         types = new DataType[columns.size()];
         textCodecs = new TextCodec[columns.size()];
+        nullsByColumn = new boolean[columns.size()][];
         for (int columnIndex = 0; columnIndex < types.length; columnIndex++) {
             types[columnIndex] = columns.get(columnIndex).type();
             textCodecs[columnIndex] =
@@ -35,12 +43,19 @@ final class RowEncoder implements RowStream.RowConsumer {
 
     @Override
     public void acceptRow(Batch batch, int rowIndex) {
+        if (rowIndex == 0 || !hasBatch) {
+            hasBatch = true;
+            for (int columnIndex = 0; columnIndex < types.length; columnIndex++) {
+                nullsByColumn[columnIndex] = requireNonNullElse(batch.getColumn(columnIndex).nulls(), NO_NULLS);
+            }
+        }
         OutputBuffer output = writer.beginMessage('D');
         output.writeShort(types.length);
         for (int columnIndex = 0; columnIndex < types.length; columnIndex++) {
             Vector vector = batch.getColumn(columnIndex);
             output.writeInt(NULL_LENGTH);
-            if (vector.isNull(rowIndex)) {
+            boolean[] nulls = nullsByColumn[columnIndex];
+            if (rowIndex < nulls.length && nulls[rowIndex]) {
                 continue;
             }
             int valueOffset = output.getLength();

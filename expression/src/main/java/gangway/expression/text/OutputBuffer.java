@@ -77,8 +77,7 @@ public final class OutputBuffer {
     /** Writes the decimal digits of the magnitude of {@code value}, zero-padded to {@code minDigitCount} (at least 1). */
     public void writeDigits(long value, int minDigitCount) {
         if (value <= -WORD_LIMIT || value >= WORD_LIMIT || minDigitCount > Long.BYTES) {
-            writeDigits(value / WORD_LIMIT, Math.max(minDigitCount - Long.BYTES, 1));
-            writeDigitWord(Math.abs((int) (value % WORD_LIMIT)), Long.BYTES);
+            writeDigitWords(value, minDigitCount);
         } else {
             writeDigitWord(Math.abs((int) value), minDigitCount);
         }
@@ -98,6 +97,10 @@ public final class OutputBuffer {
         if (unscaledValue < 0) {
             writeByte('-');
         }
+        if (scale > 0 && scale < Long.BYTES && unscaledValue > -WORD_LIMIT && unscaledValue < WORD_LIMIT) {
+            writeDecimalWord(Math.abs((int) unscaledValue), scale);
+            return;
+        }
         writeDigits(unscaledValue, scale + 1);
         if (scale > 0) {
             reserveBytes(1);
@@ -116,17 +119,46 @@ public final class OutputBuffer {
         return new String(bytes, 0, length, UTF_8);
     }
 
-    /** Splits {@code value} into lanes of four, two and one digits, with one multiplication for all lanes. */
+    private void writeDigitWords(long value, int minDigitCount) {
+        writeDigits(value / WORD_LIMIT, Math.max(minDigitCount - Long.BYTES, 1));
+        writeDigitWord(Math.abs((int) (value % WORD_LIMIT)), Long.BYTES);
+    }
+
     private void writeDigitWord(int value, int minDigitCount) {
+        long digits = splitDigits(value);
+        int skippedCount = countLeadingZeros(digits, minDigitCount);
+        reserveBytes(Long.BYTES);
+        setDigits(length, digits, skippedCount);
+        length += Long.BYTES - skippedCount;
+    }
+
+    /** Stores the digits twice: in full, and then those of the fraction one byte further, which leaves room for the point. */
+    private void writeDecimalWord(int value, int scale) {
+        long digits = splitDigits(value);
+        int skippedCount = countLeadingZeros(digits, scale + 1);
+        int pointOffset = length + Long.BYTES - skippedCount - scale;
+        reserveBytes(2 * Long.BYTES);
+        setDigits(length, digits, skippedCount);
+        bytes[pointOffset] = '.';
+        setDigits(pointOffset + 1, digits, Long.BYTES - scale);
+        length = pointOffset + 1 + scale;
+    }
+
+    private void setDigits(int offset, long digits, int skippedCount) {
+        WORDS.set(bytes, offset, (digits | ASCII_ZEROS) >>> (skippedCount * Byte.SIZE));
+    }
+
+    private static int countLeadingZeros(long digits, int minDigitCount) {
+        return Math.min(Long.numberOfTrailingZeros(digits) / Byte.SIZE, Long.BYTES - minDigitCount);
+    }
+
+    /** Splits {@code value} into lanes of four, two and one digits, with one multiplication for all lanes. */
+    private static long splitDigits(int value) {
         long quadruples = (value / 10_000) | ((long) (value % 10_000) << 32);
         long hundreds = ((quadruples * 5243) >>> 19) & 0x0000007F_0000007FL;
         long pairs = hundreds | ((quadruples - hundreds * 100) << 16);
         long tens = ((pairs * 103) >>> 10) & 0x000F_000F_000F_000FL;
-        long digits = tens | ((pairs - tens * 10) << 8);
-        int skippedCount = Math.min(Long.numberOfTrailingZeros(digits) / Byte.SIZE, Long.BYTES - minDigitCount);
-        reserveBytes(Long.BYTES);
-        WORDS.set(bytes, length, (digits | ASCII_ZEROS) >>> (skippedCount * Byte.SIZE));
-        length += Long.BYTES - skippedCount;
+        return tens | ((pairs - tens * 10) << 8);
     }
 
     private void reserveBytes(int count) {
