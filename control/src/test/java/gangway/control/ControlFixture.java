@@ -54,8 +54,7 @@ final class ControlFixture {
     }
 
     static QueryRequest createRequest(String team, String requestId, boolean isWrite, boolean isDetached) {
-        return new QueryRequest(
-                team, "ana", "", 1, requestId, "SELECT 1", List.of(), List.of(), Map.of(), isWrite, isDetached);
+        return QueryRequest.createSessionless(team, "ana", "", requestId, "SELECT 1", isDetached).withWrite(isWrite);
     }
 
     static TeamOptions createLimit(int threadLimit) {

@@ -101,8 +101,8 @@ final class TicketLifeCycleTest {
     @Test
     void refusesOnlyTheTeamWhoseStatementsFillTheirShareOfMemory() {
         first.createTeam("b", createLimit(4));
-        QueryRequest largeRequest = new QueryRequest(
-                "a", "ana", "", 1, null, "x".repeat(1 << 20), List.of(), List.of(), Map.of(), false, true);
+        QueryRequest largeRequest = QueryRequest.createSessionless(
+                "a", "ana", "", null, "x".repeat(1 << 20), true);
         for (int count = 0; count < 70; count++) {
             first.submitQuery(largeRequest, 1);
             cluster.manager.restoreSnapshot(cluster.manager.createSnapshot());

@@ -48,7 +48,7 @@ final class SyntheticCoordinator {
         long queryId = controller.allocateId();
         Query query = new Query(new CompletableFuture<>(), new CompletableFuture<>());
         queries.put(queryId, query);
-        var request = new QueryRequest(team, team, "", 0, null, SQL, List.of(), List.of(), Map.of(), false, false);
+        var request = QueryRequest.createSessionless(team, team, "", null, SQL, false);
         performEffects(controller.submitQuery(queryId, request, vector));
         return query;
     }

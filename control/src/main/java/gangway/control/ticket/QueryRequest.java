@@ -35,50 +35,28 @@ public record QueryRequest(
         boolean needsSession) {
     private static final int VALUE_BYTES = 16;
 
-    /** Creates the request of a statement that any coordinator can run, before it is planned. */
-    public QueryRequest(
-            String team,
-            String userName,
-            String applicationName,
-            int backendPid,
-            @Nullable String requestId,
-            String sql,
-            List<DataType> parameterTypes,
-            List<@Nullable Object> parameterValues,
-            Map<String, String> settings,
-            boolean isWrite,
-            boolean isDetached) {
-        this(
-                team,
-                userName,
-                applicationName,
-                backendPid,
-                requestId,
-                sql,
-                parameterTypes,
-                parameterValues,
-                settings,
-                isWrite,
-                isDetached,
-                0,
-                false);
+    /** Creates the request of a statement without a session, and so without parameters or settings. */
+    public static QueryRequest createSessionless(
+            String team, String userName, String applicationName, @Nullable String requestId, String sql, boolean isDetached) {
+        return new QueryRequest(
+                team, userName, applicationName, 0, requestId, sql, List.of(), List.of(), Map.of(), false, isDetached, 0, false);
     }
 
     public QueryRequest withDeletedTableId(long tableId) {
+        return copyWith(isWrite, isDetached, tableId);
+    }
+
+    public QueryRequest withWrite(boolean isWrite) {
+        return copyWith(isWrite, isDetached, deletedTableId);
+    }
+
+    public QueryRequest toDetached() {
+        return copyWith(isWrite, true, deletedTableId);
+    }
+
+    private QueryRequest copyWith(boolean isWrite, boolean isDetached, long deletedTableId) {
         return new QueryRequest(
-                team,
-                userName,
-                applicationName,
-                backendPid,
-                requestId,
-                sql,
-                parameterTypes,
-                parameterValues,
-                settings,
-                isWrite,
-                isDetached,
-                tableId,
-                needsSession);
+                team, userName, applicationName, backendPid, requestId, sql, parameterTypes, parameterValues, settings, isWrite, isDetached, deletedTableId, needsSession);
     }
 
     /** Returns the approximate size of the statement, its parameters and its settings. */

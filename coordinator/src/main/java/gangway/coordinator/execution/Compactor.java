@@ -113,7 +113,7 @@ final class Compactor implements AutoCloseable {
         String description =
                 "-- compaction of " + catalog.getTable(tableId).definition().name();
         QueryRequest request =
-                new QueryRequest(TEAM, TEAM, "", 0, null, description, List.of(), List.of(), Map.of(), true, false);
+                QueryRequest.createSessionless(TEAM, TEAM, "", null, description, /* isDetached= */ false).withWrite(true);
         QuerySpecification.Work work = new QuerySpecification.DistributedWork(planner, 1, null);
         try {
             if (!catalog.teams().containsKey(TEAM)) {

@@ -67,18 +67,7 @@ public record QuerySpecification(
                     SqlState.SERIALIZATION_FAILURE,
                     "the statement was admitted while the coordinator of its session had no lease");
         });
-        QueryRequest detachedRequest = new QueryRequest(
-                request.team(),
-                request.userName(),
-                "",
-                0,
-                null,
-                request.sql(),
-                List.of(),
-                List.of(),
-                Map.of(),
-                false,
-                true);
+        QueryRequest detachedRequest = QueryRequest.createSessionless(request.team(), request.userName(), "", null, request.sql(), /* isDetached= */ true);
         return new QuerySpecification(detachedRequest, SessionValues.DEFAULT, List.of(), List.of(), 0, work);
     }
 

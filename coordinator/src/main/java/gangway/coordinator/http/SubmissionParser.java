@@ -35,18 +35,7 @@ final class SubmissionParser {
                 requestId == null || requestId.length() <= MAX_REQUEST_ID_LENGTH,
                 "request_id",
                 "exceeds " + MAX_REQUEST_ID_LENGTH + " characters");
-        return new QueryRequest(
-                identity.team(),
-                identity.userName(),
-                "http",
-                0,
-                requestId,
-                requireNonNull(sql),
-                List.of(),
-                Collections.emptyList(),
-                Map.of(),
-                /* isWrite= */ false,
-                /* isDetached= */ true);
+        return QueryRequest.createSessionless(identity.team(), identity.userName(), "http", requestId, requireNonNull(sql), /* isDetached= */ true);
     }
 
     private static @Nullable String readText(JsonNode fields, String name) {

@@ -136,18 +136,7 @@ public final class SessionManager {
         if (view.hasSchema(view.getTemporarySchema())) {
             throw SessionState.createConnectionRequired("a temporary relation");
         }
-        QueryRequest analyzedRequest = new QueryRequest(
-                request.team(),
-                request.userName(),
-                request.applicationName(),
-                request.backendPid(),
-                request.requestId(),
-                request.sql(),
-                request.parameterTypes(),
-                request.parameterValues(),
-                request.settings(),
-                isWrite,
-                /* isDetached= */ true);
+        QueryRequest analyzedRequest = request.toDetached().withWrite(isWrite);
         Settings settings = session.getSettings();
         return new QuerySpecification(
                 analyzedRequest,

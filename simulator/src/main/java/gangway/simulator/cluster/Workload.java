@@ -105,18 +105,7 @@ final class Workload {
                 loop.random.nextInt(1, 1 << targetCount),
                 (int) loop.drawDuration(simulation.scenario.threadCapacity() + 1),
                 (int) loop.drawDuration(loop.drawBoolean(0.15) ? 15_000 : 1_000));
-        return new QueryRequest(
-                loop.drawElement(teams),
-                "user",
-                "",
-                0,
-                "request-" + requests.size(),
-                model.formatSql(),
-                List.of(),
-                Collections.emptyList(),
-                Map.of(),
-                model.isWrite(),
-                loop.drawBoolean(0.5));
+        return QueryRequest.createSessionless(loop.drawElement(teams), "user", "", "request-" + requests.size(), model.formatSql(), loop.drawBoolean(0.5)).withWrite(model.isWrite());
     }
 
     private TeamOptions drawTeamOptions() {

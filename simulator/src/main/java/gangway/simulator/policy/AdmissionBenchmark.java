@@ -108,8 +108,7 @@ public final class AdmissionBenchmark {
     }
 
     private CommandBatch createSubmission(String team) {
-        QueryRequest request = new QueryRequest(
-                team, team, "", 1, null, "SELECT 1", List.of(), Collections.emptyList(), Map.of(), false, false);
+        QueryRequest request = QueryRequest.createSessionless(team, team, "", null, "SELECT 1", false);
         return createBatch(
                 1 + random.nextInt(COORDINATOR_COUNT),
                 new Command.SubmitTicket(0, request, vectors.get(random.nextInt(VECTOR_COUNT))));
