@@ -54,7 +54,8 @@ final class ControlFixture {
     }
 
     static QueryRequest createRequest(String team, String requestId, boolean isWrite, boolean isDetached) {
-        return QueryRequest.createSessionless(team, "ana", "", requestId, "SELECT 1", isDetached).withWrite(isWrite);
+        return QueryRequest.createSessionless(team, "ana", "", requestId, "SELECT 1", isDetached)
+                .withWrite(isWrite);
     }
 
     static TeamOptions createLimit(int threadLimit) {

@@ -27,7 +27,6 @@ import gangway.control.ticket.TicketState;
 import gangway.plan.ResourceVector;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -101,8 +100,7 @@ final class TicketLifeCycleTest {
     @Test
     void refusesOnlyTheTeamWhoseStatementsFillTheirShareOfMemory() {
         first.createTeam("b", createLimit(4));
-        QueryRequest largeRequest = QueryRequest.createSessionless(
-                "a", "ana", "", null, "x".repeat(1 << 20), true);
+        QueryRequest largeRequest = QueryRequest.createSessionless("a", "ana", "", null, "x".repeat(1 << 20), true);
         for (int count = 0; count < 70; count++) {
             first.submitQuery(largeRequest, 1);
             cluster.manager.restoreSnapshot(cluster.manager.createSnapshot());

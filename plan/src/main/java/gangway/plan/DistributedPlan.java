@@ -18,13 +18,15 @@ import org.jspecify.annotations.Nullable;
  * @param vector for each worker, the greatest sum of its tasks' threads in one phase
  * @param tables the definitions of the tables that the plan reads or writes
  * @param skippedShards the shards of unkeyed tables that no task scans because they were empty during planning
+ * @param estimatedCpuNanos the estimated CPU time of all tasks, or 0 if it is unknown
  */
 public record DistributedPlan(
         List<Stage> stages,
         List<Task> tasks,
         ResourceVector vector,
         List<TableDefinition> tables,
-        List<ScanAssignment> skippedShards)
+        List<ScanAssignment> skippedShards,
+        long estimatedCpuNanos)
         implements ExecutablePlan {
     public Stage getRootStage() {
         return stages.getLast();

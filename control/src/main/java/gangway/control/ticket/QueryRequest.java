@@ -37,9 +37,26 @@ public record QueryRequest(
 
     /** Creates the request of a statement without a session, and so without parameters or settings. */
     public static QueryRequest createSessionless(
-            String team, String userName, String applicationName, @Nullable String requestId, String sql, boolean isDetached) {
+            String team,
+            String userName,
+            String applicationName,
+            @Nullable String requestId,
+            String sql,
+            boolean isDetached) {
         return new QueryRequest(
-                team, userName, applicationName, 0, requestId, sql, List.of(), List.of(), Map.of(), false, isDetached, 0, false);
+                team,
+                userName,
+                applicationName,
+                0,
+                requestId,
+                sql,
+                List.of(),
+                List.of(),
+                Map.of(),
+                false,
+                isDetached,
+                0,
+                false);
     }
 
     public QueryRequest withDeletedTableId(long tableId) {
@@ -56,7 +73,19 @@ public record QueryRequest(
 
     private QueryRequest copyWith(boolean isWrite, boolean isDetached, long deletedTableId) {
         return new QueryRequest(
-                team, userName, applicationName, backendPid, requestId, sql, parameterTypes, parameterValues, settings, isWrite, isDetached, deletedTableId, needsSession);
+                team,
+                userName,
+                applicationName,
+                backendPid,
+                requestId,
+                sql,
+                parameterTypes,
+                parameterValues,
+                settings,
+                isWrite,
+                isDetached,
+                deletedTableId,
+                needsSession);
     }
 
     /** Returns the approximate size of the statement, its parameters and its settings. */

@@ -112,8 +112,9 @@ final class Compactor implements AutoCloseable {
         }
         String description =
                 "-- compaction of " + catalog.getTable(tableId).definition().name();
-        QueryRequest request =
-                QueryRequest.createSessionless(TEAM, TEAM, "", null, description, /* isDetached= */ false).withWrite(true);
+        QueryRequest request = QueryRequest.createSessionless(
+                        TEAM, TEAM, "", null, description, /* isDetached= */ false)
+                .withWrite(true);
         QuerySpecification.Work work = new QuerySpecification.DistributedWork(planner, 1, null);
         try {
             if (!catalog.teams().containsKey(TEAM)) {

@@ -14,7 +14,6 @@ import gangway.plan.DistributedPlan;
 import gangway.planner.ExecutionTarget;
 import gangway.planner.OutputColumn;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -67,7 +66,8 @@ public record QuerySpecification(
                     SqlState.SERIALIZATION_FAILURE,
                     "the statement was admitted while the coordinator of its session had no lease");
         });
-        QueryRequest detachedRequest = QueryRequest.createSessionless(request.team(), request.userName(), "", null, request.sql(), /* isDetached= */ true);
+        QueryRequest detachedRequest = QueryRequest.createSessionless(
+                request.team(), request.userName(), "", null, request.sql(), /* isDetached= */ true);
         return new QuerySpecification(detachedRequest, SessionValues.DEFAULT, List.of(), List.of(), 0, work);
     }
 

@@ -120,7 +120,8 @@ final class StartMessages {
                         encodedPlan,
                         tasks,
                         collectPeerAddresses(tasks, workers, relay),
-                        tasksByWorker.size()));
+                        tasksByWorker.size(),
+                        plan.estimatedCpuNanos() / tasksByWorker.size()));
             }
         }
         checkState(messages.size() == tasksByWorker.size(), "%s lacks a worker of the plan", grant.vector());

@@ -8,9 +8,6 @@ import gangway.control.ticket.QueryRequest;
 import gangway.coordinator.security.Identity;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.Collections;
-import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -35,7 +32,8 @@ final class SubmissionParser {
                 requestId == null || requestId.length() <= MAX_REQUEST_ID_LENGTH,
                 "request_id",
                 "exceeds " + MAX_REQUEST_ID_LENGTH + " characters");
-        return QueryRequest.createSessionless(identity.team(), identity.userName(), "http", requestId, requireNonNull(sql), /* isDetached= */ true);
+        return QueryRequest.createSessionless(
+                identity.team(), identity.userName(), "http", requestId, requireNonNull(sql), /* isDetached= */ true);
     }
 
     private static @Nullable String readText(JsonNode fields, String name) {

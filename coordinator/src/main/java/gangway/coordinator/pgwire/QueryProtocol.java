@@ -1,5 +1,4 @@
 package gangway.coordinator.pgwire;
-import gangway.coordinator.state.TransactionStatus;
 
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlState;
@@ -7,6 +6,7 @@ import gangway.coordinator.query.RowStream;
 import gangway.coordinator.query.StatementResult;
 import gangway.coordinator.session.Session;
 import gangway.coordinator.session.ValueFormats;
+import gangway.coordinator.state.TransactionStatus;
 import java.util.Iterator;
 import java.util.function.Supplier;
 

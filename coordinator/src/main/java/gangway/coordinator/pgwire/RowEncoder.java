@@ -1,4 +1,5 @@
 package gangway.coordinator.pgwire;
+
 import static java.util.Objects.requireNonNullElse;
 
 import gangway.columnar.Batch;
@@ -46,7 +47,8 @@ final class RowEncoder implements RowStream.RowConsumer {
         if (rowIndex == 0 || !hasBatch) {
             hasBatch = true;
             for (int columnIndex = 0; columnIndex < types.length; columnIndex++) {
-                nullsByColumn[columnIndex] = requireNonNullElse(batch.getColumn(columnIndex).nulls(), NO_NULLS);
+                nullsByColumn[columnIndex] =
+                        requireNonNullElse(batch.getColumn(columnIndex).nulls(), NO_NULLS);
             }
         }
         OutputBuffer output = writer.beginMessage('D');

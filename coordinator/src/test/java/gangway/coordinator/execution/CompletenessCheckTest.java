@@ -17,7 +17,12 @@ import org.junit.jupiter.api.Test;
 class CompletenessCheckTest {
     private static final ScanAssignment PLANNED_SCAN = new ScanAssignment(0, 1, new int[] {2, 5});
     private static final DistributedPlan PLAN = new DistributedPlan(
-            List.of(), List.of(new Task(0, 0, 1, List.of(PLANNED_SCAN))), ResourceVector.of(1), List.of(), List.of());
+            List.of(),
+            List.of(new Task(0, 0, 1, List.of(PLANNED_SCAN))),
+            ResourceVector.of(1),
+            List.of(),
+            List.of(),
+            0);
 
     @Test
     void acceptsOnlyExactlyOneReadOfPlannedShards() {

@@ -182,7 +182,10 @@ public final class StageScheduler {
                         allocation.tasks(),
                         allocation.vector(),
                         List.copyOf(tablesById.values()),
-                        skippedShards),
+                        skippedShards,
+                        (long) fusedDrafts.stream()
+                                .mapToDouble(draft -> draft.work)
+                                .sum()),
                 rowCounts);
     }
 }

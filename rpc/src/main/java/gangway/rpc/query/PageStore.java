@@ -1,7 +1,5 @@
 package gangway.rpc.query;
 
-import static java.util.Objects.requireNonNull;
-
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import java.io.IOException;

@@ -14,13 +14,15 @@ public sealed interface QueryMessage {
      * @param peerAddresses the workers with which this one exchanges rows or segments directly. The coordinator
      *     relays the streams of any other worker, and detects their loss.
      * @param workerCount the width of the whole query
+     * @param estimatedCpuNanos the mean over its workers, so that all of them run queries in the same order
      */
     record StartQuery(
             WorkerGrant grant,
             byte[] encodedPlan,
             List<TaskAssignment> tasks,
             Map<Integer, NodeAddress> peerAddresses,
-            int workerCount)
+            int workerCount,
+            long estimatedCpuNanos)
             implements QueryMessage {}
 
     /** Stops a grant, or prevents its start. */

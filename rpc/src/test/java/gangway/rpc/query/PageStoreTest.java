@@ -1,12 +1,12 @@
 package gangway.rpc.query;
-import java.lang.management.ManagementFactory;
-import com.sun.management.UnixOperatingSystemMXBean;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
+import com.sun.management.UnixOperatingSystemMXBean;
 import gangway.columnar.SqlException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,7 +46,8 @@ class PageStoreTest {
         SpoolSpace space = new SpoolSpace(new ByteQuota(100_000), new ByteQuota(1_000_000), directory);
         var system = (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
         long descriptorCount = system.getOpenFileDescriptorCount();
-        List<PageStore> stores = Stream.generate(() -> new PageStore(space)).limit(200).toList();
+        List<PageStore> stores =
+                Stream.generate(() -> new PageStore(space)).limit(200).toList();
         List<byte[]> pages = createPages(3);
 
         for (PageStore store : stores) {

@@ -11,9 +11,7 @@ import gangway.plan.catalog.Distribution;
 import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.TableDefinition;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 
 /** The clients and the administrator: queries, repeated requests, lookups, cancels and changes of teams and workers. */
@@ -105,7 +103,14 @@ final class Workload {
                 loop.random.nextInt(1, 1 << targetCount),
                 (int) loop.drawDuration(simulation.scenario.threadCapacity() + 1),
                 (int) loop.drawDuration(loop.drawBoolean(0.15) ? 15_000 : 1_000));
-        return QueryRequest.createSessionless(loop.drawElement(teams), "user", "", "request-" + requests.size(), model.formatSql(), loop.drawBoolean(0.5)).withWrite(model.isWrite());
+        return QueryRequest.createSessionless(
+                        loop.drawElement(teams),
+                        "user",
+                        "",
+                        "request-" + requests.size(),
+                        model.formatSql(),
+                        loop.drawBoolean(0.5))
+                .withWrite(model.isWrite());
     }
 
     private TeamOptions drawTeamOptions() {

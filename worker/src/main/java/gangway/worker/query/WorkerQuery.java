@@ -85,7 +85,7 @@ final class WorkerQuery implements QueryContext, StreamLink {
         grant = start.grant();
         silenceDetector = new SilenceDetector(start.workerCount());
         plan = Suppliers.memoize(() -> SharedPlan.CODEC.decode(start.encodedPlan()));
-        cpuAccount = services.scheduler().openAccount(grant.team(), grant.teamWeight());
+        cpuAccount = services.scheduler().openAccount(grant.team(), grant.teamWeight(), start.estimatedCpuNanos());
         memory = services.memoryPool().openQuery(grant.threadCount());
         disk = new QueryDisk(services.spoolSpace());
         exchanges =
@@ -148,6 +148,7 @@ final class WorkerQuery implements QueryContext, StreamLink {
     synchronized void fail(QueryFailure cause) {
         if (failure == null) {
             failure = cause;
+            cpuAccount.expediteThreads();
             drivers.forEach(Driver::wakeForFailure);
         }
     }

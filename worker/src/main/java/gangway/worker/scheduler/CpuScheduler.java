@@ -13,7 +13,10 @@ import org.jspecify.annotations.Nullable;
 public final class CpuScheduler {
     private static final long TIME_SLICE_NANOS = 2_000_000;
 
-    private static final long GROWTH_INTERVAL_NANOS = 250_000;
+    private static final long CHECK_INTERVAL_NANOS = 250_000;
+
+    /** How long a team that was idle may use all cores before it shares them. See journal/flood-fairness.md. */
+    private static final long BURST_NANOS = 8_000_000;
 
     private enum State {
         RUNNABLE,
@@ -25,7 +28,7 @@ public final class CpuScheduler {
     }
 
     private final Object lock = new Object();
-    private final RunQueue<ScheduledThread> runQueue = new RunQueue<>();
+    private final RunQueue<ScheduledThread> runQueue;
     private final int coreCount;
     private int idleCoreCount;
 
@@ -33,15 +36,17 @@ public final class CpuScheduler {
         checkArgument(coreCount > 0, "coreCount must be positive, got %s", coreCount);
         this.coreCount = coreCount;
         idleCoreCount = coreCount;
+        runQueue = new RunQueue<>(BURST_NANOS * coreCount);
     }
 
     public int getCoreCount() {
         return coreCount;
     }
 
-    public CpuAccount openAccount(String team, double weight) {
+    public CpuAccount openAccount(String team, double weight, long estimatedCpuNanos) {
         synchronized (lock) {
-            return new CpuAccount(runQueue.configureTeam(team, weight));
+            return new CpuAccount(
+                    runQueue.configureTeam(team, weight), new QueryDeadline(estimatedCpuNanos, System.nanoTime()));
         }
     }
 
@@ -67,13 +72,22 @@ public final class CpuScheduler {
         }
     }
 
-    /** The threads of one query, and the time for which they have held cores. */
+    /** The threads of one query, and their priority. */
     public final class CpuAccount {
         private final RunQueue.Team<ScheduledThread> team;
-        private long serviceNanos;
+        private final QueryDeadline deadline;
 
-        private CpuAccount(RunQueue.Team<ScheduledThread> team) {
+        private CpuAccount(RunQueue.Team<ScheduledThread> team, QueryDeadline deadline) {
             this.team = team;
+            this.deadline = deadline;
+        }
+
+        /** Moves the threads of a failed query ahead of the team's others, so that they exit and free its grant. */
+        public void expediteThreads() {
+            synchronized (lock) {
+                deadline.resetDeadline(System.nanoTime());
+                runQueue.updateDeadlines(team, thread -> equals(thread.account), deadline.getNanos());
+            }
         }
 
         /** Returns an unstarted thread. */
@@ -110,21 +124,23 @@ public final class CpuScheduler {
         }
 
         /**
-         * Offers the core to other threads if the time slice has ended.
+         * Offers the core to other threads if the time slice has ended, or a waiting team is more than a slice behind.
          *
-         * @return whether one more thread of this query would get a core: one is idle, or the query is still first in
-         *     order after a whole slice. It is true at most once per {@link #GROWTH_INTERVAL_NANOS} of continuous work.
+         * @return whether one more thread of this query would get a core: one is idle, its team is more than a slice
+         *     behind, or the query is still first in order after a whole slice. It is true at most once per
+         *     {@link #CHECK_INTERVAL_NANOS} of continuous work.
          */
         public boolean passCheckpoint() {
             long nowNanos = System.nanoTime();
-            if (nowNanos - lastCheckNanos < GROWTH_INTERVAL_NANOS) {
+            if (nowNanos - lastCheckNanos < CHECK_INTERVAL_NANOS) {
                 return false;
             }
             lastCheckNanos = nowNanos;
             ScheduledThread next;
             synchronized (lock) {
-                if (nowNanos - sliceStartNanos < TIME_SLICE_NANOS) {
-                    return idleCoreCount > 0;
+                double lagNanos = runQueue.computeLagNanos(account.team);
+                if (nowNanos - sliceStartNanos < TIME_SLICE_NANOS && lagNanos > -TIME_SLICE_NANOS) {
+                    return idleCoreCount > 0 || lagNanos > TIME_SLICE_NANOS;
                 }
                 next = enterState(State.RUNNABLE);
             }
@@ -187,13 +203,13 @@ public final class CpuScheduler {
             if (state == State.RUNNING) {
                 long sliceNanos = nowNanos - sliceStartNanos;
                 serviceNanos += sliceNanos;
-                account.serviceNanos += sliceNanos;
+                account.deadline.chargeService(sliceNanos, nowNanos);
                 runQueue.chargeTeam(account.team, sliceNanos);
                 idleCoreCount++;
             }
             state = newState;
             if (newState == State.RUNNABLE) {
-                runQueue.addThread(this, account.team, account.serviceNanos, nowNanos);
+                runQueue.addThread(this, account.team, account.deadline.getNanos());
             }
             return assignIdleCore();
         }

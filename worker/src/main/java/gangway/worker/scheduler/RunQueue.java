@@ -2,20 +2,19 @@ package gangway.worker.scheduler;
 
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Orders runnable threads. Not thread-safe, and reads no clock.
  *
- * <p>Between teams, the next is the one with the least CPU time divided by weight. Within a team, it is the thread with
- * the earliest deadline: the time at which it became runnable, plus a delay that grows with its query's CPU time. A
- * short query therefore overtakes a long one, but by at most {@link #MAX_DELAY_NANOS}.
+ * <p>The next team is the one with the least CPU time divided by weight. Within it, the next thread is the one with the
+ * earliest deadline.
  */
 final class RunQueue<T> {
-    static final long MAX_DELAY_NANOS = 2_000_000_000L;
-    private static final int DELAY_PER_SERVICE_NANO = 100;
 
     private record Entry<T>(T thread, long deadlineNanos) {}
 
@@ -33,7 +32,13 @@ final class RunQueue<T> {
     private final Map<String, Team<T>> teamsByName = new HashMap<>();
     private final PriorityQueue<Team<T>> runnableTeams =
             new PriorityQueue<>(Comparator.comparingDouble(team -> team.queuedVirtualNanos));
+    private final long maxCreditNanos;
     private double currentVirtualNanos;
+
+    /** An idle team saves up to {@code maxCreditNanos} of CPU time, which it can then use ahead of the busy teams. */
+    RunQueue(long maxCreditNanos) {
+        this.maxCreditNanos = maxCreditNanos;
+    }
 
     /** Returns the team called {@code name}, and sets its weight. */
     Team<T> configureTeam(String name, double weight) {
@@ -46,31 +51,51 @@ final class RunQueue<T> {
         team.virtualNanos += serviceNanos / team.weight;
     }
 
-    void addThread(T thread, Team<T> team, long queryServiceNanos, long nowNanos) {
+    void addThread(T thread, Team<T> team, long deadlineNanos) {
         if (team.entries.isEmpty()) {
-            // A team accumulates no credit while it is idle.
-            team.virtualNanos = Math.max(team.virtualNanos, currentVirtualNanos);
+            team.virtualNanos = Math.max(team.virtualNanos, currentVirtualNanos - maxCreditNanos / team.weight);
             enqueueTeam(team);
         }
-        long delayNanos = Math.min(queryServiceNanos * DELAY_PER_SERVICE_NANO, MAX_DELAY_NANOS);
-        team.entries.add(new Entry<>(thread, nowNanos + delayNanos));
+        team.entries.add(new Entry<>(thread, deadlineNanos));
+    }
+
+    /** Changes the deadline of those queued threads of {@code team} that match {@code filter}. */
+    void updateDeadlines(Team<T> team, Predicate<T> filter, long deadlineNanos) {
+        for (Entry<T> entry : List.copyOf(team.entries)) {
+            if (filter.test(entry.thread())) {
+                team.entries.remove(entry);
+                team.entries.add(new Entry<>(entry.thread(), deadlineNanos));
+            }
+        }
     }
 
     @Nullable
     T pollThread() {
-        for (Team<T> team = runnableTeams.peek(); team != null; team = runnableTeams.peek()) {
-            if (team.queuedVirtualNanos < team.virtualNanos) {
-                enqueueTeam(runnableTeams.remove());
-                continue;
-            }
-            currentVirtualNanos = team.virtualNanos;
-            T thread = team.entries.remove().thread();
-            if (team.entries.isEmpty()) {
-                runnableTeams.remove();
-            }
-            return thread;
+        Team<T> team = findNextTeam();
+        if (team == null) {
+            return null;
         }
-        return null;
+        currentVirtualNanos = Math.max(currentVirtualNanos, team.virtualNanos);
+        T thread = team.entries.remove().thread();
+        if (team.entries.isEmpty()) {
+            runnableTeams.remove();
+        }
+        return thread;
+    }
+
+    /** Returns the CPU time that {@code team} can use before the next team has precedence, or a negative time if it has. */
+    double computeLagNanos(Team<T> team) {
+        Team<T> next = findNextTeam();
+        return next == null ? 0 : (next.virtualNanos - team.virtualNanos) * team.weight;
+    }
+
+    private @Nullable Team<T> findNextTeam() {
+        Team<T> team = runnableTeams.peek();
+        while (team != null && team.queuedVirtualNanos < team.virtualNanos) {
+            enqueueTeam(runnableTeams.remove());
+            team = runnableTeams.peek();
+        }
+        return team;
     }
 
     private void enqueueTeam(Team<T> team) {

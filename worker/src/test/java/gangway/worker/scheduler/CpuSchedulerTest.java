@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Timeout;
 class CpuSchedulerTest {
     @Test
     void neverRunsMoreThreadsThanCores() throws Exception {
-        CpuScheduler.CpuAccount account = new CpuScheduler(2).openAccount("finance", 1);
+        CpuScheduler.CpuAccount account = new CpuScheduler(2).openAccount("finance", 1, 0);
         AtomicInteger runningCount = new AtomicInteger();
         AtomicInteger peakCount = new AtomicInteger();
         CountDownLatch exits = new CountDownLatch(20);
@@ -42,7 +42,7 @@ class CpuSchedulerTest {
 
     @Test
     void givesCoreOfSuspendedAndBusyThreadsToOthers() throws Exception {
-        CpuScheduler.CpuAccount account = new CpuScheduler(1).openAccount("finance", 1);
+        CpuScheduler.CpuAccount account = new CpuScheduler(1).openAccount("finance", 1, 0);
         BlockingQueue<String> exits = new LinkedBlockingQueue<>();
         AtomicBoolean isResumed = new AtomicBoolean();
         CpuScheduler.ScheduledThread suspended = startThread(account, self -> {

@@ -12,8 +12,9 @@ import org.junit.jupiter.api.Test;
 
 class RunQueueTest {
     private static final long SLICE_NANOS = 1_000_000;
+    private static final int CREDIT_SLICE_COUNT = 10;
 
-    private final RunQueue<String> queue = new RunQueue<>();
+    private final RunQueue<String> queue = new RunQueue<>(CREDIT_SLICE_COUNT * SLICE_NANOS);
     private final Map<String, RunQueue.Team<String>> teams = new HashMap<>();
 
     @Test
@@ -25,28 +26,32 @@ class RunQueueTest {
     }
 
     @Test
-    void givesIdleTeamNoCredit() {
+    void boundsCreditOfIdleTeam() {
         addThreads("busy", 1, 1);
         runSlices(1_000);
         addThreads("idle", 1, 1);
 
+        assertThat(queue.computeLagNanos(teams.get("busy"))).isLessThan(-SLICE_NANOS);
+        assertThat(runSlices(CREDIT_SLICE_COUNT)).containsOnly("idle");
         assertThat(Collections.frequency(runSlices(100), "idle")).isBetween(49, 51);
     }
 
     @Test
-    void prefersLeastServiceUntilMaximumDelay() {
+    void ordersThreadsOfTeamByUpdatedDeadline() {
         RunQueue.Team<String> team = queue.configureTeam("finance", 1);
-        queue.addThread("long", team, 3_600_000 * SLICE_NANOS, 0);
-        queue.addThread("short", team, 0, RunQueue.MAX_DELAY_NANOS - 1);
-        queue.addThread("late", team, 0, RunQueue.MAX_DELAY_NANOS + 1);
+        queue.addThread("failed", team, 3);
+        queue.addThread("long", team, 2);
+        queue.addThread("short", team, 1);
 
-        assertThat(Stream.generate(queue::pollThread).limit(4)).containsExactly("short", "long", "late", null);
+        queue.updateDeadlines(team, "failed"::equals, 0);
+
+        assertThat(Stream.generate(queue::pollThread).limit(4)).containsExactly("failed", "short", "long", null);
     }
 
     private void addThreads(String team, double weight, int threadCount) {
         teams.put(team, queue.configureTeam(team, weight));
         for (int index = 0; index < threadCount; index++) {
-            queue.addThread(team, teams.get(team), 0, 0);
+            queue.addThread(team, teams.get(team), 0);
         }
     }
 
@@ -57,7 +62,7 @@ class RunQueueTest {
             String team = queue.pollThread();
             order.add(team);
             queue.chargeTeam(teams.get(team), SLICE_NANOS);
-            queue.addThread(team, teams.get(team), 0, 0);
+            queue.addThread(team, teams.get(team), 0);
         }
         return order;
     }
