@@ -71,9 +71,10 @@ final class PartitionAggregator {
             if ((partition.getRowCount() > 0 || keyColumns.length == 0) && output.needsInput()) {
                 BatchReader reader = partition.openReader(driver);
                 Operator results = output;
-                if (hasStateRows && rows.hasKeyQuotients()) {
-                    reader = KeyQuotient.divideKeys(reader);
-                    results = KeyQuotient.restoreKeys(partitionIndex, output);
+                KeyQuotient quotient = rows.getKeyQuotient();
+                if (hasStateRows && quotient != null) {
+                    reader = quotient.divideKeys(reader);
+                    results = quotient.restoreKeys(partitionIndex, output);
                 }
                 GroupTable table = takeTable();
                 table.expectGroups(expectedGroupCount);

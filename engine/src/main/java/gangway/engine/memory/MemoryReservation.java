@@ -54,6 +54,11 @@ public final class MemoryReservation {
         recordIncrease(increase);
     }
 
+    /** Lowers the size to at most {@code byteCount}. */
+    public void shrink(long byteCount) {
+        resize(Math.min(byteCount, reservedBytes));
+    }
+
     /** Takes over the bytes of {@code other}, without a moment in which another query could reserve them. */
     public void absorbReservation(MemoryReservation other) {
         reservedBytes += other.reservedBytes;

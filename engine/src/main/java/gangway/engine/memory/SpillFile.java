@@ -1,5 +1,6 @@
 package gangway.engine.memory;
 
+import com.google.common.primitives.Bytes;
 import gangway.columnar.Batch;
 import gangway.columnar.BatchDecoder;
 import gangway.columnar.BatchEncoder;
@@ -13,12 +14,17 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
 /** An append-only temporary file of batches. One thread appends; afterwards any number may read. */
 public final class SpillFile implements AutoCloseable {
+    /** The kernel's cost per byte falls with the size of a write. */
+    private static final int MIN_WRITE_BYTES = 256 << 10;
+
     /** The location of one batch. */
     public record Block(SpillFile file, long offset, int length, int checksum) {
         /** Returns the batch, which is valid until the next use of {@code decoder}. */
@@ -33,6 +39,11 @@ public final class SpillFile implements AutoCloseable {
     private final Consumer<SpillFile> closeListener;
     private final FileChannel channel;
     private final BatchEncoder encoder = new BatchEncoder();
+
+    /** The last pages of the file, which are written when they reach {@link #MIN_WRITE_BYTES} or a block is read. */
+    private final List<byte[]> pendingPages = new ArrayList<>();
+
+    private long writtenSize;
     private long size;
 
     SpillFile(Path directory, Quota diskQuota, AtomicLong taskSpilledBytes, Consumer<SpillFile> closeListener) {
@@ -61,12 +72,9 @@ public final class SpillFile implements AutoCloseable {
         Block block = new Block(this, size, bytes.length, computeChecksum(bytes));
         size += bytes.length;
         taskSpilledBytes.addAndGet(bytes.length);
-        try {
-            for (ByteBuffer buffer = ByteBuffer.wrap(bytes); buffer.hasRemaining(); ) {
-                channel.write(buffer, block.offset() + buffer.position());
-            }
-        } catch (IOException exception) {
-            throw createFailure("write", exception);
+        pendingPages.add(bytes);
+        if (size - writtenSize >= MIN_WRITE_BYTES) {
+            writePendingPages();
         }
         return block;
     }
@@ -84,7 +92,20 @@ public final class SpillFile implements AutoCloseable {
         }
     }
 
+    private synchronized void writePendingPages() {
+        ByteBuffer buffer = ByteBuffer.wrap(Bytes.concat(pendingPages.toArray(byte[][]::new)));
+        pendingPages.clear();
+        try {
+            while (buffer.hasRemaining()) {
+                writtenSize += channel.write(buffer, writtenSize);
+            }
+        } catch (IOException exception) {
+            throw createFailure("write", exception);
+        }
+    }
+
     private byte[] readBytes(Block block) {
+        writePendingPages();
         byte[] bytes = new byte[block.length()];
         try {
             for (ByteBuffer buffer = ByteBuffer.wrap(bytes); buffer.hasRemaining(); ) {

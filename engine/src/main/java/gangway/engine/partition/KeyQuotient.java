@@ -13,17 +13,18 @@ import gangway.engine.pipeline.StreamingOperator;
  * a hash partition, the quotients are as dense as the original keys, so they can still index a small array.
  */
 public final class KeyQuotient {
-    static final int PARTITION_BIT_COUNT = 5;
+    private final int bitCount;
 
-    private static final int PARTITION_MASK = (1 << PARTITION_BIT_COUNT) - 1;
+    /** Splits keys among 2 to the power {@code bitCount} partitions, which are more than one. */
+    KeyQuotient(int bitCount) {
+        this.bitCount = bitCount;
+    }
 
-    private KeyQuotient() {}
-
-    static void computePartitions(LongVector keys, int rowCount, int[] partitionIndexes) {
+    void computePartitions(LongVector keys, int rowCount, int[] partitionIndexes) {
         long[] values = keys.values();
+        long mask = (1L << bitCount) - 1;
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            partitionIndexes[rowIndex] =
-                    (int) ((values[rowIndex] & PARTITION_MASK) ^ hashQuotient(values[rowIndex] >> PARTITION_BIT_COUNT));
+            partitionIndexes[rowIndex] = (int) ((values[rowIndex] & mask) ^ hashQuotient(values[rowIndex] >> bitCount));
         }
         boolean[] nulls = keys.nulls();
         if (nulls != null) {
@@ -32,7 +33,7 @@ public final class KeyQuotient {
     }
 
     /** Returns the rows of {@code reader} with the key in the first column replaced by its quotient. */
-    public static BatchReader divideKeys(BatchReader reader) {
+    public BatchReader divideKeys(BatchReader reader) {
         long[] quotients = new long[Batch.MAX_ROW_COUNT];
         return () -> {
             Batch batch = reader.readBatch();
@@ -41,22 +42,22 @@ public final class KeyQuotient {
             }
             long[] keys = ((LongVector) batch.getColumn(0)).values();
             for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
-                quotients[rowIndex] = keys[rowIndex] >> PARTITION_BIT_COUNT;
+                quotients[rowIndex] = keys[rowIndex] >> bitCount;
             }
             return replaceFirstColumn(batch, quotients);
         };
     }
 
     /** Returns an operator that reverses {@link #divideKeys} for the rows of one partition. */
-    public static Operator restoreKeys(int partitionIndex, Operator output) {
+    public Operator restoreKeys(int partitionIndex, Operator output) {
         long[] keys = new long[Batch.MAX_ROW_COUNT];
         return new StreamingOperator(output) {
             @Override
             public void processBatch(Batch batch) {
                 long[] quotients = ((LongVector) batch.getColumn(0)).values();
                 for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
-                    keys[rowIndex] = (quotients[rowIndex] << PARTITION_BIT_COUNT)
-                            | (partitionIndex ^ hashQuotient(quotients[rowIndex]));
+                    keys[rowIndex] =
+                            (quotients[rowIndex] << bitCount) | (partitionIndex ^ hashQuotient(quotients[rowIndex]));
                 }
                 downstream.processBatch(replaceFirstColumn(batch, keys));
             }
@@ -64,11 +65,11 @@ public final class KeyQuotient {
     }
 
     /** Spreads the keys even if their low bits are constant. */
-    private static long hashQuotient(long quotient) {
-        return (quotient * 0xBF58476D1CE4E5B9L) >>> (Long.SIZE - PARTITION_BIT_COUNT);
+    private long hashQuotient(long quotient) {
+        return (quotient * 0xBF58476D1CE4E5B9L) >>> (Long.SIZE - bitCount);
     }
 
-    private static Batch replaceFirstColumn(Batch batch, long[] values) {
+    private Batch replaceFirstColumn(Batch batch, long[] values) {
         Vector[] columns = batch.columns().clone();
         columns[0] = new LongVector(values, columns[0].nulls());
         return new Batch(batch.rowCount(), columns);

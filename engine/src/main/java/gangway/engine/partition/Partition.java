@@ -51,12 +51,6 @@ public final class Partition {
         }
     }
 
-    void moveToDisk(SpillFile file) {
-        spillPages(pages, file);
-        pages.clear();
-        retainedBytes = 0;
-    }
-
     /** Drops the rows, and returns the bytes of memory that they held. */
     long removeRows() {
         pages.clear();

@@ -1,6 +1,7 @@
 package gangway.engine.partition;
 
 import gangway.columnar.Batch;
+import gangway.columnar.BatchDecoder;
 import gangway.columnar.BatchEncoder;
 import gangway.columnar.Buffers;
 import gangway.columnar.DataType;
@@ -13,6 +14,8 @@ import gangway.engine.memory.TaskResources;
 import gangway.engine.pipeline.Operator;
 import gangway.engine.vector.KeyHasher;
 import gangway.engine.vector.RowRouter;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
@@ -24,27 +27,32 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Rows divided by the hash of a key. They stay in memory until a reservation is refused, and then all move to disk, so
- * that the memory is free when the partitions are processed.
+ * that the memory is free when the partitions are processed. The partition count grows with the input: a few rows stay
+ * together, and rows on disk are divided finely enough that few partitions need another pass.
  *
  * <p>Thread-safe. Every writer finishes before {@link #finishWriting}, which precedes every read.
  */
 public final class PartitionedRows {
-    private static final int PARTITION_COUNT = 1 << KeyQuotient.PARTITION_BIT_COUNT;
+    private static final int MAX_UNPARTITIONED_ROW_COUNT = 1 << 15;
+    private static final int MEMORY_PARTITION_COUNT = 32;
+    private static final int DISK_PARTITION_COUNT = 128;
     /** The memory that processing a partition needs, as a multiple of its decoded size. */
     private static final int WORKING_SET_FACTOR = 4;
 
     private final List<DataType> types;
     private final int[] keyColumns;
     private final int level;
-    private final Partition[] partitions;
+
     private final TaskResources resources;
-    /** Covers the rows of the writers that have finished. */
+    /** Covers the rows after {@link #finishWriting}. */
     private final MemoryReservation memory;
 
     private final Queue<SpillFile> files = new ConcurrentLinkedQueue<>();
     private final AtomicInteger claimedCount = new AtomicInteger();
-    private final AtomicLong decodedBytes = new AtomicLong();
-    private final AtomicInteger freeConsumerCount = new AtomicInteger(PARTITION_COUNT);
+    private final Queue<Writer> finishedWriters = new ConcurrentLinkedQueue<>();
+    private final AtomicLong rowCount = new AtomicLong();
+    private final AtomicInteger freeConsumerCount = new AtomicInteger(DISK_PARTITION_COUNT);
+    private final List<Partition> partitions = new ArrayList<>();
     private volatile boolean isSpilling;
     private long retainedBytes;
     private int releasedCount;
@@ -60,8 +68,6 @@ public final class PartitionedRows {
         this.level = level;
         this.resources = resources;
         memory = resources.createReservation();
-        partitions = new Partition[keyColumns.length == 0 ? 1 : PARTITION_COUNT];
-        Arrays.setAll(partitions, _ -> new Partition());
     }
 
     /** Creates partitions that go to disk from the first row, for a caller that has been refused memory. */
@@ -77,24 +83,29 @@ public final class PartitionedRows {
     }
 
     public synchronized void finishWriting() {
-        if (isSpilling && retainedBytes > 0) {
-            SpillFile file = createFile();
-            for (Partition partition : partitions) {
-                partition.moveToDisk(file);
-            }
-            retainedBytes = 0;
-            memory.release();
+        finishedWriters.forEach(Writer::flushRows);
+        if (isSpilling) {
+            // The first pass may itself have been refused memory.
+            finishedWriters.forEach(Writer::flushRows);
         }
+        long decodedBytes = 0;
+        for (Writer writer : finishedWriters) {
+            memory.absorbReservation(writer.bufferMemory);
+            retainedBytes += writer.getBufferedBytes();
+            for (int index = 0; index < writer.buffers.length; index++) {
+                getPartition(index).addRows(writer.buffers[index]);
+                decodedBytes += writer.buffers[index].getTotalDecodedBytes();
+            }
+        }
+        finishedWriters.clear();
         if (isSpilling && level == 0) {
-            freeConsumerCount.set(countAffordableConsumers());
+            freeConsumerCount.set(countAffordableConsumers(decodedBytes));
         }
     }
 
-    /** Returns whether {@link KeyQuotient} chose the partitions. */
-    public boolean hasKeyQuotients() {
-        return level == 0
-                && keyColumns.length == 1
-                && types.get(keyColumns[0]).getRepresentation() == TypeKind.Representation.LONG;
+    /** Returns the function that chose the partitions, or null if a hash did. */
+    public @Nullable KeyQuotient getKeyQuotient() {
+        return createKeyQuotient(getPartitionCount());
     }
 
     public int getLevel() {
@@ -102,11 +113,14 @@ public final class PartitionedRows {
     }
 
     public long getRowCount() {
-        return Arrays.stream(partitions).mapToLong(Partition::getRowCount).sum();
+        return rowCount.get();
     }
 
-    public Partition getPartition(int partitionIndex) {
-        return partitions[partitionIndex];
+    public synchronized Partition getPartition(int partitionIndex) {
+        while (partitions.size() <= partitionIndex) {
+            partitions.add(new Partition());
+        }
+        return partitions.get(partitionIndex);
     }
 
     /**
@@ -118,7 +132,7 @@ public final class PartitionedRows {
             return;
         }
         for (int index = claimedCount.getAndIncrement();
-                index < partitions.length;
+                index < getPartitionCount();
                 index = claimedCount.getAndIncrement()) {
             action.accept(index);
             releasePartition(index);
@@ -127,55 +141,99 @@ public final class PartitionedRows {
 
     /** Frees the memory of a partition. The files are deleted with the last partition. */
     public synchronized void releasePartition(int partitionIndex) {
-        retainedBytes -= partitions[partitionIndex].removeRows();
-        memory.resize(retainedBytes);
-        if (++releasedCount == partitions.length) {
+        retainedBytes -= getPartition(partitionIndex).removeRows();
+        memory.shrink(retainedBytes);
+        if (++releasedCount == getPartitionCount()) {
             files.forEach(SpillFile::close);
         }
     }
 
     /** Returns how many partitions fit in memory at once, and at least 1. More consumers would each spill again. */
-    private int countAffordableConsumers() {
-        long workingSetBytes = WORKING_SET_FACTOR * decodedBytes.get() / partitions.length;
+    private int countAffordableConsumers(long decodedBytes) {
+        long workingSetBytes = WORKING_SET_FACTOR * decodedBytes / getPartitionCount();
         MemoryReservation trial = resources.createReservation();
         int consumerCount = 0;
-        for (; consumerCount < partitions.length && trial.tryResize(workingSetBytes); consumerCount++) {
+        for (; consumerCount < getPartitionCount() && trial.tryResize(workingSetBytes); consumerCount++) {
             memory.absorbReservation(trial);
         }
         memory.release();
         return Math.max(1, consumerCount);
     }
 
-    private SpillFile createFile() {
-        SpillFile file = resources.createSpillFile();
-        files.add(file);
-        return file;
+    private int getPartitionCount() {
+        if (keyColumns.length == 0) {
+            return 1;
+        }
+        if (isSpilling) {
+            return DISK_PARTITION_COUNT;
+        }
+        return rowCount.get() <= MAX_UNPARTITIONED_ROW_COUNT ? 1 : MEMORY_PARTITION_COUNT;
     }
 
-    private synchronized boolean tryRetain(long byteCount) {
-        if (isSpilling || !memory.tryResize(retainedBytes + byteCount)) {
-            isSpilling = true;
-            return false;
-        }
-        retainedBytes += byteCount;
-        return true;
+    private @Nullable KeyQuotient createKeyQuotient(int partitionCount) {
+        return partitionCount > 1
+                        && level == 0
+                        && keyColumns.length == 1
+                        && types.get(keyColumns[0]).getRepresentation() == TypeKind.Representation.LONG
+                ? new KeyQuotient(Integer.numberOfTrailingZeros(partitionCount))
+                : null;
     }
 
     private final class Writer implements Operator {
         private final KeyHasher hasher = new KeyHasher(types, keyColumns);
-        private final RowRouter router = new RowRouter(partitions.length);
-        private int[] partitionIndexes = {};
-        private final PageBuffer[] buffers = new PageBuffer[partitions.length];
+        private final BatchEncoder encoder = new BatchEncoder();
         private final MemoryReservation bufferMemory = resources.createReservation();
+        private PageBuffer[] buffers = {};
+        private RowRouter router = new RowRouter(0);
+        private int[] partitionIndexes = {};
         private @Nullable SpillFile file;
-
-        Writer() {
-            BatchEncoder encoder = new BatchEncoder();
-            Arrays.setAll(buffers, _ -> new PageBuffer(types, encoder));
-        }
 
         @Override
         public void processBatch(Batch batch) {
+            rowCount.addAndGet(batch.rowCount());
+            adoptPartitionCount();
+            appendBatch(batch);
+        }
+
+        @Override
+        public void finish() {
+            flushRows();
+            finishedWriters.add(this);
+        }
+
+        /** Encodes the staged rows, and leaves all rows either reserved or on disk. */
+        private void flushRows() {
+            adoptPartitionCount();
+            flushBuffers();
+            if (isSpilling || !bufferMemory.tryResize(getBufferedBytes())) {
+                spillAllRows();
+            }
+        }
+
+        /** Divides the rows again if the partition count has grown. None is on disk then, because that count is final. */
+        private void adoptPartitionCount() {
+            int partitionCount = getPartitionCount();
+            if (partitionCount == buffers.length) {
+                return;
+            }
+            flushBuffers();
+            Queue<byte[]> pages = new ArrayDeque<>();
+            for (PageBuffer buffer : buffers) {
+                pages.addAll(buffer.removePages());
+            }
+            MemoryReservation pageMemory = resources.createReservation();
+            pageMemory.absorbReservation(bufferMemory);
+            buffers = new PageBuffer[partitionCount];
+            Arrays.setAll(buffers, _ -> new PageBuffer(types, encoder));
+            router = new RowRouter(partitionCount);
+            BatchDecoder decoder = new BatchDecoder();
+            while (!pages.isEmpty()) {
+                appendBatch(decoder.decodeBatch(pages.remove()));
+            }
+            pageMemory.release();
+        }
+
+        private void appendBatch(Batch batch) {
             if (buffers.length == 1) {
                 buffers[0].appendRows(batch, null, 0, batch.rowCount());
             } else {
@@ -184,36 +242,29 @@ public final class PartitionedRows {
                     buffers[index].appendRows(batch, selection, router.getOffset(index), router.getRowCount(index));
                 }
             }
-            if (isSpilling) {
+            if (isSpilling && buffers.length == getPartitionCount()) {
                 spillPages();
             }
             // The extra quarter is free again when the partitions are processed.
             long bufferedBytes = getBufferedBytes();
             if (!bufferMemory.tryResize(bufferedBytes + bufferedBytes / 4)) {
-                isSpilling = true;
-                flushBuffers();
-                spillPages();
-                bufferMemory.release();
+                spillAllRows();
             }
         }
 
-        @Override
-        public void finish() {
-            bufferMemory.release();
+        private void spillAllRows() {
+            isSpilling = true;
+            adoptPartitionCount();
             flushBuffers();
-            if (!tryRetain(getBufferedBytes())) {
-                spillPages();
-            }
-            for (int index = 0; index < buffers.length; index++) {
-                partitions[index].addRows(buffers[index]);
-                decodedBytes.addAndGet(buffers[index].getTotalDecodedBytes());
-            }
+            spillPages();
+            bufferMemory.release();
         }
 
         private int[] groupRows(Batch batch) {
             partitionIndexes = Buffers.ensureCapacity(partitionIndexes, batch.rowCount());
-            if (hasKeyQuotients()) {
-                KeyQuotient.computePartitions(
+            KeyQuotient quotient = createKeyQuotient(buffers.length);
+            if (quotient != null) {
+                quotient.computePartitions(
                         (LongVector) batch.getColumn(keyColumns[0]), batch.rowCount(), partitionIndexes);
                 return router.groupRows(partitionIndexes, batch.rowCount());
             }
@@ -221,7 +272,7 @@ public final class PartitionedRows {
             for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
                 // Hashing again makes the result independent of the exchange's partitioning and of other levels.
                 partitionIndexes[rowIndex] =
-                        KeyHash.getPartition(KeyHash.hashLong(hashes[rowIndex] + level), PARTITION_COUNT);
+                        KeyHash.getPartition(KeyHash.hashLong(hashes[rowIndex] + level), buffers.length);
             }
             return router.groupRows(partitionIndexes, batch.rowCount());
         }
@@ -242,10 +293,14 @@ public final class PartitionedRows {
 
         private void spillPages() {
             if (file == null) {
-                file = createFile();
+                file = resources.createSpillFile();
+                files.add(file);
             }
             for (int index = 0; index < buffers.length; index++) {
-                partitions[index].spillPages(buffers[index].removePages(), file);
+                List<byte[]> pages = buffers[index].removePages();
+                if (!pages.isEmpty()) {
+                    getPartition(index).spillPages(pages, file);
+                }
             }
         }
     }
