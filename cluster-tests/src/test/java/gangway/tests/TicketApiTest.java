@@ -116,6 +116,27 @@ final class TicketApiTest {
     }
 
     @Test
+    void analyzesQueuedStatementsAgainAfterTheirTableIsAltered() throws Exception {
+        runQuery("CREATE TABLE rates AS SELECT 1 AS id, 2 AS obsolete");
+        cluster.executeSql("ALTER TEAM finance PAUSE");
+        submitQuery("SELECT * FROM rates WHERE id = 1");
+        submitQuery("INSERT INTO rates (id) VALUES (5)");
+        String invalidPath = "/v1/queries/" + submitQuery("SELECT obsolete FROM rates");
+        cluster.executeSql(
+                "ALTER TABLE rates DROP obsolete",
+                "ALTER TABLE rates ADD amount int DEFAULT 7",
+                "ALTER TEAM finance RESUME");
+
+        assertThat(sendRequest("GET", runQuery("SELECT * FROM rates WHERE id = 1") + "/result")
+                        .body())
+                .contains("[[1,7]]");
+        runQuery("INSERT INTO rates (id) VALUES (5)");
+        assertThat(cluster.queryRows("SELECT * FROM rates ORDER BY id")).containsExactly("1|7", "5|7");
+        waitUntilAsserted(
+                () -> assertThat(sendRequest("GET", invalidPath).body()).contains("42703"));
+    }
+
+    @Test
     void explainsQueuedTicketAndAdmitsItAfterCancel() throws Exception {
         long holder = submitQuery("SELECT pg_sleep(600) FROM items");
         long waiter = submitQuery("SELECT pg_sleep(0) FROM items");

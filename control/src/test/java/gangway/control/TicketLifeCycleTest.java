@@ -9,6 +9,7 @@ import static gangway.control.ticket.TicketState.RUNNING;
 import static gangway.control.ticket.TicketState.SUCCEEDED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gangway.columnar.SqlError;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.TeamOptions;
@@ -176,7 +177,7 @@ final class TicketLifeCycleTest {
     }
 
     @Test
-    void returnsQueuedTicketsAndJoinsStartedOnesWhenCoordinatorComesBack() {
+    void returnsQueuedAndStartedTicketsWhenCoordinatorComesBack() {
         first.submitRead("a", 4);
         long started = first.submitRead("a", 4);
         long queued = first.submitRead("a", 4);
@@ -187,12 +188,33 @@ final class TicketLifeCycleTest {
         first.setConnected(true);
         cluster.advanceTime(2_000);
         first.updatePlans(4);
-        second.releaseTicket(started);
+        var granted = first.getLast(CoordinatorEffect.TicketGranted.class);
+        assertThat(granted.grant().ticketId()).isEqualTo(started);
 
-        assertThat(first.getLast(CoordinatorEffect.TicketJoined.class).ticketId())
-                .isEqualTo(started);
+        first.performEffects(first.controller.cancelQuery(
+                granted.queryId(), new SqlError(SqlState.QUERY_CANCELED, "the client disconnected")));
+        assertThat(cluster.getState(started)).isEqualTo(CANCELLED);
+        assertThat(second.controller.getQueryCount()).isZero();
         assertThat(first.getLast(CoordinatorEffect.TicketGranted.class).grant().ticketId())
                 .isEqualTo(queued);
+    }
+
+    @Test
+    void endsAnAdoptedReadEarlyUnlessAClientCanJoinIt() {
+        first.submitRead("a", 4);
+        long anonymous = first.submitRead("a", 1);
+        long identified = first.submitTicket(createRequest("a", "report", false, false), 1);
+        long detached = first.submitTicket(createRequest("a", null, false, true), 1);
+        first.setConnected(false);
+        cluster.advanceTime(EXPIRY_MILLIS);
+        second.updatePlans(1);
+        assertThat(cluster.getState(anonymous)).isEqualTo(RUNNING);
+
+        cluster.advanceTime(Timeouts.UNATTENDED_RUN_TIME_MILLIS + 500);
+        assertThat(Stream.of(anonymous, identified, detached).map(cluster::getState))
+                .containsExactly(FAILED, RUNNING, RUNNING);
+        assertThat(second.getLast(CoordinatorEffect.QueryEnded.class).error().state())
+                .isEqualTo(SqlState.SERIALIZATION_FAILURE);
     }
 
     @Test
@@ -204,6 +226,34 @@ final class TicketLifeCycleTest {
 
         cluster.advanceTime(EXPIRY_MILLIS);
         assertThat(cluster.getState(waiting)).isEqualTo(RUNNING);
+    }
+
+    @Test
+    void expiresLeaseOnTimeBesideAnOlderHolder() {
+        long longLived = second.submitRead("a", 2);
+        cluster.advanceTime(60_000);
+        long lost = first.submitRead("a", 2);
+        first.setConnected(false);
+
+        cluster.advanceTime(EXPIRY_MILLIS);
+        assertThat(Stream.of(longLived, lost).map(cluster::getState)).containsExactly(RUNNING, FAILED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void releasesGrantOnceWhenReleaseOrItsReplyIsLost(boolean isReleaseDelivered) {
+        long released = first.submitRead("a", 4);
+        long next = second.submitRead("a", 4);
+        long last = second.submitRead("a", 4);
+        first.canSend = isReleaseDelivered;
+        first.canReceive = false;
+        first.releaseTicket(released);
+        cluster.advanceTime(2_000);
+
+        first.setConnected(true);
+        cluster.advanceTime(2_000);
+        assertThat(Stream.of(released, next, last).map(cluster::getState))
+                .containsExactly(TicketState.SUCCEEDED, RUNNING, QUEUED);
     }
 
     @Test
@@ -293,7 +343,7 @@ final class TicketLifeCycleTest {
         List<Long> ticketIds = new ArrayList<>();
         var page = (ReadResult.Tickets) first.readState(new ReadRequest.ListUnfinishedTickets());
         while (page.nextCursor() != 0) {
-            page = (ReadResult.Tickets) first.readState(new ReadRequest.ListFinishedTickets(page.nextCursor()));
+            page = (ReadResult.Tickets) first.readState(new ReadRequest.ListFinishedTickets(page.nextCursor(), true));
             page.tickets().forEach(ticket -> ticketIds.add(ticket.ticketId()));
         }
         assertThat(ticketIds.reversed())

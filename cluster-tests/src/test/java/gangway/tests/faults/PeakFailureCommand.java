@@ -48,6 +48,7 @@ final class PeakFailureCommand implements Callable<Integer> {
         AnswerChecker answers =
                 AnswerChecker.computeAnswers(workload.tables(), workload.trace(), ProgressListener.SILENT);
         List<Double> ratios = new ArrayList<>();
+        List<Double> rejoinRatios = new ArrayList<>();
         try (ProcessCluster cluster =
                 new ProcessCluster(directory, new ProcessCluster.Shape(3, WORKER_COUNT, 256, List.of()))) {
             cluster.startNodes();
@@ -67,10 +68,14 @@ final class PeakFailureCommand implements Callable<Integer> {
                 worker.startProcess();
                 worker.awaitStart();
                 cluster.awaitValue("SELECT count(*) FROM gangway.shards WHERE state <> 'in_sync' HAVING count(*) = 0");
+                rejoinRatios.add(measureP99Millis("first run after its restart", endpoints, workload, answers, () -> {})
+                        / baselineMillis);
             }
         }
         double medianRatio = Quantiles.median().compute(ratios);
-        System.out.printf("Seed %s: the median ratio of p99 is %.2f.%n", seed, medianRatio);
+        System.out.printf(
+                "Seed %s: the median ratio of p99 is %.2f with the kill, and %.2f after the restart.%n",
+                seed, medianRatio, Quantiles.median().compute(rejoinRatios));
         return !hasIncorrectRun && medianRatio <= MAX_P99_RATIO ? 0 : 1;
     }
 

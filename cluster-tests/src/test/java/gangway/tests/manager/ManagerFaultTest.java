@@ -43,7 +43,7 @@ final class ManagerFaultTest {
     }
 
     @Test
-    void queuedTicketsKeepTheirOrderWhenLeadersCrashAndPause() throws IOException {
+    void queuedTicketsKeepTheirOrderWhenLeadersCrashAndPause() throws Exception {
         String team = createTeam();
         coordinator.commitChanges(new CatalogChange.SetTeamPaused(team, true));
         List<Query> queries = Stream.generate(() -> coordinator.submitQuery(team, ResourceVector.of(1, 1)))
@@ -60,7 +60,13 @@ final class ManagerFaultTest {
         int pausedLeader = coordinator.findLeaderIndex();
         managers.sendSignal(pausedLeader, "STOP");
         createTeam();
+        // Every lease is then overdue on the old leader's clock. An expiry would fail the queued tickets.
+        Thread.sleep(15_000);
         managers.sendSignal(pausedLeader, "CONT");
+        // Without the new leader, a commit needs the resumed manager.
+        managers.killManager(coordinator.findLeaderIndex());
+        createTeam();
+        assertThat(queries).noneMatch(query -> query.grant().isDone());
         coordinator.commitChanges(new CatalogChange.SetTeamPaused(team, false));
 
         List<Grant> grants = queries.stream().map(query -> query.grant().join()).toList();

@@ -2,7 +2,6 @@ package gangway.control.admission;
 
 import static java.util.Objects.requireNonNull;
 
-import gangway.control.protocol.ReadResult;
 import gangway.plan.ResourceVector;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -63,11 +62,8 @@ public final class CapacityLedger {
         return requestsByGrantIndex.get(grantIndex);
     }
 
-    public List<ReadResult.Reservation> listReservations() {
-        return requestsByGrantIndex.values().stream()
-                .map(holder -> new ReadResult.Reservation(
-                        holder.ticketId, holder.grantIndex, holder.team.definition.name(), holder.requireVector()))
-                .toList();
+    public List<AdmissionRequest> listGrantHolders() {
+        return List.copyOf(requestsByGrantIndex.values());
     }
 
     int getCapacity(int workerIndex) {

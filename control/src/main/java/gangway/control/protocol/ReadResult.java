@@ -24,7 +24,7 @@ public sealed interface ReadResult {
     /** The latest boot of each coordinator name. */
     record Coordinators(List<CoordinatorStatus> coordinators) implements ReadResult {}
 
-    record Reservation(long ticketId, long grantIndex, String team, ResourceVector vector) {}
+    record Reservation(long ticketId, long grantIndex, String coordinator, String team, ResourceVector vector) {}
 
     record TeamStatus(Team team, int queuedCount, int runningCount) {}
 

@@ -39,7 +39,7 @@ public final class ClusterStateMachine {
             List.of(),
             new CoordinatorRegistry.Snapshot(0, List.of()),
             new AdmissionScheduler.Snapshot(Map.of(), 0, 0),
-            new TicketRegistry.Snapshot(0, 0, List.of(), new TicketHistory.Snapshot(0, List.of()), Map.of()),
+            new TicketRegistry.Snapshot(0, 0, List.of(), new TicketHistory.Snapshot(0, List.of(), List.of()), Map.of()),
             List.of());
 
     /** While a deadline is pending, cluster time is logged this often, so that a restart loses little of it. */

@@ -3,6 +3,7 @@ package gangway.control.state;
 import gangway.columnar.SqlError;
 import gangway.control.admission.AdmissionRequest;
 import gangway.control.protocol.CoordinatorIdentity;
+import gangway.control.protocol.ReadResult;
 import gangway.control.ticket.QueryRequest;
 import gangway.control.ticket.QueueStatus;
 import gangway.control.ticket.Ticket;
@@ -96,6 +97,15 @@ public final class LiveTicket {
 
     Ticket describeFinished(TicketState state, long finishedAtMillis, @Nullable SqlError error) {
         return createStatus(state, null, finishedAtMillis, error);
+    }
+
+    ReadResult.Reservation describeReservation() {
+        return new ReadResult.Reservation(
+                getTicketId(),
+                admission.getGrantIndex(),
+                Objects.requireNonNull(lastOwner).name(),
+                request.team(),
+                admission.requireVector());
     }
 
     Snapshot createSnapshot() {

@@ -28,14 +28,17 @@ record StateReader(
                 readTicket(tickets.history.findTicketId(userName, requestId));
             case ReadRequest.ListUnfinishedTickets() ->
                 new ReadResult.Tickets(describeUnfinished(tickets.listTickets()), tickets.history.getCursor());
-            case ReadRequest.ListFinishedTickets(long cursor) -> tickets.history.listPage(cursor);
+            case ReadRequest.ListFinishedTickets(long cursor, boolean includesTexts) ->
+                tickets.history.listPage(cursor, includesTexts);
             case ReadRequest.SearchTickets search -> new ReadResult.Tickets(searchTickets(search), 0);
             case ReadRequest.ListQueueHeads() -> new ReadResult.Tickets(describeUnfinished(listQueueHeads()), 0);
             case ReadRequest.ListTeamActivities() ->
                 new ReadResult.TeamActivities(
                         streamTeams().map(this::getTeamActivity).toList());
             case ReadRequest.ListReservations() ->
-                new ReadResult.Reservations(scheduler.getLedger().listReservations());
+                new ReadResult.Reservations(scheduler.getLedger().listGrantHolders().stream()
+                        .map(holder -> tickets.getTicket(holder).describeReservation())
+                        .toList());
             case ReadRequest.ListTeamReservations() -> scheduler.listTeamReservations();
             case ReadRequest.ListTeams() ->
                 new ReadResult.Teams(streamTeams().map(scheduler::getTeamStatus).toList());
@@ -63,7 +66,7 @@ record StateReader(
         Predicate<String> matchesTeam = team -> search.team() == null || team.equals(search.team());
         if (search.state().isFinished()) {
             return tickets.history
-                    .streamNewestFirst()
+                    .streamCandidates(search.team(), search.state())
                     .filter(ticket -> ticket.state() == search.state() && matchesTeam.test(ticket.team()))
                     .limit(search.maxCount())
                     .toList();

@@ -2,36 +2,59 @@ package gangway.control.state;
 
 import static gangway.control.protocol.ReadRequest.ListFinishedTickets.PAGE_TICKET_COUNT;
 
+import com.google.common.collect.FluentIterable;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
+import com.google.common.primitives.Longs;
 import gangway.control.protocol.ReadResult;
 import gangway.control.ticket.Ticket;
+import gangway.control.ticket.TicketState;
 import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The latest finished tickets, and the request ids of all tickets that can be looked up. */
+/**
+ * The latest finished tickets, and the request ids of all tickets that can be looked up. A ticket's position is the
+ * number of tickets that finished before it. All but the newest are compressed in blocks.
+ */
 public final class TicketHistory {
     public static final int RETAINED_TICKET_COUNT = 100_000;
 
-    /** The replicated fields. {@code tickets} are the last of {@code finishedCount}, oldest first. */
-    public record Snapshot(long finishedCount, List<Ticket> tickets) {}
+    /** The compressed size of SQL and error texts above which the oldest blocks lose theirs. No rule reads them. */
+    static final int MAX_TEXT_BYTES = 32 << 20;
+
+    private static final int BLOCK_TICKET_COUNT = 128;
+
+    /** The replicated fields. {@code blocks} and then {@code tickets} are the last of {@code finishedCount}. */
+    public record Snapshot(long finishedCount, List<Ticket> tickets, List<TicketBlock> blocks) {}
 
     private record RequestKey(String userName, String requestId) {}
 
-    private final Deque<Ticket> tickets = new ArrayDeque<>();
-    private final Map<Long, Ticket> ticketsById = new HashMap<>();
+    private record FinishedRequest(RequestKey key, long position) {}
+
+    private final NavigableMap<Long, TicketBlock> blocksByPosition = new TreeMap<>();
+    private final List<Ticket> newestTickets = new ArrayList<>();
     private final Map<RequestKey, Long> ticketIdsByRequest = new HashMap<>();
+    private final Queue<FinishedRequest> finishedRequests = new ArrayDeque<>();
     private long finishedCount;
 
     TicketHistory(Snapshot snapshot) {
-        for (Ticket ticket : snapshot.tickets()) {
-            recordRequestId(ticket.userName(), ticket.requestId(), ticket.ticketId());
-            addTicket(ticket);
+        finishedCount = snapshot.finishedCount()
+                - snapshot.tickets().size()
+                - (long) snapshot.blocks().size() * BLOCK_TICKET_COUNT;
+        for (TicketBlock block : snapshot.blocks()) {
+            blocksByPosition.put(finishedCount, block);
+            block.decodeTickets(false).forEach(this::assignPosition);
         }
-        finishedCount = snapshot.finishedCount();
+        snapshot.tickets().forEach(this::addTicket);
     }
 
     void recordRequestId(String userName, @Nullable String requestId, long ticketId) {
@@ -46,41 +69,102 @@ public final class TicketHistory {
     }
 
     void addTicket(Ticket ticket) {
-        finishedCount++;
-        tickets.add(ticket);
-        ticketsById.put(ticket.ticketId(), ticket);
-        if (tickets.size() > RETAINED_TICKET_COUNT) {
-            Ticket evicted = tickets.remove();
-            ticketsById.remove(evicted.ticketId());
-            if (evicted.requestId() != null) {
-                ticketIdsByRequest.remove(new RequestKey(evicted.userName(), evicted.requestId()));
-            }
+        assignPosition(ticket);
+        newestTickets.add(ticket);
+        if (newestTickets.size() == BLOCK_TICKET_COUNT) {
+            blocksByPosition.put(getNewestPosition(), TicketBlock.encodeTickets(newestTickets));
+            newestTickets.clear();
+            blocksByPosition
+                    .headMap(getFirstPosition() - BLOCK_TICKET_COUNT, true)
+                    .clear();
+            discardOldestTexts();
         }
     }
 
     @Nullable
     Ticket findTicket(long ticketId) {
-        return ticketsById.get(ticketId);
+        for (Ticket ticket : newestTickets) {
+            if (ticket.ticketId() == ticketId) {
+                return ticket;
+            }
+        }
+        for (Map.Entry<Long, TicketBlock> entry : blocksByPosition.reversed().entrySet()) {
+            int index = Longs.indexOf(entry.getValue().ticketIds(), ticketId);
+            if (index >= 0 && entry.getKey() + index >= getFirstPosition()) {
+                return entry.getValue().decodeTickets(true).get(index);
+            }
+        }
+        return null;
     }
 
-    /** Returns the cursor of the first page: a cursor counts the tickets that had finished at some point. */
+    /** Returns the cursor of the first page. A page has the tickets below a position, newest first. */
     long getCursor() {
         return finishedCount;
     }
 
-    ReadResult.Tickets listPage(long cursor) {
-        List<Ticket> page = streamNewestFirst()
-                .skip(Math.max(0, finishedCount - cursor))
+    ReadResult.Tickets listPage(long cursor, boolean includesTexts) {
+        List<Ticket> page = streamBelow(cursor, includesTexts, _ -> true)
                 .limit(PAGE_TICKET_COUNT)
                 .toList();
         return new ReadResult.Tickets(page, page.size() < PAGE_TICKET_COUNT ? 0 : cursor - page.size());
     }
 
-    Stream<Ticket> streamNewestFirst() {
-        return tickets.reversed().stream();
+    /** Returns a superset of the tickets in {@code state}, newest first. A null {@code team} matches every team. */
+    Stream<Ticket> streamCandidates(@Nullable String team, TicketState state) {
+        return streamBelow(finishedCount, true, block -> block.mayContain(team, state));
     }
 
     Snapshot createSnapshot() {
-        return new Snapshot(finishedCount, List.copyOf(tickets));
+        return new Snapshot(finishedCount, List.copyOf(newestTickets), List.copyOf(blocksByPosition.values()));
+    }
+
+    /** Returns a stream that decodes a block only when it reaches it. */
+    private Stream<Ticket> streamBelow(long endPosition, boolean includesTexts, Predicate<TicketBlock> filter) {
+        Iterable<List<Ticket>> decodedBlocks = FluentIterable.from(
+                        blocksByPosition.headMap(endPosition, false).reversed().entrySet())
+                .filter(entry -> filter.test(entry.getValue()))
+                .transform(entry -> selectBelow(
+                        endPosition, entry.getKey(), entry.getValue().decodeTickets(includesTexts)));
+        return Streams.stream(Iterables.concat(
+                selectBelow(endPosition, getNewestPosition(), newestTickets), Iterables.concat(decodedBlocks)));
+    }
+
+    private List<Ticket> selectBelow(long endPosition, long startPosition, List<Ticket> tickets) {
+        int endIndex = Math.clamp(endPosition - startPosition, 0, tickets.size());
+        return tickets.subList(Math.clamp(getFirstPosition() - startPosition, 0, endIndex), endIndex)
+                .reversed();
+    }
+
+    /** Returns the position of the oldest retained ticket, which may be inside the oldest block. */
+    private long getFirstPosition() {
+        return Math.max(0, finishedCount - RETAINED_TICKET_COUNT);
+    }
+
+    /** Returns the position of the first of {@link #newestTickets}. */
+    private long getNewestPosition() {
+        return finishedCount - newestTickets.size();
+    }
+
+    /** Counts {@code ticket}, and frees the request id of the ticket that it evicts. */
+    private void assignPosition(Ticket ticket) {
+        long position = finishedCount++;
+        if (!finishedRequests.isEmpty() && finishedRequests.element().position() < getFirstPosition()) {
+            ticketIdsByRequest.remove(finishedRequests.remove().key());
+        }
+        if (ticket.requestId() != null) {
+            RequestKey key = new RequestKey(ticket.userName(), ticket.requestId());
+            ticketIdsByRequest.put(key, ticket.ticketId());
+            finishedRequests.add(new FinishedRequest(key, position));
+        }
+    }
+
+    private void discardOldestTexts() {
+        long textBytes = 0;
+        for (Map.Entry<Long, TicketBlock> entry : blocksByPosition.reversed().entrySet()) {
+            textBytes += entry.getValue().texts().length;
+            if (textBytes > MAX_TEXT_BYTES) {
+                entry.setValue(entry.getValue().withoutTexts());
+            }
+        }
     }
 }

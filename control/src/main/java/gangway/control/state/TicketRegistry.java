@@ -186,7 +186,7 @@ public final class TicketRegistry {
             } else if (ticket.admission.isQueued()) {
                 ticket.admission.setVector(null);
                 setDeadline(ticket, 0);
-            } else if (hasClient) {
+            } else if (hasClient || isUnattended(ticket)) {
                 revokeTicket(ticket, TicketState.FAILED, TicketErrors.LEASE_EXPIRED);
             } else {
                 revokeGrant(ticket);
@@ -196,11 +196,18 @@ public final class TicketRegistry {
         assignOrphans();
     }
 
-    /** Returns the queued tickets of its client connections to a coordinator whose lease has just started. */
+    /**
+     * Returns the tickets of its client connections to a coordinator whose lease has just started. An adopter's attempt
+     * is revoked, because only this coordinator notices a client's cancellation or disconnect.
+     */
     void startLease(CoordinatorRecord coordinator, Catalog catalog) {
         List<Long> returnedTicketIds = new ArrayList<>();
         for (LiveTicket ticket :
                 listTickets(candidate -> candidate.clientCoordinatorId == coordinator.getCoordinatorId())) {
+            if (context.formatVersion >= 2 && !ticket.admission.isQueued()) {
+                revokeGrant(ticket);
+                tryRequeueTicket(ticket, TicketErrors.TICKET_RETURNED);
+            }
             if (ticket.admission.isQueued()) {
                 coordinators.sendEvent(
                         ticket.ownerId, new Event.TicketRevoked(ticket.getTicketId(), TicketErrors.TICKET_RETURNED));
@@ -228,12 +235,7 @@ public final class TicketRegistry {
     void enforceDeadlines() {
         while (getNextDeadlineMillis() <= context.clusterTimeMillis) {
             LiveTicket ticket = ticketsByDeadline.first();
-            revokeTicket(
-                    ticket,
-                    TicketState.FAILED,
-                    ticket.admission.isQueued()
-                            ? TicketErrors.PLAN_TIMEOUT
-                            : TicketErrors.createRunTimeout(ticket.request.team()));
+            revokeTicket(ticket, TicketState.FAILED, explainTimeout(ticket));
         }
     }
 
@@ -320,7 +322,10 @@ public final class TicketRegistry {
                     ticket.request.team(), Math.max(0, ticket.admittedAtMillis - ticket.submittedAtMillis));
         }
         ticket.grantedAtClusterMillis = context.clusterTimeMillis;
-        setDeadline(ticket, context.clusterTimeMillis + settings.maxRunTimeMillis());
+        long runTimeMillis = isUnattended(ticket)
+                ? Math.min(Timeouts.UNATTENDED_RUN_TIME_MILLIS, settings.maxRunTimeMillis())
+                : settings.maxRunTimeMillis();
+        setDeadline(ticket, context.clusterTimeMillis + runTimeMillis);
         if (ticket.request.isWrite()) {
             setWriteId(ticket, grantIndex);
         }
@@ -335,6 +340,21 @@ public final class TicketRegistry {
                 vector,
                 scheduler.getLedger().getFences(vector));
         coordinators.sendEvent(ticket.ownerId, new Event.TicketGranted(grant));
+    }
+
+    /** Returns whether the only client that can read the ticket's result is on a coordinator without a lease. */
+    private boolean isUnattended(LiveTicket ticket) {
+        return context.formatVersion >= 2
+                && !ticket.request.isDetached()
+                && ticket.request.requestId() == null
+                && ticket.ownerId != ticket.clientCoordinatorId;
+    }
+
+    private SqlError explainTimeout(LiveTicket ticket) {
+        if (ticket.admission.isQueued()) {
+            return TicketErrors.PLAN_TIMEOUT;
+        }
+        return isUnattended(ticket) ? TicketErrors.LEASE_EXPIRED : TicketErrors.createRunTimeout(ticket.request.team());
     }
 
     private void setPlan(LiveTicket ticket, @Nullable ResourceVector vector) {

@@ -1,10 +1,12 @@
 package gangway.coordinator.execution;
 
 import com.google.common.collect.Multiset;
+import gangway.control.ticket.QueryRequest;
 import gangway.rpc.RpcEndpoint;
 import gangway.rpc.query.NodeTimer;
 import gangway.rpc.query.SpoolSpace;
 import java.util.Map;
+import java.util.function.Function;
 
 /**
  * What the queries of one coordinator share.
@@ -20,5 +22,6 @@ record ExecutionServices(
         QueryProfiles profiles,
         SpoolSpace spoolSpace,
         NodeTimer timer,
+        Function<QueryRequest, QuerySpecification> detachedAnalyzer,
         Map<Long, Attempt> attempts,
         Multiset<String> statementsByTeam) {}

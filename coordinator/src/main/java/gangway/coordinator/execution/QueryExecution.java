@@ -43,17 +43,20 @@ final class QueryExecution implements Attempt.Listener {
     /** The delay before an attempt that can't avoid a suspected worker, so that a restart does not use up all attempts. */
     private static final long RETRY_DELAY_MILLIS = 2_000;
 
+    private static final int MAX_ANALYSIS_COUNT = 4;
+
     private final ExecutionServices services;
     private final ControlPlane controlPlane;
     private final long queryId;
-    private final QuerySpecification specification;
+
     private final Executor events;
     private final Runnable onEnded;
     private final QueryHandle handle;
     private final long startNanos = System.nanoTime();
 
+    private QuerySpecification specification;
     /** Null for local work. */
-    private final @Nullable PlanSelector plans;
+    private @Nullable PlanSelector plans;
 
     private @Nullable Attempt attempt;
     private @Nullable SqlError cancellation;
@@ -87,9 +90,7 @@ final class QueryExecution implements Attempt.Listener {
         this.events = events;
         this.onEnded = onEnded;
         controlPlane = services.controlPlane();
-        plans = specification.work() instanceof QuerySpecification.DistributedWork work
-                ? new PlanSelector(work, specification.request().team(), services)
-                : null;
+        plans = createPlanSelector(specification, services);
         handle = new QueryHandle(
                 controlPlane, specification.request().isDetached(), error -> enqueueEvent(() -> cancelQuery(error)));
     }
@@ -109,6 +110,33 @@ final class QueryExecution implements Attempt.Listener {
 
     /** Plans on the catalog replica, and returns the vector to request. */
     ResourceVector planVector() {
+        for (int analysisCount = 1; ; analysisCount++) {
+            try {
+                return planSpecification();
+            } catch (SqlException exception) {
+                if (!needsNewAnalysis(exception.getError()) || analysisCount == MAX_ANALYSIS_COUNT) {
+                    throw exception;
+                }
+                specification = services.detachedAnalyzer().apply(specification.request());
+                plans = createPlanSelector(specification, services);
+            }
+        }
+    }
+
+    /** Returns whether a table has changed under a statement that has no session to repeat it. */
+    private boolean needsNewAnalysis(SqlError planningError) {
+        return planningError.state() == SqlState.SERIALIZATION_FAILURE
+                && specification.request().isDetached();
+    }
+
+    private static @Nullable PlanSelector createPlanSelector(
+            QuerySpecification specification, ExecutionServices services) {
+        return specification.work() instanceof QuerySpecification.DistributedWork work
+                ? new PlanSelector(work, specification.request().team(), services)
+                : null;
+    }
+
+    private ResourceVector planSpecification() {
         return plans == null
                 ? ResourceVector.EMPTY
                 : plans.createPlan(specification.applyTransaction(controlPlane.getCatalog()))
@@ -190,7 +218,9 @@ final class QueryExecution implements Attempt.Listener {
                     grant,
                     List.of(),
                     0,
-                    error.state() == SqlState.IO_ERROR ? new Outcome.Retry(null, error) : new Outcome.Failed(error));
+                    error.state() == SqlState.IO_ERROR || (plans != null && needsNewAnalysis(error))
+                            ? new Outcome.Retry(null, error)
+                            : new Outcome.Failed(error));
         }
     }
 

@@ -69,6 +69,7 @@ public final class QueryService implements AutoCloseable {
                 profiles,
                 spoolSpace,
                 timer,
+                request -> requireNonNull(detachedAnalyzer).apply(request),
                 attempts,
                 ConcurrentHashMultiset.create());
 

@@ -27,7 +27,7 @@ final class FinishedTicketPages extends AbstractIterator<ReadResult.Tickets> {
     @Override
     protected ReadResult.@Nullable Tickets computeNext() {
         while (nextCursor > 0 && pendingPages.size() < MAX_PENDING_PAGE_COUNT) {
-            pendingPages.add(pageReader.apply(new ListFinishedTickets(nextCursor)));
+            pendingPages.add(pageReader.apply(new ListFinishedTickets(nextCursor, true)));
             nextCursor -= ListFinishedTickets.PAGE_TICKET_COUNT;
         }
         if (pendingPages.isEmpty()) {

@@ -69,7 +69,11 @@ public final class SystemTables {
                         "ticket_id", DataType.BIGINT, row -> row.reservation().ticketId())
                 .withColumn("team", DataType.TEXT, row -> row.reservation().team())
                 .withColumn("worker", DataType.TEXT, ReservationRow::worker)
-                .withColumn("threads", DataType.INTEGER, ReservationRow::threads);
+                .withColumn("threads", DataType.INTEGER, ReservationRow::threads)
+                .withColumn(
+                        "grant_index", DataType.BIGINT, row -> row.reservation().grantIndex())
+                .withColumn(
+                        "coordinator", DataType.TEXT, row -> row.reservation().coordinator());
     }
 
     private VirtualTable<WorkerThreadsRow> createWorkerThreads() {

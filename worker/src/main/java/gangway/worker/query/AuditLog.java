@@ -17,13 +17,14 @@ public final class AuditLog implements AutoCloseable {
     /** Opens the log and records the start, which implies the release of every earlier reservation. */
     public AuditLog(Path path) throws IOException {
         output = new FileOutputStream(path.toFile(), true);
-        appendEvent("start", 0, "", 0);
+        appendEvent("start", 0, 0, "", 0);
     }
 
     /** Writes without buffering, so that the line survives a kill. A full disk does not stop queries. */
-    void appendEvent(String event, long ticketId, String team, int threadCount) {
+    void appendEvent(String event, long ticketId, long grantIndex, String team, int threadCount) {
         String line = "{\"event\": \"" + event + "\", \"ticket_id\": " + ticketId + ", \"team\": \"" + escapeJson(team)
-                + "\", \"threads\": " + threadCount + ", \"time_ms\": " + System.currentTimeMillis() + "}\n";
+                + "\", \"threads\": " + threadCount + ", \"time_ms\": " + System.currentTimeMillis()
+                + ", \"grant_index\": " + grantIndex + "}\n";
         try {
             output.write(line.getBytes(StandardCharsets.UTF_8));
         } catch (IOException exception) {

@@ -75,7 +75,7 @@ public final class ThreadAccounting implements AutoCloseable {
 
     private void appendAuditEvent(String event, WorkerGrant grant) {
         if (auditLog != null) {
-            auditLog.appendEvent(event, grant.ticketId(), grant.team(), grant.threadCount());
+            auditLog.appendEvent(event, grant.ticketId(), grant.grantIndex(), grant.team(), grant.threadCount());
         }
     }
 }

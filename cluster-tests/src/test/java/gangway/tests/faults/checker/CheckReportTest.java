@@ -46,6 +46,9 @@ class CheckReportTest {
             new Submission(createSuccess(100), "a", 10, 5),
             new TicketOutcome(createSuccess(200), 10, 5, "succeeded", 50),
             createLedgerRead(500, 1, HOLDER, 2),
+            new Event.LimitChange(createSuccess(20_000), TEAM, 1),
+            new Event.LimitChange(createSuccess(22_000), TEAM, 2),
+            createLedgerRead(22_000, 4, TEAM, 2),
             new WorkerRead(createSuccess(500), 2, 0),
             createWrite(createSuccess(100), 1, BatchState.INSERTED),
             createWrite(createCall(1000, "08006"), 2, BatchState.INSERTED),
@@ -57,16 +60,17 @@ class CheckReportTest {
             new CounterRead(createSuccess(3000), 12, 2, 2),
             new Recovery(200_000, List.of())));
     private final List<AuditEntry> auditLog = new ArrayList<>(List.of(
-            new AuditEntry("reserve", 9, HOLDER, 2, 0),
-            new AuditEntry("start", 0, "", 0, 100),
-            new AuditEntry("reserve", 1, HOLDER, 2, 400),
-            new AuditEntry("reserve", 2, TEAM, 2, 400),
-            new AuditEntry("release", 1, HOLDER, 2, 11_000)));
+            new AuditEntry("reserve", 9, 9, HOLDER, 2, 0),
+            new AuditEntry("start", 0, 0, "", 0, 100),
+            new AuditEntry("reserve", 1, 1, HOLDER, 2, 400),
+            new AuditEntry("reserve", 2, 2, TEAM, 2, 400),
+            new AuditEntry("release", 1, 1, HOLDER, 2, 11_000)));
 
     static Stream<Arguments> listPlantedEvents() {
         Call call = createSuccess(5000);
         return Stream.of(
                 plantEvents("ledger over the limit", Promise.P1, createLedgerRead(5000, 2, TEAM, 3)),
+                plantEvents("ledger over a lowered limit", Promise.P1, createLedgerRead(21_000, 4, TEAM, 2)),
                 plantEvents("threads over the limit", Promise.P1, new WorkerRead(call, 3, 0)),
                 plantEvents("wrong answer", Promise.P2, new Query(call, "REVENUE", "expected 2 rows, got 1")),
                 plantEvents("no threads for a grant", Promise.P2, new WorkerRead(call, 2, 1)),
@@ -83,6 +87,15 @@ class CheckReportTest {
                         new Submission(call, "b", 11, 6),
                         new TicketOutcome(call, 11, 6, "succeeded", 49)),
                 plantEvents("late reclaim in the ledger", Promise.P4, createLedgerRead(11_001, 1, HOLDER, 2)),
+                plantEvents(
+                        "worker never reclaims another team's grant",
+                        Promise.P4,
+                        createLedgerRead(600, new Reservation(2, 2, "coordinator-0", TEAM, WORKER, 2))),
+                plantEvents(
+                        "late reclaim of a grant that no worker started",
+                        Promise.P4,
+                        createLedgerRead(900, 7, HOLDER, 2),
+                        createLedgerRead(11_001, 7, HOLDER, 2)),
                 plantEvents("ledger over capacity", Promise.P4, createLedgerRead(5000, 3, "admin", 5)),
                 plantEvents(
                         "starved query",
@@ -126,23 +139,39 @@ class CheckReportTest {
 
     @Test
     void reportsAnAuditLogOverTheLimit() {
-        auditLog.add(new AuditEntry("reserve", 3, TEAM, 1, 12_000));
+        auditLog.add(new AuditEntry("reserve", 3, 3, TEAM, 1, 12_000));
 
         assertThat(listViolatedPromises()).containsOnly(Promise.P1);
     }
 
     @Test
     void reportsTwoGrantsOfOneTicketOnAWorker() {
-        auditLog.add(new AuditEntry("reserve", 2, TEAM, 2, 12_000));
+        auditLog.add(new AuditEntry("reserve", 2, 3, TEAM, 2, 12_000));
 
         assertThat(listViolatedPromises()).containsOnly(Promise.P4);
     }
 
     @Test
     void reportsALateReclaimOnAWorker() {
-        auditLog.set(auditLog.size() - 1, new AuditEntry("release", 1, HOLDER, 2, 11_001));
+        auditLog.set(auditLog.size() - 1, new AuditEntry("release", 1, 1, HOLDER, 2, 11_001));
 
         assertThat(listViolatedPromises()).containsOnly(Promise.P4);
+    }
+
+    @Test
+    void acceptsANewGrantOfALostCoordinatorsTicket() {
+        events.add(createLedgerRead(11_001, new Reservation(1, 8, "coordinator-0", HOLDER, WORKER, 2)));
+        assertThat(listViolatedPromises()).isEmpty();
+    }
+
+    @Test
+    void acceptsALateReleaseOnlyIfTheLedgerShowsAnotherOwner() {
+        auditLog.set(2, new AuditEntry("reserve", 1, 8, HOLDER, 2, 400));
+        auditLog.set(auditLog.size() - 1, new AuditEntry("release", 1, 8, HOLDER, 2, 30_000));
+        assertThat(listViolatedPromises()).containsOnly(Promise.P4);
+
+        events.add(createLedgerRead(11_001, new Reservation(1, 8, "coordinator-1", HOLDER, WORKER, 2)));
+        assertThat(listViolatedPromises()).isEmpty();
     }
 
     private List<Promise> listViolatedPromises() {
@@ -172,6 +201,18 @@ class CheckReportTest {
     }
 
     private static LedgerRead createLedgerRead(long startMillis, long ticketId, String team, int threads) {
-        return new LedgerRead(createSuccess(startMillis), List.of(new Reservation(ticketId, team, WORKER, threads)));
+        return createLedgerRead(
+                startMillis,
+                new Reservation(
+                        ticketId,
+                        ticketId,
+                        team.equals(HOLDER) ? "coordinator-0" : "coordinator-1",
+                        team,
+                        WORKER,
+                        threads));
+    }
+
+    private static LedgerRead createLedgerRead(long startMillis, Reservation reservation) {
+        return new LedgerRead(createSuccess(startMillis), List.of(reservation));
     }
 }

@@ -4,7 +4,9 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.summingInt;
 
 import gangway.tests.faults.checker.Violation.Promise;
+import gangway.tests.faults.history.Call;
 import gangway.tests.faults.history.Event.LedgerRead;
+import gangway.tests.faults.history.Event.LimitChange;
 import gangway.tests.faults.history.Event.Limits;
 import gangway.tests.faults.history.Event.Reservation;
 import gangway.tests.faults.history.Event.WorkerRead;
@@ -27,6 +29,7 @@ final class LimitCheck {
 
     void checkHistory() {
         history.getAuditLogs().forEach(this::checkAuditLog);
+        checkChangedLimits();
         for (LedgerRead read : history.listSuccesses(LedgerRead.class)) {
             read.reservations().stream()
                     .collect(groupingBy(Reservation::worker))
@@ -44,6 +47,43 @@ final class LimitCheck {
         }
     }
 
+    /** A confirmed limit binds the ledger until a higher one may have committed. */
+    private void checkChangedLimits() {
+        List<LimitChange> changes = history.listEvents(LimitChange.class);
+        for (LedgerRead read : history.listSuccesses(LedgerRead.class)) {
+            changes.reversed().stream()
+                    .filter(change -> change.call().hasSucceeded()
+                            && change.call().endMillis() < read.call().startMillis())
+                    .findFirst()
+                    .ifPresent(confirmed -> checkChangedLimit(read, confirmed, changes));
+        }
+    }
+
+    private void checkChangedLimit(LedgerRead read, LimitChange confirmed, List<LimitChange> changes) {
+        int threadLimit = changes.stream()
+                .filter(change -> mayCommitBetween(
+                        change.call(),
+                        confirmed.call().startMillis(),
+                        read.call().endMillis()))
+                .mapToInt(LimitChange::threadLimit)
+                .max()
+                .orElseThrow();
+        Map<String, Integer> threadsByWorker = read.reservations().stream()
+                .filter(reservation -> reservation.team().equals(confirmed.team()))
+                .collect(groupingBy(Reservation::worker, summingInt(Reservation::threads)));
+        for (int threadCount : threadsByWorker.values()) {
+            report.addSample("reserved threads after a change of the limit to " + threadLimit, threadCount);
+            if (threadCount > threadLimit) {
+                report.addViolation(Promise.P1, "%s does not bind %s".formatted(confirmed, read));
+            }
+        }
+    }
+
+    private static boolean mayCommitBetween(Call call, long startMillis, long endMillis) {
+        long lastMillis = call.endMillis() + (call.hasSucceeded() ? 0 : OutcomeCheck.MAX_FAULT_FREE_MILLIS);
+        return call.mayHaveCommitted() && call.startMillis() <= endMillis && lastMillis >= startMillis;
+    }
+
     private void checkAuditLog(String worker, List<AuditEntry> entries) {
         Map<Long, Reservation> reservationsByTicket = new HashMap<>();
         for (AuditEntry entry : entries) {
@@ -51,7 +91,8 @@ final class LimitCheck {
                 case "start" -> reservationsByTicket.clear();
                 case "release" -> reservationsByTicket.remove(entry.ticketId());
                 default -> {
-                    Reservation reservation = new Reservation(entry.ticketId(), entry.team(), worker, entry.threads());
+                    Reservation reservation = new Reservation(
+                            entry.ticketId(), entry.grantIndex(), "", entry.team(), worker, entry.threads());
                     if (reservationsByTicket.put(entry.ticketId(), reservation) != null) {
                         report.addViolation(Promise.P4, "a ticket has two grants on " + worker + ": " + entry);
                     }

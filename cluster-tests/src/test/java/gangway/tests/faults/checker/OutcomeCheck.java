@@ -20,7 +20,7 @@ record OutcomeCheck(History history, CheckReport report) {
     /** For how long after its end a fault explains errors. A silent connection is closed after 10 s. */
     private static final long FAULT_EFFECT_MILLIS = 15_000;
     /** The workload's {@code max_run_time} twice: once to wait and once to run. The proven bound is far longer. */
-    private static final long MAX_FAULT_FREE_MILLIS = 60_000;
+    static final long MAX_FAULT_FREE_MILLIS = 60_000;
 
     void checkHistory() {
         for (Request request : history.listEvents(Request.class)) {

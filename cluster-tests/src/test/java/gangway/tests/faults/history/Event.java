@@ -17,8 +17,16 @@ public sealed interface Event {
     /** The {@code thread_limit} of every team that the workload creates, and the capacity of every worker. */
     record Limits(List<String> teams, int threadLimit, int workerCapacity) implements Event {}
 
-    /** A query of constant tables. {@code difference} is empty if the rows were the expected ones. */
-    record Query(Call call, String name, String difference) implements Request {}
+    /** An {@code ALTER TEAM} that sets a limit of at most {@link Limits#threadLimit}. One client sends them all. */
+    record LimitChange(Call call, String team, int threadLimit) implements Request {}
+
+    /** A query with a known answer. {@code difference} is empty if the rows were the expected ones. */
+    record Query(Call call, String name, String difference) implements Request {
+        public static Query compareAnswers(Call call, String name, Object expected, Object actual) {
+            boolean isWrong = call.hasSucceeded() && !expected.equals(actual);
+            return new Query(call, name, isWrong ? "expected %s, got %s".formatted(expected, actual) : "");
+        }
+    }
 
     /** The states of a batch of rows, in the only order in which writes produce them. */
     enum BatchState {
@@ -56,7 +64,7 @@ public sealed interface Event {
     /** A read of the managers' ledger. */
     record LedgerRead(Call call, List<Reservation> reservations) implements Request {}
 
-    record Reservation(long ticketId, String team, String worker, int threads) {}
+    record Reservation(long ticketId, long grantIndex, String coordinator, String team, String worker, int threads) {}
 
     /** A read of the maximum of the workers' own counters, over the workload's teams. */
     record WorkerRead(Call call, int peakRunningThreads, long violationCount) implements Request {}

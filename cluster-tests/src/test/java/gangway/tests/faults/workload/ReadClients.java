@@ -45,18 +45,18 @@ record ReadClients(HistoryFile history, TicketClient tickets, AnswerChecker answ
                 row -> row.getLong(1));
         long distinctSum =
                 reply.value().stream().distinct().mapToLong(Long::longValue).sum();
-        recordQuery(
+        history.appendEvent(Query.compareAnswers(
                 reply.call(),
                 "LARGE_RESULT",
                 List.of(NUMBER_COUNT, NUMBER_SUM),
-                List.of((long) reply.value().size(), distinctSum));
+                List.of((long) reply.value().size(), distinctSum)));
     }
 
     /** Holds threads on every worker until the team's {@code max_run_time} or a fault ends the query. */
     void holdThreads(SqlSession session) {
         Call call =
                 session.queryRows("SELECT pg_sleep(3600) FROM numbers", _ -> 0).call();
-        recordQuery(call, "HOLD", "an error", "a result");
+        history.appendEvent(Query.compareAnswers(call, "HOLD", "an error", "a result"));
     }
 
     /** Submits more tickets than the team's limit admits, so that some are queued when a fault begins. */
@@ -78,7 +78,7 @@ record ReadClients(HistoryFile history, TicketClient tickets, AnswerChecker answ
                             .valueStream()
                             .map(row -> row.get(0).asInt())
                             .toList();
-                    recordQuery(result.call(), "HTTP_RESULT", List.of(index + 1), values);
+                    history.appendEvent(Query.compareAnswers(result.call(), "HTTP_RESULT", List.of(index + 1), values));
                 }
             }
         }
@@ -86,8 +86,14 @@ record ReadClients(HistoryFile history, TicketClient tickets, AnswerChecker answ
 
     void readLedger(SqlSession session) {
         Reply<List<Reservation>> reply = session.queryRows(
-                "SELECT ticket_id, team, worker, threads FROM gangway.reservations",
-                row -> new Reservation(row.getLong(1), row.getString(2), row.getString(3), row.getInt(4)));
+                "SELECT ticket_id, grant_index, coordinator, team, worker, threads FROM gangway.reservations",
+                row -> new Reservation(
+                        row.getLong(1),
+                        row.getLong(2),
+                        row.getString(3),
+                        row.getString(4),
+                        row.getString(5),
+                        row.getInt(6)));
         history.appendEvent(new LedgerRead(reply.call(), reply.value()));
     }
 
@@ -97,10 +103,5 @@ record ReadClients(HistoryFile history, TicketClient tickets, AnswerChecker answ
                        (SELECT max(violation_count) FROM gangway.workers)""", row -> new int[] {row.getInt(1), row.getInt(2)});
         int[] counters = reply.call().hasSucceeded() ? reply.value().getFirst() : new int[2];
         history.appendEvent(new WorkerRead(reply.call(), counters[0], counters[1]));
-    }
-
-    private void recordQuery(Call call, String name, Object expected, Object actual) {
-        boolean isWrong = call.hasSucceeded() && !expected.equals(actual);
-        history.appendEvent(new Query(call, name, isWrong ? "expected %s, got %s".formatted(expected, actual) : ""));
     }
 }

@@ -56,6 +56,7 @@ public final class Workload implements AutoCloseable {
     private final TicketClient tickets;
     private final WriteClients writes;
     private final ReadClients reads;
+    private final AdministrationClients administration;
     private final List<TraceQuery> trace;
     private final SqlSession adminSession;
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
@@ -75,6 +76,7 @@ public final class Workload implements AutoCloseable {
         TableLoader.GANGWAY.loadTables(() -> endpoints.openConnection(0, "admin"), tables, ProgressListener.SILENT);
         tickets = new TicketClient(endpoints, history);
         writes = new WriteClients(history, tickets);
+        administration = new AdministrationClients(history);
         reads = new ReadClients(history, tickets, AnswerChecker.computeAnswers(tables, trace, ProgressListener.SILENT));
     }
 
@@ -121,6 +123,7 @@ public final class Workload implements AutoCloseable {
         writes.readBatches(adminSession, 0);
         writes.readCounters(adminSession);
         reads.readWorkerCounters(adminSession);
+        administration.verifyCompaction(adminSession);
         trace.stream()
                 .collect(groupingBy(TraceQuery::template))
                 .values()
@@ -135,6 +138,13 @@ public final class Workload implements AutoCloseable {
                 new Client("http_reader", anyCoordinator, 100, _ -> reads.runTicketBurst("http_reader")),
                 new Client("http_writer", anyCoordinator, 500, _ -> writes.writeBatchOverHttp("http_writer")),
                 new Client("reader", anyCoordinator, 5000, session -> writes.readBatches(session, 0)),
+                new Client(
+                        "admin",
+                        anyCoordinator,
+                        2000,
+                        session -> administration.changeLimit(session, "http_reader", THREAD_LIMIT)),
+                new Client("admin", anyCoordinator, 1000, administration::changeNewTable),
+                new Client("admin", anyCoordinator, 10_000, administration::changeSharedTable),
                 new Client("admin", anyCoordinator, 1000, reads::readWorkerCounters)));
         for (int index = 0; index < endpoints.coordinators().size(); index++) {
             int coordinatorIndex = index;

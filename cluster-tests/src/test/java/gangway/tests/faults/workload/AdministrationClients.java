@@ -1,0 +1,90 @@
+package gangway.tests.faults.workload;
+
+import static gangway.tests.faults.workload.SqlSession.executeUpdate;
+
+import gangway.tests.faults.history.Call;
+import gangway.tests.faults.history.Event.LimitChange;
+import gangway.tests.faults.history.Event.Query;
+import gangway.tests.faults.history.HistoryFile;
+import gangway.tests.faults.workload.SqlSession.Reply;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** The requests that change limits and schemas. Each method has one calling thread. */
+final class AdministrationClients {
+    /** A change, and a query that returns {@code expectedValue} after it. {@code %1$s} is a name that is used once. */
+    private record SchemaStep(String changeSql, String querySql, long expectedValue) {}
+
+    /** These invalidate the plans of other clients' queued tickets. */
+    private static final List<SchemaStep> SHARED_TABLE_STEPS = List.of(
+            new SchemaStep("ALTER TABLE numbers ADD %1$s bigint", "SELECT count(%1$s) FROM numbers", 0),
+            new SchemaStep(
+                    "ALTER TABLE numbers DROP %1$s",
+                    "SELECT count(*) FROM information_schema.columns WHERE column_name = '%1$s'", 0));
+
+    private static final List<SchemaStep> NEW_TABLE_STEPS = List.of(
+            new SchemaStep(
+                    "CREATE TABLE %1$s AS SELECT n FROM numbers WHERE n <= 100", "SELECT sum(n) FROM %1$s", 5050),
+            new SchemaStep(
+                    "ALTER TABLE %1$s RENAME n TO id; ALTER TABLE %1$s ADD n int; UPDATE %1$s SET n = 2 WHERE id <= 10",
+                    "SELECT sum(id * n) FROM %1$s", 110),
+            new SchemaStep("TRUNCATE %1$s; INSERT INTO %1$s VALUES (7, 1)", "SELECT sum(id) FROM %1$s", 7),
+            new SchemaStep(
+                    "DROP TABLE %1$s", "SELECT count(*) FROM information_schema.columns WHERE table_name = '%1$s'", 0));
+
+    private final HistoryFile history;
+    private final AtomicInteger nameCount = new AtomicInteger();
+    private int limitChangeCount;
+
+    AdministrationClients(HistoryFile history) {
+        this.history = history;
+    }
+
+    /** Sets the next limit in the cycle from 1 to {@code maxThreadLimit}. */
+    void changeLimit(SqlSession session, String team, int maxThreadLimit) {
+        int threadLimit = 1 + limitChangeCount++ % maxThreadLimit;
+        Call call = sendStatement(session, "ALTER TEAM %s SET (thread_limit = %s)".formatted(team, threadLimit));
+        history.appendEvent(new LimitChange(call, team, threadLimit));
+    }
+
+    void changeSharedTable(SqlSession session) {
+        changeSchema(session, SHARED_TABLE_STEPS);
+    }
+
+    void changeNewTable(SqlSession session) {
+        changeSchema(session, NEW_TABLE_STEPS);
+    }
+
+    /** Runs {@code steps} until one fails. Each is verified on a new connection, which may have another coordinator. */
+    private void changeSchema(SqlSession session, List<SchemaStep> steps) {
+        String name = "draft_" + nameCount.incrementAndGet();
+        for (SchemaStep step : steps) {
+            Call change = sendStatement(session, step.changeSql().formatted(name));
+            history.appendEvent(new Query(change, "SCHEMA_CHANGE", ""));
+            if (!change.hasSucceeded()) {
+                return;
+            }
+            session.close();
+            verifyValue(session, "CHANGED_SCHEMA", step.querySql().formatted(name), step.expectedValue());
+        }
+    }
+
+    /** Requires that the run's small writes have caused a compaction. */
+    void verifyCompaction(SqlSession session) {
+        verifyValue(
+                session,
+                "COMPACTION",
+                "SELECT 1 FROM gangway.tickets WHERE team = 'gangway_compaction' AND state = 'succeeded' LIMIT 1",
+                1);
+    }
+
+    private void verifyValue(SqlSession session, String name, String sql, long expectedValue) {
+        Reply<List<Long>> reply = session.queryRows(sql, row -> row.getLong(1));
+        history.appendEvent(Query.compareAnswers(reply.call(), name, List.of(expectedValue), reply.value()));
+    }
+
+    private static Call sendStatement(SqlSession session, String sql) {
+        return session.sendRequest(0L, connection -> executeUpdate(connection, sql))
+                .call();
+    }
+}
