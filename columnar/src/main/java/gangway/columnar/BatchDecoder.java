@@ -16,10 +16,13 @@ public final class BatchDecoder {
     private final List<ColumnDecoder> columnDecoders = new ArrayList<>();
 
     /** Returns a batch that refers to {@code bytes} and is valid until the next call. */
-    public Batch decodeBatch(byte[] bytes) {
+    public Batch decodeBatch(byte[] bytes) { return decodeLeadingColumns(bytes, Integer.MAX_VALUE); }
+
+/** Like {@link #decodeBatch}, for at most {@code maxColumnCount} columns. */
+public Batch decodeLeadingColumns(byte[] bytes, int maxColumnCount) {
         ByteBuffer input = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
         int rowCount = input.getInt();
-        Vector[] columns = new Vector[input.getInt()];
+        Vector[] columns = new Vector[Math.min(input.getInt(), maxColumnCount)];
         for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) {
             if (columnIndex == columnDecoders.size()) {
                 columnDecoders.add(new ColumnDecoder());

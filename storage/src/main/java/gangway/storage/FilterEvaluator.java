@@ -35,14 +35,16 @@ final class FilterEvaluator {
         return reader.getColumn().columnId();
     }
 
-    /** Returns false if no row can pass. If the column has no chunk, every row passes or none does. */
-    boolean mayMatchChunk(RowGroup rowGroup, @Nullable Chunk chunk) {
+    /** If the column has no chunk, every row passes or none does. */
+    ZoneMatch matchChunk(RowGroup rowGroup, @Nullable Chunk chunk) {
         if (chunk == null) {
-            return boxedPredicate.get().test(rowGroup.getConstantValue(reader.getColumn()));
+            return boxedPredicate.get().test(rowGroup.getConstantValue(reader.getColumn())) ? ZoneMatch.ALL : ZoneMatch.NONE;
         }
-        return domain instanceof ValueDomain.OnlyNull
-                || !chunk.payloads().isEmpty()
-                || translateDomain(chunk).matchZone(chunk.minimum(), chunk.maximum()) != ZoneMatch.NONE;
+        if (domain instanceof ValueDomain.OnlyNull || !chunk.payloads().isEmpty()) {
+            return ZoneMatch.UNKNOWN;
+        }
+        ZoneMatch match = translateDomain(chunk).matchZone(chunk.minimum(), chunk.maximum());
+        return match == ZoneMatch.ALL && chunk.hasNulls() ? ZoneMatch.UNKNOWN : match;
     }
 
     ZoneMatch matchBlock(Chunk chunk, int blockIndex) {

@@ -21,7 +21,10 @@ public final class ScanCursor {
     private final TableScan scan;
     private final ColumnReader[] readers;
     private final FilterEvaluator[] filters;
-    private final @Nullable Chunk[] filterChunks;
+    
+/** Null for a filter that all rows of the current row group pass. */
+private final @Nullable Chunk[] filterChunks;
+
     private final boolean[] isFilterUndecided;
 
     /** Tends to the order of increasing pass rate. */
@@ -101,8 +104,10 @@ public final class ScanCursor {
 
     private boolean mayMatchRowGroup(RowGroup rowGroup) {
         for (int index = 0; index < filters.length; index++) {
-            filterChunks[index] = rowGroup.findChunk(filters[index].getColumnId());
-            if (!filters[index].mayMatchChunk(rowGroup, filterChunks[index])) {
+            Chunk chunk = rowGroup.findChunk(filters[index].getColumnId());
+ZoneMatch match = filters[index].matchChunk(rowGroup, chunk);
+filterChunks[index] = match == ZoneMatch.ALL ? null : chunk;
+if (match == ZoneMatch.NONE) {
                 return false;
             }
         }

@@ -134,4 +134,17 @@ class VectorLoopsTest {
                         Arrays.stream(values).min().orElse(Integer.MAX_VALUE),
                         Arrays.stream(values).max().orElse(Integer.MIN_VALUE)));
     }
+
+    @Test
+    void replacesIndexesByTableElements() {
+        for (int length : new int[] {1, 5, 16, 17, 32, 33}) {
+            int[] table = random.ints(length).toArray();
+            int[] indexes = random.ints(count, 0, length).toArray();
+            int[] expected = Arrays.stream(indexes).map(index -> table[index] - 1).toArray();
+
+            LookupLoops.replaceIndexes(indexes, count, table, -1);
+
+            assertThat(indexes).isEqualTo(expected);
+        }
+    }
 }

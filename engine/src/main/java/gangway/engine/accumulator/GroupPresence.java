@@ -1,5 +1,6 @@
 package gangway.engine.accumulator;
 
+import gangway.columnar.simd.SelectionLoops;
 import gangway.columnar.Buffers;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -8,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 final class GroupPresence {
     private boolean[] hasValue = {};
     private boolean[] nullSlice = {};
-    private int groupCount;
+    private int[] recentGroups = {};
+private int groupCount;
     private int firstEmptyGroup;
 
     void growGroups(int newGroupCount) {
@@ -24,9 +26,10 @@ final class GroupPresence {
         }
         boolean[] flags = hasValue;
         if (nulls == null) {
-            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-                flags[groups[rowIndex]] = true;
-            }
+            recentGroups = Buffers.ensureCapacity(recentGroups, rowCount);
+int[] selected = recentGroups;
+int count = SelectionLoops.selectBetween(groups, groups, rowCount, firstEmptyGroup, groupCount, selected, 0);
+for (int index = 0; index < count; index++) { flags[selected[index]] = true; }
         } else {
             for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
                 flags[groups[rowIndex]] |= !nulls[rowIndex];

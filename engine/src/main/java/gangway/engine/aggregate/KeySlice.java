@@ -73,7 +73,7 @@ record KeySlice(int keyColumn, long minimum, long maximum, List<Page> pages) {
         return pages.stream().mapToLong(Page::rowCount).sum();
     }
 
-    /** Returns a reader of the rows, which passes a checkpoint for each page. */
+    /** Returns a reader of the leading columns that have {@code types}, which passes a checkpoint for each page. */
     BatchReader openReader(List<DataType> types, Driver driver) {
         Iterator<Page> remainingPages = pages.iterator();
         BatchDecoder decoder = new BatchDecoder();
@@ -83,7 +83,7 @@ record KeySlice(int keyColumn, long minimum, long maximum, List<Page> pages) {
             while (remainingPages.hasNext()) {
                 driver.checkpoint();
                 Page page = remainingPages.next();
-                Batch batch = decoder.decodeBatch(page.bytes());
+                Batch batch = decoder.decodeLeadingColumns(page.bytes(), types.size());
                 selection.selectAll(batch.rowCount());
                 if (page.minimum() < minimum || page.maximum() > maximum) {
                     selection.retainBetween(((LongVector) batch.getColumn(keyColumn)).values(), minimum, maximum);

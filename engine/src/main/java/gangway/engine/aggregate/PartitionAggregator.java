@@ -56,8 +56,8 @@ final class PartitionAggregator {
                             slice.maximum() - slice.minimum(), Math.min(slice.countRows(), MAX_RANKED_ROW_COUNT))) {
                 // A second pass costs less than the cache misses of an index with four bytes for each value of the
                 // range.
-                table.presetGroups(new BitmapKeyIndex(
-                        slice.openReader(types, driver), slice.keyColumn(), slice.minimum(), slice.maximum()));
+                BatchReader keys = slice.openReader(types.subList(0, slice.keyColumn() + 1), driver);
+table.presetGroups(new BitmapKeyIndex(keys, slice.keyColumn(), slice.minimum(), slice.maximum()));
             }
             aggregateRows(slice.openReader(types, driver), table, 0, output);
         }

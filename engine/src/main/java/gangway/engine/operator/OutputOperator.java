@@ -1,5 +1,6 @@
 package gangway.engine.operator;
 
+import gangway.columnar.simd.LookupLoops;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.primitives.Ints;
@@ -95,10 +96,8 @@ public final class OutputOperator implements Operator {
     private void routeByHash(Batch batch, Partitioning.HotKeys hotKeys) {
         long[] hashes = hasher.hashKeys(batch);
         channelIndexes = Buffers.ensureCapacity(channelIndexes, batch.rowCount());
-        for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
-            channelIndexes[rowIndex] =
-                    channelByPartition[KeyHash.getPartition(hashes[rowIndex], channelByPartition.length)];
-        }
+        computePartitions(hashes, batch.rowCount(), channelByPartition.length, channelIndexes);
+LookupLoops.replaceIndexes(channelIndexes, batch.rowCount(), channelByPartition, 0);
         if (!hotKeys.hashes().isEmpty()) {
             routeHotKeys(batch, hashes, hotKeys);
         }
@@ -154,5 +153,11 @@ public final class OutputOperator implements Operator {
             channels[channelIndex] = channel;
         }
         return channel;
+    }
+
+    private static void computePartitions(long[] hashes, int rowCount, int partitionCount, int[] partitions) {
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            partitions[rowIndex] = KeyHash.getPartition(hashes[rowIndex], partitionCount);
+        }
     }
 }

@@ -39,7 +39,7 @@ public sealed interface PlanNode {
             implements PlanNode {
         @Override
         public List<DataType> getOutputTypes() {
-            return columns.stream().map(ScanColumn::type).toList();
+            return PlanNodes.mapElements(columns, ScanColumn::type);
         }
     }
 
@@ -82,7 +82,7 @@ public sealed interface PlanNode {
     record Project(PlanNode input, List<Expression> expressions) implements Unary {
         @Override
         public List<DataType> getOutputTypes() {
-            return expressions.stream().map(Expression::type).toList();
+            return PlanNodes.mapElements(expressions, Expression::type);
         }
     }
 
@@ -101,7 +101,7 @@ public sealed interface PlanNode {
     record Expand(PlanNode input, List<List<Expression>> projections) implements Unary {
         @Override
         public List<DataType> getOutputTypes() {
-            return projections.getFirst().stream().map(Expression::type).toList();
+            return PlanNodes.mapElements(projections.getFirst(), Expression::type);
         }
     }
 
@@ -251,7 +251,7 @@ public sealed interface PlanNode {
     }
 
     private static List<DataType> selectTypes(List<DataType> types, List<Integer> indexes) {
-        return indexes.stream().map(types::get).toList();
+        return PlanNodes.mapElements(indexes, types::get);
     }
 
     private static List<DataType> appendTypes(List<DataType> types, Stream<DataType> appendedTypes) {

@@ -1,5 +1,6 @@
 package gangway.plan.node;
 
+import java.util.function.Function;
 import gangway.expression.Expression;
 import gangway.expression.Expression.Call;
 import gangway.expression.Expressions;
@@ -141,9 +142,12 @@ public final class PlanNodes {
         }
     }
 
-    private static <T> List<T> mapElements(List<T> elements, UnaryOperator<T> mapper) {
-        List<T> mapped = new ArrayList<>(elements);
-        mapped.replaceAll(mapper);
+    /** Each task derives the types of its nodes, for which a stream would cost more than a lookup's rows. */
+    static <T, R> List<R> mapElements(List<T> elements, Function<T, R> mapper) {
+        List<R> mapped = new ArrayList<>(elements.size());
+        for (T element : elements) {
+            mapped.add(mapper.apply(element));
+        }
         return List.copyOf(mapped);
     }
 }
