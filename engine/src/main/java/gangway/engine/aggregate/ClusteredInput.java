@@ -52,7 +52,8 @@ final class ClusteredInput {
     private long narrowSpanSum;
 
     ClusteredInput(AggregationLayout layout, TaskResources resources) {
-        isAbandoned = layout.keyTypes.isEmpty()
+        // Text would lose its dictionary in a page.
+isAbandoned = layout.keyTypes.isEmpty() || !AggregationLayout.haveFixedSize(layout.inputTypes)
                 || layout.keyTypes.getFirst().getRepresentation() != TypeKind.Representation.LONG;
         keyColumn = isAbandoned ? 0 : layout.inputKeyColumns[0];
         memory = resources.createReservation();
