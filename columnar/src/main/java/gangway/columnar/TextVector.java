@@ -19,18 +19,18 @@ public record TextVector(byte[] bytes, int[] offsets, boolean @Nullable [] nulls
         return new String(bytes, offsets[rowIndex], getLength(rowIndex), StandardCharsets.UTF_8);
     }
 
-    public boolean areRowsEqual(int leftRow, int rightRow) {
+    public boolean isRowEqual(int leftRow, TextVector other, int rightRow) {
         int length = getLength(leftRow);
         int left = offsets[leftRow];
-        int right = offsets[rightRow];
-        long difference = length ^ getLength(rightRow);
+        int right = other.offsets[rightRow];
+        long difference = length ^ other.getLength(rightRow);
         for (; length >= Long.BYTES && difference == 0; length -= Long.BYTES) {
-            difference = ByteWords.readWord(bytes, left) ^ ByteWords.readWord(bytes, right);
+            difference = ByteWords.readWord(bytes, left) ^ ByteWords.readWord(other.bytes, right);
             left += Long.BYTES;
             right += Long.BYTES;
         }
         return difference == 0
-                && ByteWords.readPartialWord(bytes, left, length) == ByteWords.readPartialWord(bytes, right, length);
+                && ByteWords.readPartialWord(bytes, left, length) == ByteWords.readPartialWord(other.bytes, right, length);
     }
 
     /** Compares two rows by code point. */

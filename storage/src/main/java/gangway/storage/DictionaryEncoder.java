@@ -35,7 +35,7 @@ final class DictionaryEncoder {
                 continue;
             }
             int slot = (int) KeyHash.hashText(text, rowIndex) & slotMask;
-            while (firstRows[slot] >= 0 && !text.areRowsEqual(firstRows[slot], rowIndex)) {
+            while (firstRows[slot] >= 0 && !text.isRowEqual(firstRows[slot], text, rowIndex)) {
                 slot = (slot + 1) & slotMask;
             }
             if (firstRows[slot] < 0) {

@@ -1,5 +1,6 @@
 package gangway.engine.aggregate;
 
+import gangway.engine.key.KeyNumbering;
 import gangway.columnar.Batch;
 import gangway.columnar.Buffers;
 import gangway.columnar.LongVector;
@@ -29,7 +30,7 @@ final class GroupTable {
     private record PresetKeys(BitmapKeyIndex index, KeyFinder finder, long[] buffer) {}
 
     private final AggregationLayout layout;
-    private final KeyTable keys;
+    private final KeyNumbering keys;
     private final Accumulator[] accumulators;
     private final ArgumentBinding[] bindings;
     private final MemoryReservation memory;
@@ -41,7 +42,7 @@ final class GroupTable {
 
     GroupTable(AggregationLayout layout, Driver driver) {
         this.layout = layout;
-        keys = new KeyTable(layout.keyTypes);
+        keys = KeyNumbering.createForGroups(layout.keyTypes);
         memory = driver.resources().createReservation();
         accumulators = new Accumulator[layout.calls.size()];
         bindings = new ArgumentBinding[accumulators.length];

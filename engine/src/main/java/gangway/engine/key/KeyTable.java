@@ -13,12 +13,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Numbers distinct keys from 0 in order of first occurrence. NULL equals NULL.
+ * Numbers keys of any types.
  *
  * <p>The table adapts to its data: it packs each key into as few bits as the values seen so far need, indexes an array
  * while the keys are dense, and hashes otherwise. One thread inserts; afterwards each {@link KeyFinder} may run on its own.
  */
-public final class KeyTable {
+public final class KeyTable implements KeyNumbering {
     private static final int MAX_ARRAY_SLOTS_PER_KEY = 32;
     private static final int MIN_ARRAY_BIT_COUNT = 8;
     private static final int MAX_ARRAY_BIT_COUNT = 28;
@@ -50,16 +50,17 @@ public final class KeyTable {
         }
     }
 
-    /** Sizes the index for about {@code keyCount} keys from the first insertion, instead of growing it. */
+    @Override
     public void expectKeys(int keyCount) {
         expectedKeyCount = keyCount;
     }
 
+    @Override
     public int getKeyCount() {
         return index.keyCount;
     }
 
-    /** Writes the id of each of the first {@code rowCount} keys to {@code ids}, and numbers the new keys. */
+    @Override
     public void insertKeys(Vector[] keys, int rowCount, int[] ids) {
         LongVector[] codes = encodeKeys(encoders, keys, rowCount);
         if (index instanceof HashKeyIndex && getKeyCount() >= nextDensityCheckKeyCount) {
@@ -90,7 +91,7 @@ public final class KeyTable {
         }
     }
 
-    /** Returns the {@code count} keys from id {@code startId}, valid until the next call on this table. */
+    @Override
     public Vector[] getKeys(int startId, int count) {
         Vector[] keys = new Vector[encoders.length];
         for (int columnIndex = 0; columnIndex < keys.length; columnIndex++) {
@@ -108,7 +109,7 @@ public final class KeyTable {
         return keys;
     }
 
-    /** Removes all keys, and keeps the layout and the index's arrays for similar keys. No finder may have been created. */
+    @Override
     public void clear() {
         index.clear();
         for (int columnIndex = 0; columnIndex < encoders.length; columnIndex++) {
@@ -120,6 +121,7 @@ public final class KeyTable {
         }
     }
 
+    @Override
     public long getRetainedBytes() {
         long retainedBytes = index.getRetainedBytes();
         for (int columnIndex = 0; columnIndex < encoders.length; columnIndex++) {
@@ -130,7 +132,7 @@ public final class KeyTable {
         return retainedBytes;
     }
 
-    /** Returns a finder for one thread. No new key may be inserted afterwards. */
+    @Override
     public KeyFinder createFinder() {
         return new Finder();
     }

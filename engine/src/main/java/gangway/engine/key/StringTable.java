@@ -68,22 +68,12 @@ final class StringTable {
         while (true) {
             long slot = slots[slotIndex];
             if (slot == HashSlots.EMPTY
-                    || (HashSlots.getHash(slot) == hash && isEqual(HashSlots.getId(slot), source, rowIndex))) {
+                    || (HashSlots.getHash(slot) == hash && strings.isRowEqual(HashSlots.getId(slot), source, rowIndex))) {
                 return slotIndex;
             }
             slotIndex = (slotIndex + 1) & (slots.length - 1);
         }
     }
 
-    private boolean isEqual(int id, TextVector source, int rowIndex) {
-        int[] offsets = strings.offsets();
-        int[] sourceOffsets = source.offsets();
-        return Arrays.equals(
-                strings.bytes(),
-                offsets[id],
-                offsets[id + 1],
-                source.bytes(),
-                sourceOffsets[rowIndex],
-                sourceOffsets[rowIndex + 1]);
-    }
+
 }
