@@ -1,32 +1,34 @@
 package gangway.columnar;
 
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Accumulates copies of any number of rows. Not thread-safe. */
-public final class BatchBuilder {
-    private final VectorBuilder[] columns;
+public class BatchBuilder {
+    private final ColumnBuffer[] columns;
     private int rowCount;
 
     public BatchBuilder(List<DataType> types) {
-        columns = types.stream().map(VectorBuilder::new).toArray(VectorBuilder[]::new);
+        this(types, 0, 0);
+    }
+
+    /** Creates a builder whose text columns keep source dictionaries of up to {@code maxEntryCount} entries in total. */
+    protected BatchBuilder(List<DataType> types, int maxEntryCount, int expectedRowCount) {
+        columns = new ColumnBuffer[types.size()];
+        Arrays.setAll(columns, columnIndex -> new ColumnBuffer(types.get(columnIndex), maxEntryCount, expectedRowCount));
     }
 
     public void appendBatch(Batch batch) {
         appendRange(batch, 0, batch.rowCount());
     }
 
-    public void appendRange(Batch batch, int startIndex, int count) {
-        for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) {
-            columns[columnIndex].appendRange(batch.getColumn(columnIndex), startIndex, count);
-        }
-        rowCount += count;
-    }
+    public void appendRange(Batch batch, int startIndex, int count) { appendSelected(batch, null, startIndex, count); }
 
-    /** Appends the rows whose indexes are the {@code count} elements of {@code selection} from {@code offset}. */
-    public void appendSelected(Batch batch, int[] selection, int offset, int count) {
+    /** Appends {@code count} rows from {@code offset}, which indexes {@code selection} or, if it is null, the rows. */
+public void appendSelected(Batch batch, int @Nullable [] selection, int offset, int count) {
         for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) {
-            columns[columnIndex].appendSelected(batch.getColumn(columnIndex), selection, offset, count);
+            columns[columnIndex].appendRows(batch.getColumn(columnIndex), selection, offset, count);
         }
         rowCount += count;
     }
@@ -44,13 +46,18 @@ public final class BatchBuilder {
 
     public long getRetainedBytes() {
         long retainedBytes = 0;
-        for (VectorBuilder column : columns) {
+        for (ColumnBuffer column : columns) {
             retainedBytes += column.getRetainedBytes();
         }
         return retainedBytes;
     }
 
-    /** Returns a view of the rows so far, which stays valid until {@link #clear}. */
+    protected long getTextBytes() {
+long textBytes = 0;
+for (ColumnBuffer column : columns) { textBytes += column.getTextBytes(); }
+return textBytes; }
+
+/** Returns a view of the rows so far, which stays valid until {@link #clear}. */
     public Batch build() {
         Vector[] vectors = new Vector[columns.length];
         for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) {
@@ -61,7 +68,7 @@ public final class BatchBuilder {
 
     /** Removes all rows and keeps the buffers. */
     public void clear() {
-        for (VectorBuilder column : columns) {
+        for (ColumnBuffer column : columns) {
             column.clear();
         }
         rowCount = 0;

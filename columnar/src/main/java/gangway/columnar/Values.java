@@ -60,13 +60,10 @@ public final class Values {
 
     /** Returns a long whose signed order and equality are those of {@link #compareDoubles}. */
     public static long toSortableBits(double value) {
-        return invertNegativeBits(Double.doubleToLongBits(value + 0.0));
+        return FloatKeys.toKey(value + 0.0);
     }
 
-    /** Converts between the bits of a double and a long with the same order. It is its own inverse. */
-    public static long invertNegativeBits(long bits) {
-        return bits ^ ((bits >> 63) >>> 1);
-    }
+
 
     private static int compareCodePoints(String left, String right) {
         int commonLength = Math.min(left.length(), right.length());

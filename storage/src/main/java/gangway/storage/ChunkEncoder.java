@@ -1,5 +1,6 @@
 package gangway.storage;
 
+import gangway.columnar.FloatKeys;
 import static gangway.storage.RowGroup.BLOCK_ROW_COUNT;
 
 import com.google.common.io.ByteArrayDataOutput;

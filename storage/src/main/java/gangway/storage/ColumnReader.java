@@ -1,5 +1,6 @@
 package gangway.storage;
 
+import gangway.columnar.FloatKeys;
 import com.google.common.io.ByteStreams;
 import gangway.columnar.Buffers;
 import gangway.columnar.DataType;

@@ -1,5 +1,6 @@
 package gangway.storage;
 
+import gangway.columnar.FloatKeys;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import gangway.columnar.DataType;

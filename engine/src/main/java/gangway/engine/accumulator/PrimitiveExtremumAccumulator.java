@@ -1,5 +1,6 @@
 package gangway.engine.accumulator;
 
+import gangway.columnar.FloatKeys;
 import gangway.columnar.Buffers;
 import gangway.columnar.DataType;
 import gangway.columnar.DoubleVector;
@@ -42,7 +43,7 @@ final class PrimitiveExtremumAccumulator extends PrimitiveAccumulator {
         } else if (arguments[0] instanceof DoubleVector doubles) {
             floatImages = Buffers.ensureCapacity(floatImages, rowCount);
             for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-                floatImages[rowIndex] = invertIfNegative(Double.doubleToLongBits(doubles.values()[rowIndex]));
+                floatImages[rowIndex] = FloatKeys.toKey(doubles.values()[rowIndex]);
             }
             addImages(groups, floatImages, doubles.nulls(), rowCount);
         } else {
@@ -66,7 +67,7 @@ final class PrimitiveExtremumAccumulator extends PrimitiveAccumulator {
         }
         floatResults = Buffers.ensureCapacity(floatResults, count);
         for (int index = 0; index < count; index++) {
-            floatResults[index] = Double.longBitsToDouble(invertIfNegative(images[index]));
+            floatResults[index] = FloatKeys.toDouble(images[index]);
         }
         return new DoubleVector(floatResults, nulls);
     }
@@ -91,8 +92,5 @@ final class PrimitiveExtremumAccumulator extends PrimitiveAccumulator {
         }
     }
 
-    /** Converts between a double's bits and its image, in either direction. Unlike a sort key it preserves -0.0. */
-    private static long invertIfNegative(long bits) {
-        return bits ^ ((bits >> 63) >>> 1);
-    }
+
 }

@@ -1,5 +1,6 @@
 package gangway.engine.aggregate;
 
+import gangway.columnar.FloatKeys;
 import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
@@ -66,7 +67,7 @@ final class PercentileSelector extends BufferingAccumulator {
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             if ((nulls == null || !nulls[rowIndex]) && !fractions.isNull(rowIndex)) {
                 long bits = isDouble
-                        ? Values.invertNegativeBits(Double.doubleToLongBits(((DoubleVector) values).values()[rowIndex]))
+                        ? FloatKeys.toKey(((DoubleVector) values).values()[rowIndex])
                         : ((LongVector) values).values()[rowIndex];
                 fractionByGroup[groups[rowIndex]] = fractions.values()[rowIndex];
                 groupByValue[valueCount] = groups[rowIndex];
@@ -183,7 +184,7 @@ final class PercentileSelector extends BufferingAccumulator {
     private Object getValue(int index) {
         long bits = images[index] ^ inversion;
         return isDouble
-                ? (Object) Double.longBitsToDouble(Values.invertNegativeBits(bits))
+                ? (Object) FloatKeys.toDouble(bits)
                 : Values.boxLong(type, bits);
     }
 }

@@ -16,7 +16,7 @@ import gangway.columnar.TextVector;
 import gangway.columnar.TypeKind;
 import gangway.columnar.Vector;
 import gangway.columnar.simd.FlagLoops;
-import gangway.engine.vector.ColumnBuffer;
+import gangway.columnar.ColumnBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

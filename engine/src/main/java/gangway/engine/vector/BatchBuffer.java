@@ -1,5 +1,6 @@
 package gangway.engine.vector;
 
+import gangway.columnar.ColumnBuffer;
 import gangway.columnar.Batch;
 import gangway.columnar.BatchBuilder;
 import gangway.columnar.DataType;
@@ -7,20 +8,14 @@ import gangway.columnar.Vector;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Accumulates copies of rows into one batch, and keeps small dictionaries. Not thread-safe. */
-public final class BatchBuffer {
+/** A builder that is limited to the size of one batch, and keeps small dictionaries. Not thread-safe. */
+public final class BatchBuffer extends BatchBuilder {
     private static final int MAX_ENTRY_COUNT = 1024;
     private static final int MAX_TEXT_BYTES = 1 << 20;
 
-    private final ColumnBuffer[] columns;
-    private int rowCount;
+    
 
-    public BatchBuffer(List<DataType> types, int expectedRowCount) {
-        columns = new ColumnBuffer[types.size()];
-        for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) {
-            columns[columnIndex] = new ColumnBuffer(types.get(columnIndex), MAX_ENTRY_COUNT, expectedRowCount);
-        }
-    }
+    public BatchBuffer(List<DataType> types, int expectedRowCount) { super(types, MAX_ENTRY_COUNT, expectedRowCount); }
 
     /** Returns a copy of one row. */
     public static Batch copyRow(List<DataType> types, Batch batch, int rowIndex) {
@@ -50,48 +45,18 @@ public final class BatchBuffer {
      * @return the number of rows that fitted
      */
     public int appendRows(Batch batch, int @Nullable [] selection, int offset, int count) {
-        int appendedCount = Math.min(count, Batch.MAX_ROW_COUNT - rowCount);
-        for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) {
-            columns[columnIndex].appendRows(batch.getColumn(columnIndex), selection, offset, appendedCount);
-        }
-        rowCount += appendedCount;
+        int appendedCount = Math.min(count, Batch.MAX_ROW_COUNT - getRowCount());
+appendSelected(batch, selection, offset, appendedCount);
         return appendedCount;
     }
 
-    public int getRowCount() {
-        return rowCount;
-    }
 
-    public boolean isFull() {
-        long textBytes = 0;
-        for (ColumnBuffer column : columns) {
-            textBytes += column.getTextBytes();
-        }
-        return rowCount == Batch.MAX_ROW_COUNT || textBytes >= MAX_TEXT_BYTES;
-    }
 
-    public long getRetainedBytes() {
-        long retainedBytes = 0;
-        for (ColumnBuffer column : columns) {
-            retainedBytes += column.getRetainedBytes();
-        }
-        return retainedBytes;
-    }
+    public boolean isFull() { return getRowCount() == Batch.MAX_ROW_COUNT || getTextBytes() >= MAX_TEXT_BYTES; }
 
-    /** Returns a view of the rows, which stays valid until {@link #clear}. */
-    public Batch build() {
-        Vector[] vectors = new Vector[columns.length];
-        for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) {
-            vectors[columnIndex] = columns[columnIndex].build();
-        }
-        return new Batch(rowCount, vectors);
-    }
 
-    /** Removes all rows and keeps the buffers. */
-    public void clear() {
-        for (ColumnBuffer column : columns) {
-            column.clear();
-        }
-        rowCount = 0;
-    }
+
+
+
+
 }

@@ -41,26 +41,14 @@ public record AggregateCall(
 
     /** Returns the types of the columns that a partial step emits, or none if the function has no partial step. */
     public List<DataType> getStateTypes() {
-        return switch (function) {
-            case COUNT, SUM, MIN, MAX, ANY_VALUE, BOOL_AND, BOOL_OR, BIT_AND, BIT_OR, BIT_XOR -> List.of(resultType);
-            case AVG -> List.of(getSumType(), DataType.BIGINT);
-            case VAR_SAMP, VAR_POP, STDDEV_SAMP, STDDEV_POP ->
+        return switch (function.getState()) { case RESULT -> List.of(resultType);
+            case SUM_AND_COUNT -> List.of(getSumType(), DataType.BIGINT);
+            case MOMENTS ->
                 resultType.kind() == TypeKind.NUMERIC
                         ? List.of(DataType.BIGINT, getSumType(), getSquareSumType())
                         : Collections.nCopies(3, DataType.DOUBLE);
-            case CORR,
-                    COVAR_POP,
-                    COVAR_SAMP,
-                    REGR_AVGX,
-                    REGR_AVGY,
-                    REGR_COUNT,
-                    REGR_INTERCEPT,
-                    REGR_R2,
-                    REGR_SLOPE,
-                    REGR_SXX,
-                    REGR_SXY,
-                    REGR_SYY -> Collections.nCopies(6, DataType.DOUBLE);
-            case STRING_AGG, ARRAY_AGG, PERCENTILE_CONT, PERCENTILE_DISC, MODE -> List.of();
+            case BIVARIATE_MOMENTS -> Collections.nCopies(6, DataType.DOUBLE);
+            case NONE -> List.of();
         };
     }
 

@@ -1,14 +1,7 @@
-package gangway.engine.vector;
+package gangway.columnar;
 
-import gangway.columnar.Batch;
-import gangway.columnar.DataType;
-import gangway.columnar.Dictionary;
-import gangway.columnar.DictionaryVector;
-import gangway.columnar.Gatherer;
-import gangway.columnar.TextVector;
-import gangway.columnar.TypeKind;
-import gangway.columnar.Vector;
-import gangway.columnar.VectorBuilder;
+import java.util.stream.IntStream;
+import static com.google.common.base.Preconditions.checkState;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -75,7 +68,13 @@ public final class ColumnBuffer {
         rowCount += count;
     }
 
-    public Vector build() {
+    /** Appends a boxed value to a buffer that keeps no dictionary. */
+void appendValue(@Nullable Object value) {
+checkState(lastDictionary == null, "cannot append a boxed value after dictionary codes");
+values.appendValue(value);
+rowCount++; }
+
+public Vector build() {
         if (lastDictionary == null) {
             return values.build();
         }
@@ -118,7 +117,7 @@ public final class ColumnBuffer {
             return false;
         }
         if (lastDictionary == null && rowCount > 0) {
-            codes = Columns.createRange(0, rowCount);
+            codes = IntStream.range(0, rowCount).toArray();
             boolean[] flatNulls = values.build().nulls();
             nulls = flatNulls == null ? null : Arrays.copyOf(flatNulls, rowCount);
         }
