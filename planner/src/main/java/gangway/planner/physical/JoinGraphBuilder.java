@@ -1,5 +1,6 @@
 package gangway.planner.physical;
 
+import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -70,7 +71,8 @@ final class JoinGraphBuilder {
                 isFixedJoin ? attachInput(root, addInput(root.getInput(0))) : flattenNode(root, 0);
         List<Expression> outputs = fields.stream().map(rootFields::get).toList();
 
-        BitSet usedSlots = RelPlanner.findFields(Iterables.concat(outputs, predicates));
+        convertLeftJoins();
+BitSet usedSlots = RelPlanner.findFields(Iterables.concat(outputs, predicates));
         attachments.values().forEach(attachment -> usedSlots.or(RelPlanner.findFields(attachment.getExpressions())));
         Map<Integer, ColumnReference> columnsBySlot = new HashMap<>();
         List<Subplan> plans = planInputs(usedSlots, columnsBySlot);
@@ -87,7 +89,21 @@ final class JoinGraphBuilder {
                 outputs.stream().map(resolver).toList());
     }
 
-    /** Plans the scans first, because their estimates decide whether they restrict the other inputs. */
+    /** Makes a left join an inner join if a comparison of the graph rejects its padded rows, so that it can be reordered. */
+private void convertLeftJoins() {
+// The condition of a converted join can only reject rows of earlier attachments.
+for (int index : List.copyOf(attachments.keySet()).reversed()) {
+Attachment attachment = requireNonNull(attachments.get(index));
+if (attachment.type() == JoinType.LEFT && predicates.stream().anyMatch(predicate -> rejectsPaddedRows(predicate, inputs.get(index)))) {
+attachments.remove(index);
+predicates.addAll(attachment.conjuncts());
+} } }
+
+private static boolean rejectsPaddedRows(Expression predicate, GraphInput input) {
+return predicate instanceof Comparison comparison && comparison.operator().isStrict()
+ && Stream.of(comparison.left(), comparison.right()).anyMatch(operand -> Locality.stripCasts(operand) instanceof ColumnReference slot && slot.index() >= input.firstSlot && slot.index() < input.firstSlot + Rels.getColumnCount(input.rel)); }
+
+/** Plans the scans first, because their estimates decide whether they restrict the other inputs. */
     private List<Subplan> planInputs(BitSet usedSlots, Map<Integer, ColumnReference> columnsBySlot) {
         Stream<Expression> semiJoinConjuncts = attachments.values().stream()
                 .filter(attachment -> attachment.type() == JoinType.SEMI)
