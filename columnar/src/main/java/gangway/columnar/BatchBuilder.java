@@ -16,17 +16,20 @@ public class BatchBuilder {
     /** Creates a builder whose text columns keep source dictionaries of up to {@code maxEntryCount} entries in total. */
     protected BatchBuilder(List<DataType> types, int maxEntryCount, int expectedRowCount) {
         columns = new ColumnBuffer[types.size()];
-        Arrays.setAll(columns, columnIndex -> new ColumnBuffer(types.get(columnIndex), maxEntryCount, expectedRowCount));
+        Arrays.setAll(
+                columns, columnIndex -> new ColumnBuffer(types.get(columnIndex), maxEntryCount, expectedRowCount));
     }
 
     public void appendBatch(Batch batch) {
         appendRange(batch, 0, batch.rowCount());
     }
 
-    public void appendRange(Batch batch, int startIndex, int count) { appendSelected(batch, null, startIndex, count); }
+    public void appendRange(Batch batch, int startIndex, int count) {
+        appendSelected(batch, null, startIndex, count);
+    }
 
     /** Appends {@code count} rows from {@code offset}, which indexes {@code selection} or, if it is null, the rows. */
-public void appendSelected(Batch batch, int @Nullable [] selection, int offset, int count) {
+    public void appendSelected(Batch batch, int @Nullable [] selection, int offset, int count) {
         for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) {
             columns[columnIndex].appendRows(batch.getColumn(columnIndex), selection, offset, count);
         }
@@ -53,11 +56,14 @@ public void appendSelected(Batch batch, int @Nullable [] selection, int offset, 
     }
 
     protected long getTextBytes() {
-long textBytes = 0;
-for (ColumnBuffer column : columns) { textBytes += column.getTextBytes(); }
-return textBytes; }
+        long textBytes = 0;
+        for (ColumnBuffer column : columns) {
+            textBytes += column.getTextBytes();
+        }
+        return textBytes;
+    }
 
-/** Returns a view of the rows so far, which stays valid until {@link #clear}. */
+    /** Returns a view of the rows so far, which stays valid until {@link #clear}. */
     public Batch build() {
         Vector[] vectors = new Vector[columns.length];
         for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) {

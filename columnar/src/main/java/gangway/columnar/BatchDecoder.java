@@ -16,10 +16,12 @@ public final class BatchDecoder {
     private final List<ColumnDecoder> columnDecoders = new ArrayList<>();
 
     /** Returns a batch that refers to {@code bytes} and is valid until the next call. */
-    public Batch decodeBatch(byte[] bytes) { return decodeLeadingColumns(bytes, Integer.MAX_VALUE); }
+    public Batch decodeBatch(byte[] bytes) {
+        return decodeLeadingColumns(bytes, Integer.MAX_VALUE);
+    }
 
-/** Like {@link #decodeBatch}, for at most {@code maxColumnCount} columns. */
-public Batch decodeLeadingColumns(byte[] bytes, int maxColumnCount) {
+    /** Like {@link #decodeBatch}, for at most {@code maxColumnCount} columns. */
+    public Batch decodeLeadingColumns(byte[] bytes, int maxColumnCount) {
         ByteBuffer input = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
         int rowCount = input.getInt();
         Vector[] columns = new Vector[Math.min(input.getInt(), maxColumnCount)];

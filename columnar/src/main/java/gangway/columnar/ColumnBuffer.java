@@ -1,9 +1,10 @@
 package gangway.columnar;
 
-import java.util.stream.IntStream;
 import static com.google.common.base.Preconditions.checkState;
+
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Accumulates copies of the values of one column. Unlike a {@link VectorBuilder}, it keeps dictionary encoding. */
@@ -69,12 +70,13 @@ public final class ColumnBuffer {
     }
 
     /** Appends a boxed value to a buffer that keeps no dictionary. */
-void appendValue(@Nullable Object value) {
-checkState(lastDictionary == null, "cannot append a boxed value after dictionary codes");
-values.appendValue(value);
-rowCount++; }
+    void appendValue(@Nullable Object value) {
+        checkState(lastDictionary == null, "cannot append a boxed value after dictionary codes");
+        values.appendValue(value);
+        rowCount++;
+    }
 
-public Vector build() {
+    public Vector build() {
         if (lastDictionary == null) {
             return values.build();
         }

@@ -1,6 +1,5 @@
 package gangway.columnar;
 
-
 /** Maps doubles to longs of the same order, reversibly: the key of -0.0 is one below that of 0.0, and NaN's is last. */
 public final class FloatKeys {
     private FloatKeys() {}

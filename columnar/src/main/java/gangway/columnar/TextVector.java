@@ -30,7 +30,8 @@ public record TextVector(byte[] bytes, int[] offsets, boolean @Nullable [] nulls
             right += Long.BYTES;
         }
         return difference == 0
-                && ByteWords.readPartialWord(bytes, left, length) == ByteWords.readPartialWord(other.bytes, right, length);
+                && ByteWords.readPartialWord(bytes, left, length)
+                        == ByteWords.readPartialWord(other.bytes, right, length);
     }
 
     /** Compares two rows by code point. */

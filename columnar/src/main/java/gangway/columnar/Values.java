@@ -63,8 +63,6 @@ public final class Values {
         return FloatKeys.toKey(value + 0.0);
     }
 
-
-
     private static int compareCodePoints(String left, String right) {
         int commonLength = Math.min(left.length(), right.length());
         for (int index = 0; index < commonLength; index++) {

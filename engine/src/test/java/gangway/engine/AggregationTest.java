@@ -163,20 +163,33 @@ class AggregationTest {
     }
 
     /** The first key determines the others up to the row at {@code exceptionIndex}. */
-@ParameterizedTest
-@ValueSource(ints = {3, 5000, 11_999, 12_000})
-void separatesGroupsThatDifferOnlyInAKeyThatSeemedDependent(int exceptionIndex) {
-List<DataType> types = List.of(DataType.BIGINT, DataType.TEXT, DataType.BIGINT);
-for (List<Object> exception : List.of(TestRows.createRow(1L, "name2", 1L), TestRows.createRow(1L, null, 1L), TestRows.createRow(0L, "", 0L), TestRows.createRow(1L, "name1", 2L), TestRows.createRow(2L, "name2", 0L))) {
-List<List<Object>> rows = TestRows.createRows(12_000, index -> {
-long id = index % 4500;
-return index == exceptionIndex ? exception : TestRows.createRow(id, id % 9 == 0 ? null : "name" + id % 50, id % 9 == 2 ? null : (Object) id); });
-TestHost host = new TestHost(TestHost.Mode.ONE_DRIVER);
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5000, 11_999, 12_000})
+    void separatesGroupsThatDifferOnlyInAKeyThatSeemedDependent(int exceptionIndex) {
+        List<DataType> types = List.of(DataType.BIGINT, DataType.TEXT, DataType.BIGINT);
+        for (List<Object> exception : List.of(
+                TestRows.createRow(1L, "name2", 1L),
+                TestRows.createRow(1L, null, 1L),
+                TestRows.createRow(0L, "", 0L),
+                TestRows.createRow(1L, "name1", 2L),
+                TestRows.createRow(2L, "name2", 0L))) {
+            List<List<Object>> rows = TestRows.createRows(12_000, index -> {
+                long id = index % 4500;
+                return index == exceptionIndex
+                        ? exception
+                        : TestRows.createRow(
+                                id, id % 9 == 0 ? null : "name" + id % 50, id % 9 == 2 ? null : (Object) id);
+            });
+            TestHost host = new TestHost(TestHost.Mode.ONE_DRIVER);
 
-TestRows.assertSameRowsInAnyOrder(host.runPlan(createSingleStep(host.addTable(types, rows), List.of(0, 1, 2), List.of(COUNT_ROWS))), computeExpected(rows, List.of(0, 1, 2), List.of(COUNT_ROWS)));
-} }
+            TestRows.assertSameRowsInAnyOrder(
+                    host.runPlan(createSingleStep(host.addTable(types, rows), List.of(0, 1, 2), List.of(COUNT_ROWS))),
+                    computeExpected(rows, List.of(0, 1, 2), List.of(COUNT_ROWS)));
+        }
+    }
 
-@Test void partitionsAgainWhenOnePartitionExceedsMemory() {
+    @Test
+    void partitionsAgainWhenOnePartitionExceedsMemory() {
         int groupCount = 100_000;
         String padding = "x".repeat(300);
         TestHost host = new TestHost(TestHost.Mode.THREE_DRIVERS_SPILLING);

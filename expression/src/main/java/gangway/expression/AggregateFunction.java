@@ -51,17 +51,26 @@ public enum AggregateFunction {
     MODE(State.NONE);
 
     /** What a function keeps of the rows that it has seen, so that the work on a group can be divided. */
-public enum State { RESULT, SUM_AND_COUNT, MOMENTS, BIVARIATE_MOMENTS,
-/** The function needs all rows of a group together. */
-NONE }
+    public enum State {
+        RESULT,
+        SUM_AND_COUNT,
+        MOMENTS,
+        BIVARIATE_MOMENTS,
+        /** The function needs all rows of a group together. */
+        NONE
+    }
 
-private final State state;
+    private final State state;
 
-AggregateFunction(State state) { this.state = state; }
+    AggregateFunction(State state) {
+        this.state = state;
+    }
 
-public State getState() { return state; }
+    public State getState() {
+        return state;
+    }
 
-/** Returns whether a call requires {@code WITHIN GROUP (ORDER BY ...)}. */
+    /** Returns whether a call requires {@code WITHIN GROUP (ORDER BY ...)}. */
     public boolean isOrderedSet() {
         return this == PERCENTILE_CONT || this == PERCENTILE_DISC || this == MODE;
     }

@@ -132,13 +132,20 @@ class PlanShapeTest {
     }
 
     @Test
-void convertsLeftJoinWhosePaddedRowsALaterJoinRejects() {
-String sql = "SELECT count(*) FROM charges c LEFT JOIN shipments s ON s.shipment_id = c.shipment_id JOIN lanes l ON l.lane_id %s s.lane_id";
+    void convertsLeftJoinWhosePaddedRowsALaterJoinRejects() {
+        String sql =
+                "SELECT count(*) FROM charges c LEFT JOIN shipments s ON s.shipment_id = c.shipment_id JOIN lanes l ON l.lane_id %s s.lane_id";
 
-assertThat(findNodes(planQuery(sql.formatted("=")), Join.class)).extracting(Join::type).containsOnly(JoinType.INNER);
-assertThat(findNodes(planQuery(sql.formatted("IS NOT DISTINCT FROM")), Join.class)).extracting(Join::type).containsAnyOf(JoinType.LEFT, JoinType.RIGHT); }
+        assertThat(findNodes(planQuery(sql.formatted("=")), Join.class))
+                .extracting(Join::type)
+                .containsOnly(JoinType.INNER);
+        assertThat(findNodes(planQuery(sql.formatted("IS NOT DISTINCT FROM")), Join.class))
+                .extracting(Join::type)
+                .containsAnyOf(JoinType.LEFT, JoinType.RIGHT);
+    }
 
-@Test void choosesSameJoinOrderForEveryOrderOfTables() {
+    @Test
+    void choosesSameJoinOrderForEveryOrderOfTables() {
         Set<List<String>> scanOrders = new HashSet<>();
         for (List<String> tables :
                 Collections2.permutations(List.of("lanes l", "shipments s", "charges c", "customers u"))) {

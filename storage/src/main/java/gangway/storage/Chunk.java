@@ -23,7 +23,8 @@ record Chunk(
         List<Payload> payloads,
         @Nullable Dictionary dictionary,
         long minimum,
-        long maximum, boolean hasNulls) {
+        long maximum,
+        boolean hasNulls) {
 
     /** The meaning of a row's integer. The names are part of the format. */
     enum Encoding {
@@ -43,11 +44,11 @@ record Chunk(
             Encoding encoding, List<IntegerBlock> blocks, List<Payload> payloads, @Nullable Dictionary dictionary) {
         long minimum = Long.MAX_VALUE;
         long maximum = Long.MIN_VALUE;
-boolean hasNulls = false;
+        boolean hasNulls = false;
         for (IntegerBlock block : blocks) {
             minimum = Math.min(minimum, block.minimum());
             maximum = Math.max(maximum, block.maximum());
-hasNulls |= block.hasNulls();
+            hasNulls |= block.hasNulls();
         }
         return new Chunk(encoding, blocks, payloads, dictionary, minimum, maximum, hasNulls);
     }

@@ -1,6 +1,5 @@
 package gangway.storage;
 
-import gangway.columnar.FloatKeys;
 import static gangway.storage.RowGroup.BLOCK_ROW_COUNT;
 
 import com.google.common.io.ByteArrayDataOutput;
@@ -9,6 +8,7 @@ import gangway.columnar.DataType;
 import gangway.columnar.Dictionary;
 import gangway.columnar.DictionaryVector;
 import gangway.columnar.DoubleVector;
+import gangway.columnar.FloatKeys;
 import gangway.columnar.LongVector;
 import gangway.columnar.ObjectVector;
 import gangway.columnar.TextVector;

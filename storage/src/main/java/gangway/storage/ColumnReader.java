@@ -1,12 +1,12 @@
 package gangway.storage;
 
-import gangway.columnar.FloatKeys;
 import com.google.common.io.ByteStreams;
 import gangway.columnar.Buffers;
 import gangway.columnar.DataType;
 import gangway.columnar.Dictionary;
 import gangway.columnar.DictionaryVector;
 import gangway.columnar.DoubleVector;
+import gangway.columnar.FloatKeys;
 import gangway.columnar.Gatherer;
 import gangway.columnar.LongVector;
 import gangway.columnar.RowSelection;

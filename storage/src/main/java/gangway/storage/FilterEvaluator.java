@@ -38,7 +38,9 @@ final class FilterEvaluator {
     /** If the column has no chunk, every row passes or none does. */
     ZoneMatch matchChunk(RowGroup rowGroup, @Nullable Chunk chunk) {
         if (chunk == null) {
-            return boxedPredicate.get().test(rowGroup.getConstantValue(reader.getColumn())) ? ZoneMatch.ALL : ZoneMatch.NONE;
+            return boxedPredicate.get().test(rowGroup.getConstantValue(reader.getColumn()))
+                    ? ZoneMatch.ALL
+                    : ZoneMatch.NONE;
         }
         if (domain instanceof ValueDomain.OnlyNull || !chunk.payloads().isEmpty()) {
             return ZoneMatch.UNKNOWN;

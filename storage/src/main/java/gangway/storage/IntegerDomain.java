@@ -1,10 +1,10 @@
 package gangway.storage;
 
-import gangway.columnar.FloatKeys;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import gangway.columnar.DataType;
 import gangway.columnar.Dictionary;
+import gangway.columnar.FloatKeys;
 import gangway.columnar.ValueDomain;
 import java.math.BigDecimal;
 import java.math.BigInteger;

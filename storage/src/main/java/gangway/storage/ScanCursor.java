@@ -21,9 +21,9 @@ public final class ScanCursor {
     private final TableScan scan;
     private final ColumnReader[] readers;
     private final FilterEvaluator[] filters;
-    
-/** Null for a filter that all rows of the current row group pass. */
-private final @Nullable Chunk[] filterChunks;
+
+    /** Null for a filter that all rows of the current row group pass. */
+    private final @Nullable Chunk[] filterChunks;
 
     private final boolean[] isFilterUndecided;
 
@@ -105,9 +105,9 @@ private final @Nullable Chunk[] filterChunks;
     private boolean mayMatchRowGroup(RowGroup rowGroup) {
         for (int index = 0; index < filters.length; index++) {
             Chunk chunk = rowGroup.findChunk(filters[index].getColumnId());
-ZoneMatch match = filters[index].matchChunk(rowGroup, chunk);
-filterChunks[index] = match == ZoneMatch.ALL ? null : chunk;
-if (match == ZoneMatch.NONE) {
+            ZoneMatch match = filters[index].matchChunk(rowGroup, chunk);
+            filterChunks[index] = match == ZoneMatch.ALL ? null : chunk;
+            if (match == ZoneMatch.NONE) {
                 return false;
             }
         }

@@ -1,8 +1,9 @@
 package gangway.columnar.simd;
 
+import static gangway.columnar.simd.Lanes.INTS;
+
 import java.util.Arrays;
 import jdk.incubator.vector.IntVector;
-import static gangway.columnar.simd.Lanes.INTS;
 
 /** Looks up indexes in a table, which stays in two vector registers if it fits. */
 public final class LookupLoops {

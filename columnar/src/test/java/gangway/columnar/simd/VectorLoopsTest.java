@@ -140,7 +140,8 @@ class VectorLoopsTest {
         for (int length : new int[] {1, 5, 16, 17, 32, 33}) {
             int[] table = random.ints(length).toArray();
             int[] indexes = random.ints(count, 0, length).toArray();
-            int[] expected = Arrays.stream(indexes).map(index -> table[index] - 1).toArray();
+            int[] expected =
+                    Arrays.stream(indexes).map(index -> table[index] - 1).toArray();
 
             LookupLoops.replaceIndexes(indexes, count, table, -1);
 

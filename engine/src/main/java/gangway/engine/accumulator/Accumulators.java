@@ -26,20 +26,26 @@ public final class Accumulators {
             case BIT_AND -> new FoldAccumulator(type, (left, right) -> (Long) left & (Long) right);
             case BIT_OR -> new FoldAccumulator(type, (left, right) -> (Long) left | (Long) right);
             case BIT_XOR -> new FoldAccumulator(type, (left, right) -> (Long) left ^ (Long) right);
-            
-            
+
             case STRING_AGG -> new StringConcatenationAccumulator(type);
             case ARRAY_AGG -> new ArrayAccumulator(type);
             case PERCENTILE_CONT -> new PercentileAccumulator(type, true);
             case PERCENTILE_DISC -> new PercentileAccumulator(type, false);
             case MODE -> new ModeAccumulator(type);
-default -> createStatistic(call); }; }
+            default -> createStatistic(call);
+        };
+    }
 
-private static Accumulator createStatistic(AggregateCall call) {
-return switch (call.function().getState()) {
-case MOMENTS, BIVARIATE_MOMENTS -> call.resultType().kind() == TypeKind.NUMERIC ? new NumericVarianceAccumulator(call) : new MomentsAccumulator(call);
-case RESULT, SUM_AND_COUNT, NONE -> throw new IllegalArgumentException("no accumulator for " + call.function());
-}; }
+    private static Accumulator createStatistic(AggregateCall call) {
+        return switch (call.function().getState()) {
+            case MOMENTS, BIVARIATE_MOMENTS ->
+                call.resultType().kind() == TypeKind.NUMERIC
+                        ? new NumericVarianceAccumulator(call)
+                        : new MomentsAccumulator(call);
+            case RESULT, SUM_AND_COUNT, NONE ->
+                throw new IllegalArgumentException("no accumulator for " + call.function());
+        };
+    }
 
     static MergeableAccumulator createSum(DataType type) {
         return switch (type.getRepresentation()) {

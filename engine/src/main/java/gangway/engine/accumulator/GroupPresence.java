@@ -1,7 +1,7 @@
 package gangway.engine.accumulator;
 
-import gangway.columnar.simd.SelectionLoops;
 import gangway.columnar.Buffers;
+import gangway.columnar.simd.SelectionLoops;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -10,7 +10,7 @@ final class GroupPresence {
     private boolean[] hasValue = {};
     private boolean[] nullSlice = {};
     private int[] recentGroups = {};
-private int groupCount;
+    private int groupCount;
     private int firstEmptyGroup;
 
     void growGroups(int newGroupCount) {
@@ -27,9 +27,12 @@ private int groupCount;
         boolean[] flags = hasValue;
         if (nulls == null) {
             recentGroups = Buffers.ensureCapacity(recentGroups, rowCount);
-int[] selected = recentGroups;
-int count = SelectionLoops.selectBetween(groups, groups, rowCount, firstEmptyGroup, groupCount, selected, 0);
-for (int index = 0; index < count; index++) { flags[selected[index]] = true; }
+            int[] selected = recentGroups;
+            int count =
+                    SelectionLoops.selectBetween(groups, groups, rowCount, firstEmptyGroup, groupCount, selected, 0);
+            for (int index = 0; index < count; index++) {
+                flags[selected[index]] = true;
+            }
         } else {
             for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
                 flags[groups[rowIndex]] |= !nulls[rowIndex];

@@ -1,9 +1,9 @@
 package gangway.engine.accumulator;
 
-import gangway.columnar.FloatKeys;
 import gangway.columnar.Buffers;
 import gangway.columnar.DataType;
 import gangway.columnar.DoubleVector;
+import gangway.columnar.FloatKeys;
 import gangway.columnar.LongVector;
 import gangway.columnar.TypeKind;
 import gangway.columnar.Values;
@@ -91,6 +91,4 @@ final class PrimitiveExtremumAccumulator extends PrimitiveAccumulator {
             maxima[groups[rowIndex]] = Math.max(maxima[groups[rowIndex]], values[rowIndex] ^ inversion);
         }
     }
-
-
 }

@@ -57,8 +57,14 @@ public final class AggregationLayout {
 
     /** Returns whether the memory of a table follows from its group count. */
     boolean hasFixedSizeStates() {
-        return isMergeable && haveFixedSize(stateRowTypes); }
+        return isMergeable && haveFixedSize(stateRowTypes);
+    }
 
-static boolean haveFixedSize(List<DataType> types) {
-return Iterables.all(types, type -> type.hasFixedScale() || type.getRepresentation() == TypeKind.Representation.LONG || type.getRepresentation() == TypeKind.Representation.DOUBLE); }
+    static boolean haveFixedSize(List<DataType> types) {
+        return Iterables.all(
+                types,
+                type -> type.hasFixedScale()
+                        || type.getRepresentation() == TypeKind.Representation.LONG
+                        || type.getRepresentation() == TypeKind.Representation.DOUBLE);
+    }
 }

@@ -53,7 +53,8 @@ final class ClusteredInput {
 
     ClusteredInput(AggregationLayout layout, TaskResources resources) {
         // Text would lose its dictionary in a page.
-isAbandoned = layout.keyTypes.isEmpty() || !AggregationLayout.haveFixedSize(layout.inputTypes)
+        isAbandoned = layout.keyTypes.isEmpty()
+                || !AggregationLayout.haveFixedSize(layout.inputTypes)
                 || layout.keyTypes.getFirst().getRepresentation() != TypeKind.Representation.LONG;
         keyColumn = isAbandoned ? 0 : layout.inputKeyColumns[0];
         memory = resources.createReservation();

@@ -1,6 +1,5 @@
 package gangway.engine.aggregate;
 
-import gangway.engine.key.KeyNumbering;
 import gangway.columnar.Batch;
 import gangway.columnar.Buffers;
 import gangway.columnar.LongVector;
@@ -12,7 +11,7 @@ import gangway.engine.accumulator.MergeableAccumulator;
 import gangway.engine.context.BatchReader;
 import gangway.engine.key.BitmapKeyIndex;
 import gangway.engine.key.KeyFinder;
-import gangway.engine.key.KeyTable;
+import gangway.engine.key.KeyNumbering;
 import gangway.engine.memory.MemoryReservation;
 import gangway.engine.pipeline.Driver;
 import gangway.engine.pipeline.Pipeline;

@@ -57,7 +57,7 @@ final class PartitionAggregator {
                 // A second pass costs less than the cache misses of an index with four bytes for each value of the
                 // range.
                 BatchReader keys = slice.openReader(types.subList(0, slice.keyColumn() + 1), driver);
-table.presetGroups(new BitmapKeyIndex(keys, slice.keyColumn(), slice.minimum(), slice.maximum()));
+                table.presetGroups(new BitmapKeyIndex(keys, slice.keyColumn(), slice.minimum(), slice.maximum()));
             }
             aggregateRows(slice.openReader(types, driver), table, 0, output);
         }

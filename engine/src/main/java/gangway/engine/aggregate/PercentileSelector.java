@@ -1,12 +1,12 @@
 package gangway.engine.aggregate;
 
-import gangway.columnar.FloatKeys;
 import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import gangway.columnar.Batch;
 import gangway.columnar.DataType;
 import gangway.columnar.DoubleVector;
+import gangway.columnar.FloatKeys;
 import gangway.columnar.LongVector;
 import gangway.columnar.TypeKind;
 import gangway.columnar.Values;
@@ -183,8 +183,6 @@ final class PercentileSelector extends BufferingAccumulator {
 
     private Object getValue(int index) {
         long bits = images[index] ^ inversion;
-        return isDouble
-                ? (Object) FloatKeys.toDouble(bits)
-                : Values.boxLong(type, bits);
+        return isDouble ? (Object) FloatKeys.toDouble(bits) : Values.boxLong(type, bits);
     }
 }

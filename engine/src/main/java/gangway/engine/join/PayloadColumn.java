@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import gangway.columnar.Batch;
 import gangway.columnar.Buffers;
 import gangway.columnar.Codes;
+import gangway.columnar.ColumnBuffer;
 import gangway.columnar.DataType;
 import gangway.columnar.Dictionary;
 import gangway.columnar.DictionaryVector;
@@ -16,7 +17,6 @@ import gangway.columnar.TextVector;
 import gangway.columnar.TypeKind;
 import gangway.columnar.Vector;
 import gangway.columnar.simd.FlagLoops;
-import gangway.columnar.ColumnBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,9 +1,9 @@
 package gangway.engine.key;
 
-import gangway.columnar.simd.ReductionLoops;
+import gangway.columnar.Buffers;
 import gangway.columnar.Codes;
 import gangway.columnar.simd.LookupLoops;
-import gangway.columnar.Buffers;
+import gangway.columnar.simd.ReductionLoops;
 import gangway.engine.vector.Selections;
 import java.util.Arrays;
 
@@ -53,10 +53,11 @@ final class ArrayKeyIndex extends PackedKeyIndex {
     /** Returns a negative number if any key is absent. */
     private static int gatherIds(int[] slots, long[] keys, int rowCount, int[] ids) {
         if (slots.length <= LookupLoops.MAX_REGISTER_TABLE_LENGTH) {
-Codes.narrowCodes(keys, rowCount, ids);
-LookupLoops.replaceIndexes(ids, rowCount, slots, -1);
-return ReductionLoops.findBounds(ids, rowCount).minimum(); }
-int allBits = 0;
+            Codes.narrowCodes(keys, rowCount, ids);
+            LookupLoops.replaceIndexes(ids, rowCount, slots, -1);
+            return ReductionLoops.findBounds(ids, rowCount).minimum();
+        }
+        int allBits = 0;
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             // The mask changes no key; it lets the JIT remove the bounds check.
             int id = slots[(int) keys[rowIndex] & (slots.length - 1)] - 1;

@@ -1,17 +1,18 @@
 package gangway.engine.key;
 
+import com.google.common.primitives.Longs;
+import gangway.columnar.DataType;
+import gangway.columnar.Dictionary;
+import gangway.columnar.DictionaryVector;
 import gangway.columnar.LongVector;
+import gangway.columnar.TextVector;
+import gangway.columnar.TypeKind;
+import gangway.columnar.Vector;
+import gangway.columnar.VectorBuilder;
+import gangway.engine.vector.Selections;
 import gangway.engine.vector.Texts;
 import org.jspecify.annotations.Nullable;
-import com.google.common.primitives.Longs;
-import gangway.columnar.DictionaryVector;
-import gangway.columnar.VectorBuilder;
-import gangway.columnar.DataType;
-import gangway.columnar.TextVector;
-import gangway.columnar.Vector;
-import gangway.columnar.TypeKind;
-import gangway.engine.vector.Selections;
-import gangway.columnar.Dictionary;
+
 /** The value that one column of a {@link DependentKeyTable} has in each key. Not thread-safe. */
 final class DependentColumn {
     private final VectorBuilder values;
@@ -60,7 +61,9 @@ final class DependentColumn {
             return matchesStrings(strings, column, ids, rowCount);
         }
         // Other values can be equal in different forms, which only a KeyTable handles.
-        return stored instanceof LongVector expected && column instanceof LongVector actual && matchesIntegers(expected.values(), actual, ids, rowCount);
+        return stored instanceof LongVector expected
+                && column instanceof LongVector actual
+                && matchesIntegers(expected.values(), actual, ids, rowCount);
     }
 
     /** Returns the values of {@code count} keys, valid until the next call. */

@@ -1,14 +1,15 @@
 package gangway.engine.key;
 
-import java.util.List;
-import gangway.columnar.Batch;
 import com.google.common.collect.Iterables;
-import java.util.Arrays;
-import java.util.ArrayList;
-import gangway.columnar.DataType;
-import gangway.columnar.Vector;
-import gangway.columnar.TypeKind;
+import gangway.columnar.Batch;
 import gangway.columnar.Buffers;
+import gangway.columnar.DataType;
+import gangway.columnar.TypeKind;
+import gangway.columnar.Vector;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
 /**
  * Numbers keys by their first column alone for as long as that determines the others, as in {@code GROUP BY id, name}.
  * Strings are then neither hashed nor interned. The first counter-example turns the table into an ordinary one.

@@ -1,8 +1,9 @@
 package gangway.engine.key;
 
-import java.util.List;
 import gangway.columnar.DataType;
 import gangway.columnar.Vector;
+import java.util.List;
+
 /** Numbers distinct keys from 0 in order of first occurrence. NULL equals NULL. */
 public sealed interface KeyNumbering permits KeyTable, DependentKeyTable {
     /** Returns a numbering for the keys of groups, which often are an id and the names that belong to it. */

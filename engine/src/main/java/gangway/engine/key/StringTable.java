@@ -5,7 +5,6 @@ import gangway.columnar.Dictionary;
 import gangway.columnar.KeyHash;
 import gangway.columnar.TextVector;
 import gangway.columnar.VectorBuilder;
-import java.util.Arrays;
 
 /** Numbers distinct strings from 0. Several threads may find strings while none inserts. */
 final class StringTable {
@@ -68,12 +67,11 @@ final class StringTable {
         while (true) {
             long slot = slots[slotIndex];
             if (slot == HashSlots.EMPTY
-                    || (HashSlots.getHash(slot) == hash && strings.isRowEqual(HashSlots.getId(slot), source, rowIndex))) {
+                    || (HashSlots.getHash(slot) == hash
+                            && strings.isRowEqual(HashSlots.getId(slot), source, rowIndex))) {
                 return slotIndex;
             }
             slotIndex = (slotIndex + 1) & (slots.length - 1);
         }
     }
-
-
 }

@@ -1,6 +1,5 @@
 package gangway.engine.operator;
 
-import gangway.columnar.simd.LookupLoops;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.primitives.Ints;
@@ -10,6 +9,7 @@ import gangway.columnar.Buffers;
 import gangway.columnar.DataType;
 import gangway.columnar.KeyHash;
 import gangway.columnar.LongVector;
+import gangway.columnar.simd.LookupLoops;
 import gangway.engine.context.BatchSink;
 import gangway.engine.pipeline.Operator;
 import gangway.engine.vector.KeyHasher;
@@ -97,7 +97,7 @@ public final class OutputOperator implements Operator {
         long[] hashes = hasher.hashKeys(batch);
         channelIndexes = Buffers.ensureCapacity(channelIndexes, batch.rowCount());
         computePartitions(hashes, batch.rowCount(), channelByPartition.length, channelIndexes);
-LookupLoops.replaceIndexes(channelIndexes, batch.rowCount(), channelByPartition, 0);
+        LookupLoops.replaceIndexes(channelIndexes, batch.rowCount(), channelByPartition, 0);
         if (!hotKeys.hashes().isEmpty()) {
             routeHotKeys(batch, hashes, hotKeys);
         }

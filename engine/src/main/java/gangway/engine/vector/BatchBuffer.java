@@ -1,8 +1,8 @@
 package gangway.engine.vector;
 
-import gangway.columnar.ColumnBuffer;
 import gangway.columnar.Batch;
 import gangway.columnar.BatchBuilder;
+import gangway.columnar.ColumnBuffer;
 import gangway.columnar.DataType;
 import gangway.columnar.Vector;
 import java.util.List;
@@ -13,9 +13,9 @@ public final class BatchBuffer extends BatchBuilder {
     private static final int MAX_ENTRY_COUNT = 1024;
     private static final int MAX_TEXT_BYTES = 1 << 20;
 
-    
-
-    public BatchBuffer(List<DataType> types, int expectedRowCount) { super(types, MAX_ENTRY_COUNT, expectedRowCount); }
+    public BatchBuffer(List<DataType> types, int expectedRowCount) {
+        super(types, MAX_ENTRY_COUNT, expectedRowCount);
+    }
 
     /** Returns a copy of one row. */
     public static Batch copyRow(List<DataType> types, Batch batch, int rowIndex) {
@@ -46,17 +46,11 @@ public final class BatchBuffer extends BatchBuilder {
      */
     public int appendRows(Batch batch, int @Nullable [] selection, int offset, int count) {
         int appendedCount = Math.min(count, Batch.MAX_ROW_COUNT - getRowCount());
-appendSelected(batch, selection, offset, appendedCount);
+        appendSelected(batch, selection, offset, appendedCount);
         return appendedCount;
     }
 
-
-
-    public boolean isFull() { return getRowCount() == Batch.MAX_ROW_COUNT || getTextBytes() >= MAX_TEXT_BYTES; }
-
-
-
-
-
-
+    public boolean isFull() {
+        return getRowCount() == Batch.MAX_ROW_COUNT || getTextBytes() >= MAX_TEXT_BYTES;
+    }
 }

@@ -41,7 +41,8 @@ public record AggregateCall(
 
     /** Returns the types of the columns that a partial step emits, or none if the function has no partial step. */
     public List<DataType> getStateTypes() {
-        return switch (function.getState()) { case RESULT -> List.of(resultType);
+        return switch (function.getState()) {
+            case RESULT -> List.of(resultType);
             case SUM_AND_COUNT -> List.of(getSumType(), DataType.BIGINT);
             case MOMENTS ->
                 resultType.kind() == TypeKind.NUMERIC

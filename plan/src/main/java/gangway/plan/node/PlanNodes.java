@@ -1,6 +1,5 @@
 package gangway.plan.node;
 
-import java.util.function.Function;
 import gangway.expression.Expression;
 import gangway.expression.Expression.Call;
 import gangway.expression.Expressions;
@@ -27,6 +26,7 @@ import gangway.plan.node.PlanNode.Window;
 import gangway.plan.node.PlanNode.WorkTable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
 /** Traversal and rewriting of {@link PlanNode} trees. */

@@ -31,9 +31,12 @@ public final class Costs {
         return work * (1 + LATENCY_WEIGHT * busiestShare);
     }
 
-    /** Returns the work of a scan that tests {@code testedRowCount} rows against domains, and emits {@code rowCount}. */
-    public static double estimateScan(double testedRowCount, double rowCount, int columnCount) {
-        return 0.5 * testedRowCount + rowCount * (1 + columnCount);
+    /**
+     * Returns the work of a scan that reads {@code testedRowCount} rows, and evaluates {@code residualCount} conditions on
+     * the {@code rowCount} rows that pass its domains. A block is read whole, however few of its rows pass.
+     */
+    public static double estimateScan(double testedRowCount, double rowCount, double rowBytes, int residualCount) {
+        return rowBytes / Long.BYTES * (0.4 * testedRowCount + rowCount * (0.5 + residualCount));
     }
 
     public static double estimateCopy(double rowCount, double rowBytes) {
@@ -77,7 +80,8 @@ public final class Costs {
 
     /** Returns the cost of sending each consumer all rows, directly or through one task, whichever is cheaper. */
     public static double estimateBroadcast(double transferWork, int producerCount, int consumerCount) {
-        double relayedCost = estimateExchange(transferWork, producerCount, 1, 1)
+        double relayedCost = weighWork(FORWARDER_WORK, 1)
+                + estimateExchange(transferWork, producerCount, 1, 1)
                 + estimateDirectBroadcast(transferWork, 1, consumerCount);
         return Math.min(relayedCost, estimateDirectBroadcast(transferWork, producerCount, consumerCount));
     }
@@ -103,6 +107,11 @@ public final class Costs {
 
     public static double estimateAggregation(double rowCount, double groupsPerTask, int columnCount) {
         return rowCount * (estimateAccess(groupsPerTask) + 2.0 * columnCount);
+    }
+
+    /** Returns the extra work of text keys. Only a few groups keep their dictionaries, so that no row is hashed. */
+    public static double estimateTextKeys(double rowCount, double groupsPerTask, long textKeyCount) {
+        return rowCount * textKeyCount * 20 * groupsPerTask / (groupsPerTask + CACHED_ENTRY_COUNT / 10);
     }
 
     /** Returns the work of finding the first {@code retainedRowCount} of {@code rowCount} rows. */

@@ -2,6 +2,7 @@ package gangway.planner.physical;
 
 import com.google.common.collect.Lists;
 import gangway.columnar.DataType;
+import gangway.columnar.TypeKind;
 import gangway.expression.AggregateFunction;
 import gangway.expression.Expression;
 import gangway.expression.Expression.ColumnReference;
@@ -91,7 +92,11 @@ record Aggregation(List<Expression> keys, List<Measure> measures) {
     }
 
     double estimateWork(double rowCount, double groupsPerTask) {
-        return Costs.estimateAggregation(rowCount, groupsPerTask, keys.size() + measures.size());
+        long textKeyCount = keys.stream()
+                .filter(key -> key.type().getRepresentation() == TypeKind.Representation.TEXT)
+                .count();
+        return Costs.estimateAggregation(rowCount, groupsPerTask, keys.size() + measures.size())
+                + Costs.estimateTextKeys(rowCount, groupsPerTask, textKeyCount);
     }
 
     private Subplan addNode(

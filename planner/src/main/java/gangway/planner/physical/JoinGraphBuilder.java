@@ -1,6 +1,7 @@
 package gangway.planner.physical;
 
 import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -72,7 +73,7 @@ final class JoinGraphBuilder {
         List<Expression> outputs = fields.stream().map(rootFields::get).toList();
 
         convertLeftJoins();
-BitSet usedSlots = RelPlanner.findFields(Iterables.concat(outputs, predicates));
+        BitSet usedSlots = RelPlanner.findFields(Iterables.concat(outputs, predicates));
         attachments.values().forEach(attachment -> usedSlots.or(RelPlanner.findFields(attachment.getExpressions())));
         Map<Integer, ColumnReference> columnsBySlot = new HashMap<>();
         List<Subplan> plans = planInputs(usedSlots, columnsBySlot);
@@ -90,20 +91,28 @@ BitSet usedSlots = RelPlanner.findFields(Iterables.concat(outputs, predicates));
     }
 
     /** Makes a left join an inner join if a comparison of the graph rejects its padded rows, so that it can be reordered. */
-private void convertLeftJoins() {
-// The condition of a converted join can only reject rows of earlier attachments.
-for (int index : List.copyOf(attachments.keySet()).reversed()) {
-Attachment attachment = requireNonNull(attachments.get(index));
-if (attachment.type() == JoinType.LEFT && predicates.stream().anyMatch(predicate -> rejectsPaddedRows(predicate, inputs.get(index)))) {
-attachments.remove(index);
-predicates.addAll(attachment.conjuncts());
-} } }
+    private void convertLeftJoins() {
+        // The condition of a converted join can only reject rows of earlier attachments.
+        for (int index : List.copyOf(attachments.keySet()).reversed()) {
+            Attachment attachment = requireNonNull(attachments.get(index));
+            if (attachment.type() == JoinType.LEFT
+                    && predicates.stream().anyMatch(predicate -> rejectsPaddedRows(predicate, inputs.get(index)))) {
+                attachments.remove(index);
+                predicates.addAll(attachment.conjuncts());
+            }
+        }
+    }
 
-private static boolean rejectsPaddedRows(Expression predicate, GraphInput input) {
-return predicate instanceof Comparison comparison && comparison.operator().isStrict()
- && Stream.of(comparison.left(), comparison.right()).anyMatch(operand -> Locality.stripCasts(operand) instanceof ColumnReference slot && slot.index() >= input.firstSlot && slot.index() < input.firstSlot + Rels.getColumnCount(input.rel)); }
+    private static boolean rejectsPaddedRows(Expression predicate, GraphInput input) {
+        return predicate instanceof Comparison comparison
+                && comparison.operator().isStrict()
+                && Stream.of(comparison.left(), comparison.right())
+                        .anyMatch(operand -> Locality.stripCasts(operand) instanceof ColumnReference slot
+                                && slot.index() >= input.firstSlot
+                                && slot.index() < input.firstSlot + Rels.getColumnCount(input.rel));
+    }
 
-/** Plans the scans first, because their estimates decide whether they restrict the other inputs. */
+    /** Plans the scans first, because their estimates decide whether they restrict the other inputs. */
     private List<Subplan> planInputs(BitSet usedSlots, Map<Integer, ColumnReference> columnsBySlot) {
         Stream<Expression> semiJoinConjuncts = attachments.values().stream()
                 .filter(attachment -> attachment.type() == JoinType.SEMI)

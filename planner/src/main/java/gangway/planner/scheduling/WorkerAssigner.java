@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Chooses the workers of each stage. A stage without sharded tables runs on workers that the query uses anyway. */
 final class WorkerAssigner {
     /** Below this work, starting further tasks costs more than their parallelism saves. */
-    private static final double SMALL_STAGE_WORK = 1_500_000;
+    private static final double SMALL_STAGE_WORK = 3_000_000;
 
     private static final int[] NO_CANDIDATES = {};
 

@@ -1,6 +1,7 @@
 package gangway.planner.template;
 
 import gangway.columnar.Batch;
+import gangway.columnar.TypeKind;
 import gangway.expression.Expression;
 import gangway.plan.catalog.DataLayout;
 import gangway.plan.catalog.TableDefinition;
@@ -42,10 +43,17 @@ public record ScanTemplate(int scanId, TableDefinition table, List<ScanColumn> c
         // Zone maps are taken to skip the batches in which no row matches.
         double testedRowCount = Math.min(
                 tableRowCount * shards.cardinality() / table.getShardCount(), emittedRowCount * Batch.MAX_ROW_COUNT);
+        double rowBytes = 0;
+        for (ScanColumn column : columns) {
+            rowBytes += column.type().getRepresentation() == TypeKind.Representation.TEXT
+                    ? Math.max(
+                            Long.BYTES,
+                            layout.getColumnStatistics(table.id(), column.id()).valueBytes()
+                                    / Math.max(1, tableRowCount))
+                    : Long.BYTES;
+        }
         double work = Costs.estimateScan(
-                testedRowCount,
-                emittedRowCount,
-                columns.size() + split.residual().size());
+                testedRowCount, emittedRowCount, rowBytes, split.residual().size());
         return new BoundScan(this, domains, split.residual(), shards, Cardinality.clampRowCount(rowCount), work);
     }
 
