@@ -11,6 +11,7 @@ import gangway.planner.analysis.AnalyzedStatement;
 import gangway.planner.syntax.NormalizedStatement;
 import gangway.planner.template.Bindings;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** An analyzed statement. Thread-safe. */
@@ -19,8 +20,9 @@ public final class PreparedQuery {
     private final AnalyzedStatement analysis;
     private final NormalizedStatement text;
 
-    /** The table that a statement modifies, and how. */
-    public record WriteTarget(TableDefinition table, TableWrite.Operation operation) {}
+    /** The table that a statement modifies, and how. The components are those of {@link AnalyzedStatement.Write}. */
+    public record WriteTarget(
+            TableDefinition table, TableWrite.Operation operation, Set<TableWrite.Operation> actions) {}
 
     PreparedQuery(CachedStatement statement, NormalizedStatement text) {
         this.statement = statement;
@@ -46,7 +48,7 @@ public final class PreparedQuery {
     /** Returns null for a query. */
     public @Nullable WriteTarget findWriteTarget() {
         AnalyzedStatement.Write write = analysis.write();
-        return write == null ? null : new WriteTarget(write.table(), write.operation());
+        return write == null ? null : new WriteTarget(write.table(), write.operation(), write.actions());
     }
 
     /** Returns whether every name still resolves to the same relation. If not, the caller prepares the text again. */

@@ -3,6 +3,7 @@ package gangway.coordinator.ddl;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
@@ -38,6 +39,14 @@ public final class DropPlanner {
                 .addAll(planRelationDrops(catalog, names, true))
                 .add(new CatalogChange.DropSchema(schema))
                 .build();
+    }
+
+    /** Plans {@code DROP TABLE IF EXISTS ... CASCADE}. */
+    public static List<CatalogChange> planTableDrops(Catalog catalog, Set<Long> tableIds) {
+        return planRelationDrops(
+                catalog,
+                Maps.filterValues(catalog.relationIds(), tableIds::contains).keySet(),
+                true);
     }
 
     /** Without {@code isCascade}, a dependent view that is not in {@code names} stays, and the catalog refuses the changes. */

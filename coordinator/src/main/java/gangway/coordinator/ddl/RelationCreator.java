@@ -184,6 +184,13 @@ public final class RelationCreator {
                 List.copyOf(columns),
                 TableDefinitions.createDistribution(layout, columns, view.getCatalog()));
         transaction.addChange(new CatalogChange.CreateTable(table, owner));
+        if (layout.dropsOnCommit()) {
+            if (!CatalogView.isTemporarySchema(name.schema())) {
+                throw new SqlException(
+                        SqlState.INVALID_TABLE_DEFINITION, "ON COMMIT can only be used on temporary tables");
+            }
+            transaction.dropTableOnCommit(table.id());
+        }
         return table;
     }
 

@@ -32,13 +32,16 @@ public record WriteResult(long rowCount, List<CatalogChange> changes, List<Long>
             List<QueryReport> reports) {
         List<ShardWrite> shards = new ArrayList<>();
         Map<Integer, ColumnStatistics> statistics = new TreeMap<>();
+        long rowCount = 0;
         for (TaskReport task : Iterables.concat(Lists.transform(reports, QueryReport::tasks))) {
             TaskReport.Write write = task.write();
             if (write == null) {
                 continue;
             }
             write.statistics().forEach((columnId, added) -> statistics.merge(columnId, added, ColumnStatistics::merge));
+            rowCount -= write.updatedRowCount();
             for (TaskReport.ShardFile file : write.files()) {
+                rowCount += file.rowCount() + file.deletedRowCount();
                 List<Long> readWriteIds = file.deletedRowCount() == 0 && !specification.isCompaction()
                         ? List.of()
                         : List.copyOf(
@@ -52,9 +55,7 @@ public record WriteResult(long rowCount, List<CatalogChange> changes, List<Long>
                         readWriteIds));
             }
         }
-        long rowCount = Math.max(
-                shards.stream().mapToLong(ShardWrite::rowCount).sum(),
-                shards.stream().mapToLong(ShardWrite::deletedRowCount).sum());
+
         CatalogChange change = new CatalogChange.AppendWrite(
                 table.id(), table.schemaVersion(), writeId, specification.isCompaction(), shards, statistics);
         return new WriteResult(rowCount, shards.isEmpty() ? List.of() : List.of(change), List.of(writeId));

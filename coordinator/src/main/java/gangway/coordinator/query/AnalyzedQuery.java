@@ -6,7 +6,7 @@ import gangway.planner.PreparedQuery;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A query, {@code INSERT}, {@code UPDATE} or {@code DELETE} whose names were resolved with {@code searchPath}. */
+/** A query or write whose names were resolved with {@code searchPath}. */
 public record AnalyzedQuery(String sql, PreparedQuery prepared, List<String> searchPath) {
     /** Returns null for a write. */
     public @Nullable List<ResultColumn> findColumns() {
@@ -28,14 +28,9 @@ public record AnalyzedQuery(String sql, PreparedQuery prepared, List<String> sea
         prepared.getReadRelations().forEach(view.getAccess()::requireReadable);
         PreparedQuery.WriteTarget target = prepared.findWriteTarget();
         if (target != null) {
-            view.getAccess()
-                    .requirePrivilege(
-                            target.table(),
-                            switch (target.operation()) {
-                                case INSERT -> Privilege.INSERT;
-                                case UPDATE -> Privilege.UPDATE;
-                                case DELETE -> Privilege.DELETE;
-                            });
+            target.actions()
+                    .forEach(action ->
+                            view.getAccess().requirePrivilege(target.table(), Privilege.valueOf(action.name())));
         }
     }
 }

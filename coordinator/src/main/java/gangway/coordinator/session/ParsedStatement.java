@@ -1,6 +1,5 @@
 package gangway.coordinator.session;
 
-import com.google.common.collect.ImmutableSet;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -21,13 +20,11 @@ import org.jspecify.annotations.Nullable;
  * @param syntax null for a query or write, which only the planner parses
  */
 record ParsedStatement(String sql, int offset, @Nullable Statement syntax) {
-    private static final ImmutableSet<String> PLANNED_KEYWORDS =
-            ImmutableSet.of("select", "with", "values", "table", "insert", "update", "delete");
 
     static List<ParsedStatement> parseScript(String script) {
         List<ParsedStatement> statements = new ArrayList<>(1);
         for (SqlText.StatementText text : SqlText.splitStatements(script)) {
-            Statement syntax = PLANNED_KEYWORDS.contains(text.firstKeyword())
+            Statement syntax = text.isQueryOrWrite()
                     ? null
                     : shiftErrorPosition(text.offset(), () -> SqlParser.parseStatement(text.text()));
             String sql = switch (syntax) {

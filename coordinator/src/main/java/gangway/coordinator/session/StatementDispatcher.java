@@ -104,7 +104,11 @@ final class StatementDispatcher {
             case DataStatement.Explain explain ->
                 new ExplainStatement(session, queries)
                         .explainQuery(prepared.requireQuery(), parameters, explain.options());
-            case Query _, DataStatement.Insert _, DataStatement.Update _, DataStatement.Delete _ ->
+            case Query _,
+                    DataStatement.Insert _,
+                    DataStatement.Update _,
+                    DataStatement.Delete _,
+                    DataStatement.Merge _ ->
                 throw new IllegalArgumentException("a query or write was parsed outside the planner");
         };
     }

@@ -2,6 +2,7 @@ package gangway.coordinator.session;
 
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlState;
+import gangway.coordinator.ddl.DropPlanner;
 import gangway.coordinator.query.QueryRunner;
 import gangway.coordinator.state.SessionState;
 import gangway.coordinator.state.Setting;
@@ -62,6 +63,10 @@ final class TransactionControl {
         transaction.endBlock();
         portals.closeBeforeCommit();
         queries.flushInserts();
+        if (!transaction.getTableIdsToDrop().isEmpty()) {
+            DropPlanner.planTableDrops(transaction.getCatalog(), transaction.getTableIdsToDrop())
+                    .forEach(transaction::addChange);
+        }
         transaction.commit();
         portals.holdAfterCommit();
     }

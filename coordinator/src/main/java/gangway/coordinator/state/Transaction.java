@@ -11,7 +11,9 @@ import gangway.coordinator.execution.WriteResult;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +39,7 @@ public final class Transaction {
     private final Cancellation cancellation;
     private final List<CatalogChange> changes = new ArrayList<>();
     private final List<Write> writes = new ArrayList<>();
+    private final Set<Long> tableIdsToDrop = new HashSet<>();
     /** The first element is the start of the transaction. */
     private final List<Savepoint> savepoints = new ArrayList<>();
 
@@ -103,6 +106,15 @@ public final class Transaction {
     public void addWrite(long ticketId, WriteResult result) {
         result.writeIds().forEach(writeId -> writes.add(new Write(writeId, ticketId)));
         result.changes().forEach(this::addChange);
+    }
+
+    public void dropTableOnCommit(long tableId) {
+        tableIdsToDrop.add(tableId);
+    }
+
+    /** Returns the ids of the tables that were created with {@code ON COMMIT DROP}. Some may no longer exist. */
+    public Set<Long> getTableIdsToDrop() {
+        return Collections.unmodifiableSet(tableIdsToDrop);
     }
 
     public void requireWritable(String command) {
@@ -208,6 +220,7 @@ public final class Transaction {
 
     private void startNextTransaction() {
         changes.clear();
+        tableIdsToDrop.clear();
         savepoints.clear();
         settings = settings.withoutLocalValues();
         createSavepoint("");

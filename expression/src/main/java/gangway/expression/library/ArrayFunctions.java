@@ -100,8 +100,16 @@ final class ArrayFunctions {
                                         .forEach(position -> elements.set(position.intValue() - 1, row.getValue(2)))))
                 .acceptNulls();
         library.define("array_reverse(anyarray) anyarray", row -> modifyCopy(row, Collections::reverse));
-        library.define(
-                "array_sort(anyarray) anyarray", row -> modifyCopy(row, elements -> elements.sort(row::compareValues)));
+        library.define("array_sort(anyarray,bool?,bool?) anyarray", row -> {
+            boolean isDescending = row.getCount() > 1 && row.getBoolean(1);
+            boolean isNullsFirst = row.getCount() > 2 ? row.getBoolean(2) : isDescending;
+            return modifyCopy(
+                    row,
+                    elements -> elements.sort(
+                            (left, right) -> ((left == null || right == null) ? isNullsFirst : isDescending)
+                                    ? row.compareValues(right, left)
+                                    : row.compareValues(left, right)));
+        });
     }
 
     private static void defineSearches(FunctionLibrary library) {

@@ -116,6 +116,9 @@ final class DateTimeFunctions {
         library.defineCommuted("*(float8,interval) interval", "*(interval,float8)");
         library.define("/(interval,float8) interval", row -> Intervals.divide(row.getInterval(0), row.getDouble(1)));
         library.define("justify_hours(interval) interval", row -> Intervals.justifyHours(row.getInterval(0)));
+        library.define(
+                "interval_scale(interval,text,int4) interval",
+                row -> Intervals.applyQualifier(row.getInterval(0), row.getText(1), row.getInt(2)));
         library.define("justify_days(interval) interval", row -> Intervals.justifyDays(row.getInterval(0)));
         library.define("justify_interval(interval) interval", row -> Intervals.justifyInterval(row.getInterval(0)));
     }

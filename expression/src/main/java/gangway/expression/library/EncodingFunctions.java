@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
+import com.google.common.hash.Hashing;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.expression.Volatility;
@@ -35,6 +36,15 @@ final class EncodingFunctions {
                     "sha" + bitCount + "(bytea) bytea",
                     row -> ByteaText.formatBytes(computeDigest(row, "SHA-" + bitCount, getBytes(row))));
         }
+        library.define(
+                "crc32(bytea) int8",
+                row -> Hashing.crc32().hashBytes(getBytes(row)).padToLong());
+        library.define(
+                "crc32c(bytea) int8",
+                row -> Hashing.crc32c().hashBytes(getBytes(row)).padToLong());
+        library.define("get_byte(bytea,int4) int4", row -> getByte(getBytes(row), row.getInt(1)));
+        library.define(
+                "parse_bits(text,int4,int4) int8", row -> parseBits(row.getText(0), row.getInt(1), row.getInt(2)));
         library.define("length(bytea) int4", row -> (long) getBytes(row).length);
         library.defineAlias("octet_length", "length");
         library.define(
@@ -62,6 +72,37 @@ final class EncodingFunctions {
 
     private static byte[] getBytes(Row row) {
         return ByteaText.parseBytes(row.getText(0));
+    }
+
+    private static long getByte(byte[] bytes, int index) {
+        if (index < 0 || index >= bytes.length) {
+            throw new SqlException(
+                    SqlState.ARRAY_SUBSCRIPT_ERROR,
+                    "index %s out of valid range, 0..%s".formatted(index, bytes.length - 1));
+        }
+        return Byte.toUnsignedLong(bytes[index]);
+    }
+
+    /** Returns the first {@code bitCount} bits of a bit string, padded with zeros, as a signed integer of {@code width} bits. */
+    private static long parseBits(String text, int bitCount, int width) {
+        boolean isHexadecimal = text.regionMatches(true, 0, "x", 0, 1);
+        int bitsPerDigit = isHexadecimal ? 4 : 1;
+        long leadingBits = 0;
+        long shift = Long.SIZE;
+        for (int index = isHexadecimal || text.regionMatches(true, 0, "b", 0, 1) ? 1 : 0;
+                index < text.length();
+                index++) {
+            int digit = text.charAt(index) < 128 ? Character.digit(text.charAt(index), 1 << bitsPerDigit) : -1;
+            if (digit < 0) {
+                throw new SqlException(
+                        SqlState.INVALID_TEXT_REPRESENTATION,
+                        "\"%c\" is not a valid %s digit"
+                                .formatted(text.codePointAt(index), isHexadecimal ? "hexadecimal" : "binary"));
+            }
+            shift -= bitsPerDigit;
+            leadingBits |= shift < 0 ? 0 : (long) digit << shift;
+        }
+        return bitCount == width ? leadingBits >> (Long.SIZE - bitCount) : leadingBits >>> (Long.SIZE - bitCount);
     }
 
     private static byte[] computeDigest(Row row, String algorithm, byte[] bytes) {

@@ -2,6 +2,7 @@ package gangway.expression.library;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.CharMatcher;
 import gangway.columnar.DataType;
 import gangway.columnar.TypeKind;
 import gangway.expression.Volatility;
@@ -15,11 +16,15 @@ import gangway.expression.template.NumberReader;
 import gangway.expression.template.NumberTemplate;
 import gangway.expression.template.NumberWriter;
 import gangway.expression.text.SqlQuoting;
+import gangway.expression.value.Texts;
 import java.util.List;
+import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
 /** Conversion by templates, {@code format}, and the quoting functions. */
 final class FormattingFunctions {
+    private static final CharMatcher RECORD_DELIMITERS = CharMatcher.anyOf("\"\\(), \t\n\r\f\013");
+
     private FormattingFunctions() {}
 
     static void defineFunctions(FunctionLibrary library) {
@@ -55,12 +60,26 @@ final class FormattingFunctions {
         library.define("format(text,any?...) text", row -> row.isNull(0) ? null : new FormatCall(row).formatArguments())
                 .acceptNulls()
                 .setVolatility(Volatility.STABLE);
+        library.define("record_out(any...) text", FormattingFunctions::formatRecord)
+                .acceptNulls()
+                .setVolatility(Volatility.STABLE);
         library.define("quote_ident(text) text", row -> SqlQuoting.quoteIdentifier(row.getText(0)));
         library.define("quote_literal(any) text", FormattingFunctions::quoteArgument)
                 .setVolatility(Volatility.STABLE);
         library.define("quote_nullable(any) text", row -> row.isNull(0) ? "NULL" : quoteArgument(row))
                 .acceptNulls()
                 .setVolatility(Volatility.STABLE);
+    }
+
+    private static String formatRecord(Row row) {
+        StringJoiner record = new StringJoiner(",", "(", ")");
+        for (int index = 0; index < row.getCount(); index++) {
+            String field = row.isNull(index) ? "" : row.formatValue(index);
+            boolean needsQuotes = !row.isNull(index) && (field.isEmpty() || RECORD_DELIMITERS.matchesAnyOf(field));
+            record.add(needsQuotes ? '"' + field.replace("\\", "\\\\").replace("\"", "\"\"") + '"' : field);
+            Texts.checkResultLength(record.length());
+        }
+        return record.toString();
     }
 
     private static String quoteArgument(Row row) {

@@ -31,7 +31,8 @@ public final class FunctionCatalog {
             createLazily(ArrayFunctions::defineFunctions),
             createLazily(EncodingFunctions::defineFunctions),
             createLazily(JsonFunctions::defineFunctions),
-            createLazily(JsonbFunctions::defineFunctions));
+            createLazily(JsonbFunctions::defineFunctions),
+            createLazily(JsonbPathFunctions::defineFunctions));
 
     private FunctionCatalog() {}
 

@@ -37,6 +37,11 @@ final class JsonFunctions {
         defineAccessors(library, TypeKind.JSON);
         defineAccessors(library, TypeKind.JSONB);
         defineConstructors(library);
+        // The analyzer builds json_to_record from this. The last argument tells whether a string keeps its quotes.
+        library.define("json_record_field(json,text,bool) text", row -> {
+            String value = requireMembers(row, "object").isEmpty() ? null : findField(row.getText(0), row.getText(1));
+            return row.getBoolean(2) && !"null".equals(value) ? value : convertToText(value);
+        });
     }
 
     private static void defineAccessors(FunctionLibrary library, TypeKind kind) {

@@ -8,6 +8,7 @@ import gangway.expression.text.JsonText;
 import gangway.expression.text.JsonText.Member;
 import gangway.expression.text.JsonbSortKeys;
 import gangway.expression.text.JsonbText;
+import gangway.expression.value.Texts;
 import gangway.expression.value.ValueErrors;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -38,7 +40,10 @@ final class JsonbFunctions {
         library.define("||(jsonb,jsonb) jsonb", row -> concatenateValues(row.getText(0), row.getText(1)));
         library.define("-(jsonb,text) jsonb", row -> removeKeys(row.getText(0), Set.of(row.getText(1))));
         library.define("-(jsonb,text[]) jsonb", row -> removeKeys(row.getText(0), getKeyArguments(row)));
-        library.define("jsonb_sort_key(any) any", row -> JsonbSortKeys.encodeValue(row.getValue(0)));
+        for (String types : List.of("(jsonb) text", "(jsonb[]) text[]")) {
+            library.define("jsonb_sort_key" + types, row -> JsonbSortKeys.encodeValue(row.getValue(0)));
+        }
+        library.define("jsonb_pretty(jsonb) text", row -> formatIndented(row.getText(0), "\n"));
         library.define("jsonb_strip_nulls(jsonb) jsonb", row -> stripNulls(row.getText(0)));
         library.define("jsonb_numeric(jsonb) numeric", row -> convertScalar(row.getText(0), "number", BigDecimal::new));
         library.define("jsonb_bool(jsonb) bool", row -> convertScalar(row.getText(0), "boolean", Boolean::valueOf));
@@ -49,7 +54,7 @@ final class JsonbFunctions {
         return isScalar(json) ? "[" + json + "]" : json;
     }
 
-    private static boolean isObject(String json) {
+    static boolean isObject(String json) {
         return json.startsWith("{");
     }
 
@@ -57,7 +62,7 @@ final class JsonbFunctions {
         return json.startsWith("[");
     }
 
-    private static boolean isScalar(String json) {
+    static boolean isScalar(String json) {
         return !isObject(json) && !isArray(json);
     }
 
@@ -135,6 +140,21 @@ final class JsonbFunctions {
             }
         }
         return JsonbText.replaceMembers(json, members.stream());
+    }
+
+    /** {@code lineBreak} is a newline followed by the indentation of {@code json}. */
+    private static String formatIndented(String json, String lineBreak) {
+        if (isScalar(json)) {
+            return json;
+        }
+        String memberBreak = lineBreak + "    ";
+        StringJoiner result = new StringJoiner(",", json.substring(0, 1), lineBreak + json.charAt(json.length() - 1));
+        for (Member member : JsonText.getMembers(json)) {
+            String label = isObject(json) ? JsonText.quoteString(member.key()) + ": " : "";
+            Texts.checkResultLength(result.add(memberBreak + label + formatIndented(member.value(), memberBreak))
+                    .length());
+        }
+        return result.toString();
     }
 
     private static @Nullable Object convertScalar(String json, String expectedType, Function<String, Object> parser) {

@@ -58,6 +58,12 @@ final class MathFunctions {
                             row -> drawInteger(row.getLong(0), row.getLong(1)))
                     .setVolatility(Volatility.VOLATILE);
         }
+        library.define(
+                        "random_normal(float8?,float8?) float8",
+                        row -> (row.getCount() > 0 ? row.getDouble(0) : 0)
+                                + (row.getCount() > 1 ? row.getDouble(1) : 1)
+                                        * ThreadLocalRandom.current().nextGaussian())
+                .setVolatility(Volatility.VOLATILE);
         library.define("random() float8", _ -> ThreadLocalRandom.current().nextDouble())
                 .setVolatility(Volatility.VOLATILE);
         library.define("width_bucket(anyelement,anyarray) int4", row -> {

@@ -2,7 +2,9 @@ package gangway.expression.value;
 
 import static gangway.expression.value.DateTimes.MICROS_PER_DAY;
 
+import com.google.common.math.LongMath;
 import gangway.columnar.Interval;
+import java.math.RoundingMode;
 import java.util.function.Supplier;
 
 /** Interval arithmetic. Overflow of a field is 22008. */
@@ -103,5 +105,25 @@ public final class Intervals {
 
     private static double roundToMillionths(double value) {
         return Math.rint(value * 1e6) / 1e6;
+    }
+
+    /** Drops the fields after {@code lastField}, and rounds the seconds to {@code precision} fractional digits. */
+    public static Interval applyQualifier(Interval value, String lastField, int precision) {
+        long unitMicros = switch (lastField) {
+            case "hour" -> DateTimes.MICROS_PER_HOUR;
+            case "minute" -> DateTimes.MICROS_PER_MINUTE;
+            default -> Numerics.getPowerOfTen(6 - Math.clamp(precision, 0, 6));
+        };
+        RoundingMode mode = lastField.equals("second") ? RoundingMode.HALF_UP : RoundingMode.DOWN;
+        return switch (lastField) {
+            case "year" -> new Interval(value.months() / 12 * 12, 0, 0);
+            case "month" -> new Interval(value.months(), 0, 0);
+            case "day" -> new Interval(value.months(), value.days(), 0);
+            default ->
+                add(
+                        value,
+                        new Interval(
+                                0, 0, LongMath.divide(value.micros(), unitMicros, mode) * unitMicros - value.micros()));
+        };
     }
 }

@@ -236,7 +236,9 @@ public sealed interface PlanNode {
             INSERT,
             DELETE,
             /** Two input rows for each updated row: an insertion, whose write id is NULL, and a deletion. */
-            UPDATE
+            UPDATE,
+            /** Insertions, deletions and updates. A last boolean column tells whether a deletion has no insertion. */
+            MERGE
         }
 
         /** Returns the index of the shard among the input columns. */

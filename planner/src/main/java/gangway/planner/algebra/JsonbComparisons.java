@@ -2,16 +2,15 @@ package gangway.planner.algebra;
 
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
-import gangway.columnar.TypeKind;
 import gangway.expression.AggregateFunction;
 import gangway.expression.Expression;
 import gangway.expression.Expression.And;
 import gangway.expression.Expression.ArrayComparison;
-import gangway.expression.Expression.Call;
 import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expression.Comparison;
 import gangway.expression.Expression.InList;
 import gangway.expression.Expressions;
+import gangway.expression.function.FunctionRegistry;
 import gangway.expression.text.JsonbSortKeys;
 import gangway.planner.algebra.QueryNode.Aggregate;
 import gangway.planner.algebra.QueryNode.Recursion;
@@ -59,11 +58,9 @@ public final class JsonbComparisons {
 
     /** Returns the sort key of a jsonb value or array, and any other value unchanged. */
     public static Expression convertValue(Expression value) {
-        if (!JsonbSortKeys.isRequiredFor(value.type())) {
-            return value;
-        }
-        DataType keyType = value.type().kind() == TypeKind.ARRAY ? DataType.ofArray(DataType.TEXT) : DataType.TEXT;
-        return new Call("jsonb_sort_key(any)", List.of(value), keyType);
+        return JsonbSortKeys.isRequiredFor(value.type())
+                ? FunctionRegistry.resolveFunction("jsonb_sort_key", List.of(value))
+                : value;
     }
 
     private QueryNode rewriteAggregate(Aggregate aggregate) {

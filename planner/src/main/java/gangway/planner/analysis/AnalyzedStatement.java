@@ -9,6 +9,7 @@ import gangway.planner.OutputColumn;
 import gangway.planner.algebra.QueryNode;
 import gangway.planner.relational.RelConverter;
 import java.util.List;
+import java.util.Set;
 import org.apache.calcite.rel.RelNode;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * A query or write with all names and types resolved. Immutable.
  *
  * @param outputs the result columns of a query; all columns of the table for {@code INSERT}; the columns of
- *     {@code ColumnDefinition.ROW_ID} for {@code DELETE}; and those followed by all new columns for {@code UPDATE}
+ *     {@code ColumnDefinition.ROW_ID} for {@code DELETE}; and those followed by all new columns for {@code UPDATE}.
+ *     {@code MERGE} adds whether the row is deleted, and its row id is NULL for an inserted row.
  * @param columns the description of the result, which is empty for a write
  * @param parameterTypes the types of {@code $1} to {@code $n}, which are the parameters with index 0 to n - 1
  * @param literals the sources of the parameters from index n
@@ -31,8 +33,17 @@ public record AnalyzedStatement(
         List<Relation> readRelations,
         @Nullable Write write) {
 
-    /** The target of a write. {@code mayRepeatRows} tells whether a join can produce a row id more than once. */
-    public record Write(TableDefinition table, TableWrite.Operation operation, boolean mayRepeatRows) {}
+    /**
+     * The target of a write.
+     *
+     * @param actions the operations whose privileges it needs: those in the clauses of a {@code MERGE}, or else its own
+     * @param mayRepeatRows whether a join can produce a row id more than once, in which case one of the rows counts
+     */
+    public record Write(
+            TableDefinition table,
+            TableWrite.Operation operation,
+            Set<TableWrite.Operation> actions,
+            boolean mayRepeatRows) {}
 
     /** Returns a new Calcite tree, confined to the calling thread, with one column for each of {@link #outputs}. */
     public RelNode createRel() {

@@ -11,6 +11,7 @@ import gangway.planner.algebra.JsonbComparisons;
 import gangway.planner.algebra.NumericScales;
 import gangway.planner.algebra.QueryNode;
 import gangway.planner.algebra.QueryNodes;
+import gangway.planner.syntax.DataStatement;
 import gangway.planner.syntax.DataStatement.Delete;
 import gangway.planner.syntax.DataStatement.Insert;
 import gangway.planner.syntax.DataStatement.Update;
@@ -27,7 +28,7 @@ public final class Analyzer {
     private Analyzer() {}
 
     /**
-     * Analyzes a query, {@code INSERT}, {@code UPDATE} or {@code DELETE}.
+     * Analyzes a query, {@code INSERT}, {@code UPDATE}, {@code DELETE} or {@code MERGE}.
      *
      * @param normalized the normalized form of the same text, to turn its literals into parameters; or null to keep them
      *     as constants
@@ -71,6 +72,9 @@ public final class Analyzer {
                         root,
                         scope ->
                                 new WriteAnalyzer(context, scope, delete.table().name()).analyzeDelete(delete));
+            case DataStatement.Merge merge ->
+                tables.analyzeWith(
+                        merge.commonTables(), root, scope -> new MergeAnalyzer(context, scope, merge).analyzeMerge());
             default -> throw new IllegalArgumentException("statement is not a query or write: " + statement.getClass());
         };
         return completeAnalysis(context, result.node(), result.outputs(), List.of(), result.write());

@@ -49,7 +49,7 @@ final class CallAnalyzer {
         if (name.startsWith("percentile_")
                 && call.isWithinGroup()
                 && call.arguments().size() == 1
-                && call.arguments().getFirst() instanceof SqlExpression.ArrayValue fractions) {
+                && removeFloatCast(call.arguments().getFirst()) instanceof SqlExpression.ArrayValue fractions) {
             return analyzePercentiles(call, fractions.elements());
         }
         if (call.window() != null || kind == FunctionKind.AGGREGATE) {
@@ -82,6 +82,13 @@ final class CallAnalyzer {
                     SqlState.WRONG_OBJECT_TYPE,
                     "DISTINCT, ORDER BY, FILTER or OVER specified, but " + name + " is not an aggregate function");
         }
+    }
+
+    private static SqlExpression removeFloatCast(SqlExpression expression) {
+        return expression instanceof SqlExpression.TypeCast cast
+                        && cast.type().name().equals("float8")
+                ? cast.operand()
+                : expression;
     }
 
     /** Returns the array of one percentile for each of {@code fractions}, which is NULL if there is no value. */

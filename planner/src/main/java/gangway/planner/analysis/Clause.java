@@ -17,6 +17,7 @@ enum Clause {
     VALUES("VALUES"),
     LIMIT("LIMIT and OFFSET"),
     UPDATE("UPDATE"),
+    MERGE("MERGE"),
     DEFAULT("DEFAULT expressions");
 
     static final String AGGREGATE_ARGUMENTS = "aggregate function calls";

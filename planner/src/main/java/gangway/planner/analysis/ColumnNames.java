@@ -42,6 +42,7 @@ final class ColumnNames {
     private @Nullable String findName(SqlExpression expression) {
         return switch (expression) {
             case ColumnName column -> column.parts().getLast();
+            case SqlExpression.Star star -> star.qualifier().getLast();
             case FunctionCall call -> call.name().getName();
             case FieldSelection selection -> selection.fieldName();
             case Subscript subscript -> findName(subscript.array());
@@ -50,6 +51,7 @@ final class ColumnNames {
             case CaseExpression choice -> choice.elseResult() == null ? null : findName(choice.elseResult());
             case ScalarSubquery subquery -> subqueryNames.get(subquery.query());
             case Slice slice -> findName(slice.array());
+            case SqlExpression.RowValue _ -> "row";
             case Exists _ -> "exists";
             case ArraySubquery _, ArrayValue _ -> "array";
             default -> null;

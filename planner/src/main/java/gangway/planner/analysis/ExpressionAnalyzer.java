@@ -3,6 +3,7 @@ package gangway.planner.analysis;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.columnar.TypeKind;
 import gangway.expression.ComparisonOperator;
 import gangway.expression.Expression;
 import gangway.expression.Expression.And;
@@ -21,6 +22,7 @@ import gangway.expression.function.FunctionRegistry;
 import gangway.expression.function.SpecialForms;
 import gangway.expression.function.TypeCoercion;
 import gangway.planner.algebra.OrderKey;
+import gangway.planner.algebra.QueryNodes;
 import gangway.planner.syntax.NumberLiterals;
 import gangway.planner.syntax.SortItem;
 import gangway.planner.syntax.SqlExpression;
@@ -98,7 +100,19 @@ final class ExpressionAnalyzer {
 
     /** Returns the fields of a row constructor, or any other expression as the only field. */
     List<Expression> analyzeRow(SqlExpression expression) {
-        return analyzeExpressions(expression instanceof RowValue row ? row.fields() : List.of(expression));
+        RowAnalyzer.AnalyzedRow row = expression instanceof RowValue ? analyzeIfRow(expression) : null;
+        return row == null ? List.of(analyzeExpression(expression)) : Field.getValues(row.fields());
+    }
+
+    RowAnalyzer.@Nullable AnalyzedRow analyzeIfRow(SqlExpression expression) {
+        return RowAnalyzer.analyzeIfRow(scope, expression, this::analyzeExpression);
+    }
+
+    /** Like {@link #analyzeRow}, but a subquery gives {@code fieldCount} fields. */
+    List<Expression> analyzeRowOrSubquery(SqlExpression expression, int fieldCount) {
+        return expression instanceof ScalarSubquery subquery
+                ? new SubqueryAnalyzer(context, scope).analyzeSingleRow(subquery.query(), fieldCount)
+                : analyzeRow(expression);
     }
 
     /** A row sorts by its fields, in each of which NULL is the greatest value. */
@@ -120,20 +134,16 @@ final class ExpressionAnalyzer {
     private Expression resolveExpression(SqlExpression expression) {
         return switch (expression) {
             case Literal literal -> resolveLiteral(literal);
-            case QualifiedInterval interval -> Literals.convertInterval(interval);
+            case QualifiedInterval interval -> new CastAnalyzer(this).analyzeInterval(interval);
             case ParameterReference parameter -> resolveParameter(parameter.number());
             case ColumnName column -> scope.resolveColumn(column.parts());
             case OperatorCall call -> resolveOperator(call.symbol(), call.operands());
             case Conjunction conjunction -> new And(analyzeConditions("AND", conjunction.operands()));
             case Disjunction disjunction -> new Or(analyzeConditions("OR", disjunction.operands()));
             case Negation negation -> negateCondition(analyzeCondition("NOT", negation.operand()));
-            case NullTest test ->
-                Expressions.combineConjuncts(analyzeRow(test.operand()).stream()
-                        .<Expression>map(field -> test.isNegated() ? new Not(new IsNull(field)) : new IsNull(field))
-                        .toList());
+            case NullTest test -> resolveNullTest(test);
             case BooleanTest test -> resolveBooleanTest(test);
-            case DistinctTest test ->
-                resolveOperator(ComparisonOperator.DISTINCT.getSymbol(), List.of(test.left(), test.right()));
+            case DistinctTest test -> resolveDistinctTest(test);
             case InValues in -> resolveInValues(in);
             case QuantifiedArray comparison ->
                 SpecialForms.createArrayComparison(
@@ -150,17 +160,14 @@ final class ExpressionAnalyzer {
                         .getFirst();
             case ArraySubquery subquery -> new SubqueryAnalyzer(context, scope).analyzeArray(subquery.query());
             case ArrayValue array -> SpecialForms.createArray(analyzeExpressions(array.elements()));
-            case Subscript subscript ->
-                FunctionRegistry.resolveFunction(
-                        "array_subscript",
-                        List.of(analyzeExpression(subscript.array()), analyzeIndex(subscript.index())));
+            case Subscript subscript -> resolveSubscript(subscript);
             case Slice slice -> resolveSlice(slice);
             case FieldSelection selection -> resolveFieldSelection(selection);
             case TypeCast cast -> new CastAnalyzer(this).analyzeCast(cast);
             case Collate collate -> resolveCollate(collate);
             case CaseExpression choice -> resolveCase(choice);
             case FunctionCall call -> new CallAnalyzer(context, scope).analyzeCall(call);
-            case RowValue _, Star _ -> throw SqlException.createUnsupported("a row value outside a comparison");
+            case RowValue _, Star _ -> throw SqlException.createUnsupported("a row value in this context");
             case NamedArgument _ -> throw SqlException.createUnsupported("a named argument of this function");
             case DefaultValue _ ->
                 throw new SqlException(SqlState.SYNTAX_ERROR, "DEFAULT is not allowed in this context");
@@ -215,10 +222,7 @@ final class ExpressionAnalyzer {
     private Expression resolveOperator(String symbol, List<SqlExpression> operands) {
         if (operands.size() == 2) {
             List<Expression> left = analyzeRow(operands.getFirst());
-            List<Expression> right = operands.getLast() instanceof ScalarSubquery subquery
-                    ? new SubqueryAnalyzer(context, scope).analyzeSingleRow(subquery.query(), left.size())
-                    : analyzeRow(operands.getLast());
-            return RowComparisons.compareRows(symbol, left, right);
+            return RowComparisons.compareRows(symbol, left, analyzeRowOrSubquery(operands.getLast(), left.size()));
         }
         if (symbol.equals("-")
                 && operands.getFirst() instanceof Literal literal
@@ -227,6 +231,28 @@ final class ExpressionAnalyzer {
             return Literals.convertNumber("-" + literal.text());
         }
         return FunctionRegistry.resolvePrefixOperator(symbol, analyzeExpression(operands.getFirst()));
+    }
+
+    private Expression resolveNullTest(NullTest test) {
+        Namespace.Table table = scope.findWholeRow(test.operand());
+        List<Expression> fields = table == null ? analyzeRow(test.operand()) : Field.getValues(table.fields());
+        return Expressions.combineConjuncts(fields.stream()
+                .<Expression>map(field -> test.isNegated() ? new Not(new IsNull(field)) : new IsNull(field))
+                .toList());
+    }
+
+    private Expression resolveDistinctTest(DistinctTest test) {
+        String symbol = ComparisonOperator.DISTINCT.getSymbol();
+        Namespace.Table left = scope.findWholeRow(test.left());
+        Namespace.Table right = scope.findWholeRow(test.right());
+        if (left == null || right == null) {
+            return resolveOperator(symbol, List.of(test.left(), test.right()));
+        }
+        // A missing row is distinct from a row of NULLs.
+        return RowComparisons.compareRows(
+                symbol,
+                QueryNodes.concatenate(Field.getValues(left.fields()), List.of(left.rowMarker())),
+                QueryNodes.concatenate(Field.getValues(right.fields()), List.of(right.rowMarker())));
     }
 
     private Expression resolveBooleanTest(BooleanTest test) {
@@ -247,6 +273,17 @@ final class ExpressionAnalyzer {
                 .map(value -> RowComparisons.compareRows("=", operand, analyzeRow(value)))
                 .toList();
         return disjuncts.size() == 1 ? disjuncts.getFirst() : new Or(disjuncts);
+    }
+
+    private Expression resolveSubscript(Subscript subscript) {
+        Expression container = analyzeExpression(subscript.array());
+        if (container.type().kind() != TypeKind.JSONB) {
+            return FunctionRegistry.resolveFunction(
+                    "array_subscript", List.of(container, analyzeIndex(subscript.index())));
+        }
+        Expression key =
+                TypeCoercion.coerce(analyzeExpression(subscript.index()), DataType.TEXT, CoercionContext.ASSIGNMENT);
+        return FunctionRegistry.resolveFunction("jsonb_extract_path", List.of(container, key));
     }
 
     private Expression resolveSlice(Slice slice) {

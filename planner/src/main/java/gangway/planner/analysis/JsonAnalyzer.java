@@ -9,13 +9,10 @@ import gangway.expression.Expression.Constant;
 import gangway.expression.function.CoercionContext;
 import gangway.expression.function.FunctionKind;
 import gangway.expression.function.FunctionRegistry;
-import gangway.expression.function.SpecialForms;
 import gangway.expression.function.TypeCoercion;
 import gangway.planner.syntax.SqlExpression;
 import gangway.planner.syntax.SqlExpression.FunctionCall;
 import gangway.planner.syntax.SqlExpression.RowValue;
-import gangway.planner.syntax.SqlExpression.Star;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -87,21 +84,10 @@ final class JsonAnalyzer {
 
     /** Analyzes an expression, or converts a row to a JSON object. */
     private Expression analyzeArgument(SqlExpression argument) {
-        if (argument instanceof RowValue row) {
-            List<Field> fields = new ArrayList<>();
-            for (SqlExpression field : row.fields()) {
-                List<Expression> values = field instanceof Star star
-                        ? Field.getValues(scope.resolveTable(star.qualifier()).fields())
-                        : List.of(analyzeArgument(field));
-                values.forEach(value -> fields.add(new Field("f" + (fields.size() + 1), value)));
-            }
-            return convertRow(fields);
-        }
-        Namespace.Table table = scope.findWholeRow(argument);
-        return table == null
+        RowAnalyzer.AnalyzedRow row = RowAnalyzer.analyzeIfRow(scope, argument, this::analyzeArgument);
+        return row == null
                 ? new ExpressionAnalyzer(context, scope).analyzeExpression(argument)
-                : SpecialForms.createCase(
-                        List.of(new Expression.Case.Branch(table.rowMarker(), convertRow(table.fields()))), null);
+                : row.guardValue(convertRow(row.fields()));
     }
 
     private static Expression convertRow(List<Field> fields) {

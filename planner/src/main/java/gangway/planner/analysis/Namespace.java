@@ -23,8 +23,9 @@ record Namespace(List<Table> tables, List<Field> fields) {
      *
      * @param schema null for an alias
      * @param rowMarker a column that is NULL only where an outer join found no row of the table
+     * @param isScalar whether it is a function with one result column, which its name alone also refers to
      */
-    record Table(@Nullable String schema, String name, List<Field> fields, Expression rowMarker) {
+    record Table(@Nullable String schema, String name, List<Field> fields, Expression rowMarker, boolean isScalar) {
         boolean matchesQualifier(List<String> qualifier) {
             return name.equals(qualifier.getLast())
                     && (qualifier.size() == 1
@@ -44,10 +45,19 @@ record Namespace(List<Table> tables, List<Field> fields) {
             Expression rowMarker,
             FromItem.@Nullable Alias alias) {
         Table table = alias == null
-                ? new Table(schema, name, fields, rowMarker)
+                ? new Table(schema, name, fields, rowMarker, false)
                 : new Table(
-                        null, alias.name(), Field.renameFields(fields, alias.columnNames(), alias.name()), rowMarker);
+                        null,
+                        alias.name(),
+                        Field.renameFields(fields, alias.columnNames(), alias.name()),
+                        rowMarker,
+                        false);
         return new Namespace(table.name.isEmpty() ? List.of() : List.of(table), table.fields);
+    }
+
+    Namespace markScalar() {
+        Table table = tables.getFirst();
+        return new Namespace(List.of(new Table(table.schema, table.name, table.fields, table.rowMarker, true)), fields);
     }
 
     Namespace combineWith(Namespace other) {

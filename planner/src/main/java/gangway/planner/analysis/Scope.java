@@ -83,6 +83,10 @@ record Scope(
         } else {
             Scope owner = findColumnScope(name);
             if (owner == null && !findTables(parts).isEmpty()) {
+                Namespace.Table table = resolveTable(parts);
+                if (table.isScalar()) {
+                    return table.fields().getFirst().value();
+                }
                 throw SqlException.createUnsupported("the whole-row reference \"" + name + "\"");
             }
             fields = owner == null ? List.of() : owner.namespace.fields();
@@ -107,7 +111,7 @@ record Scope(
             case SqlExpression.ColumnName(List<String> parts, int _)
             when parts.size() == 1
                     && findColumnScope(parts.getFirst()) == null
-                    && !findTables(parts).isEmpty() -> resolveTable(parts);
+                    && findTables(parts).stream().anyMatch(table -> !table.isScalar()) -> resolveTable(parts);
             default -> null;
         };
     }

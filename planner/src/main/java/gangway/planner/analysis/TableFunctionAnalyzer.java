@@ -1,13 +1,20 @@
 package gangway.planner.analysis;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import gangway.columnar.DataType;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.columnar.TypeKind;
 import gangway.expression.Expression;
 import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expression.Constant;
+import gangway.expression.function.CoercionContext;
 import gangway.expression.function.FunctionKind;
 import gangway.expression.function.FunctionRegistry;
 import gangway.expression.function.SpecialForms;
+import gangway.expression.function.TypeCoercion;
+import gangway.expression.kernel.Casts;
 import gangway.plan.catalog.Relation;
 import gangway.planner.algebra.Definition;
 import gangway.planner.algebra.OrderKey;
@@ -15,11 +22,13 @@ import gangway.planner.algebra.QueryNode;
 import gangway.planner.algebra.QueryNodes;
 import gangway.planner.analysis.FromAnalyzer.Source;
 import gangway.planner.syntax.FromItem;
+import gangway.planner.syntax.SqlExpression;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
@@ -32,6 +41,8 @@ final class TableFunctionAnalyzer {
 
     /** These have two result columns, each of which is a function of its own. */
     private static final Pattern JSON_MEMBERS = Pattern.compile("(?<type>jsonb?)_each(?<suffix>_text|)");
+
+    private static final Pattern JSON_RECORDS = Pattern.compile("(?<type>jsonb?)_to_record(?<set>set|)");
 
     private final AnalysisContext context;
     private final Scope scope;
@@ -51,7 +62,10 @@ final class TableFunctionAnalyzer {
             return tables.readRelation(table, function.alias());
         }
         NodeBuilder builder = new NodeBuilder(context, QueryNodes.createSingleRow());
-        List<Expression> values = analyzeValues(name, function, builder);
+        List<Expression> values =
+                JSON_RECORDS.matcher(name).matches() || !function.columnTypes().isEmpty()
+                        ? analyzeRecordFields(name, function, builder)
+                        : analyzeValues(name, function, builder);
         UnaryOperator<Expression> columns = builder.computeColumns(values);
         int resultCount = values.size() - (function.hasOrdinality() ? 1 : 0);
         String columnName =
@@ -65,8 +79,47 @@ final class TableFunctionAnalyzer {
                 .toList();
         List<OrderKey> ordering =
                 function.hasOrdinality() ? List.of(new OrderKey(fields.getLast().value(), false, false)) : List.of();
-        return Source.ofQuery(
+        Source source = Source.ofQuery(
                 context.allocator, new QueryResult(builder.getNode(), fields, ordering), null, name, function.alias());
+        return fields.size() == 1 && function.columnTypes().isEmpty()
+                ? new Source(source.node(), source.namespace().markScalar(), source.ordering())
+                : source;
+    }
+
+    /** Returns the columns of {@code json_to_record} and its variants, which the column definition list declares. */
+    private List<Expression> analyzeRecordFields(String name, FromItem.TableFunction function, NodeBuilder builder) {
+        Matcher record = JSON_RECORDS.matcher(name);
+        if (!record.matches() || function.columnTypes().isEmpty() || function.hasOrdinality()) {
+            throw new SqlException(
+                    SqlState.SYNTAX_ERROR,
+                    "a column definition list is required for, and only allowed for, functions returning \"record\"");
+        }
+        String objectFunction = record.group("type") + (record.group("set").isEmpty() ? "" : "_array_elements");
+        SqlExpression.FunctionCall call = SqlExpression.FunctionCall.of(
+                objectFunction, function.call().arguments(), function.call().position());
+        Expression object = analyzeValues(
+                        objectFunction, new FromItem.TableFunction(call, false, null, List.of()), builder)
+                .getFirst();
+        return Streams.zip(
+                        Objects.requireNonNull(function.alias()).columnNames().stream(),
+                        function.columnTypes().stream().map(TypeNames::resolveType),
+                        (key, type) -> extractRecordField(object, key, type))
+                .toList();
+    }
+
+    private static Expression extractRecordField(Expression object, String key, DataType type) {
+        if (type.kind() == TypeKind.ARRAY) {
+            throw SqlException.createUnsupported("an array column in a record from JSON");
+        }
+        boolean isJson = type.kind() == TypeKind.JSON || type.kind() == TypeKind.JSONB;
+        Expression text = FunctionRegistry.resolveFunction(
+                "json_record_field",
+                List.of(
+                        TypeCoercion.coerce(object, DataType.of(TypeKind.JSON), CoercionContext.EXPLICIT),
+                        new Constant(key, DataType.TEXT),
+                        new Constant(isJson, DataType.BOOLEAN)));
+        return TypeCoercion.coerce(
+                text, type, Casts.isString(type.kind()) ? CoercionContext.ASSIGNMENT : CoercionContext.EXPLICIT);
     }
 
     /** Returns the results of the function, followed by the ordinality if it is requested. */

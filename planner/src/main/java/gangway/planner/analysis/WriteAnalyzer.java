@@ -2,6 +2,7 @@ package gangway.planner.analysis;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Streams;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.expression.Expression;
@@ -34,13 +35,22 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.IntFunction;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Analyzes {@code INSERT}, {@code UPDATE} and {@code DELETE} into the query that gives the rows to write. */
 final class WriteAnalyzer {
     /** {@code outputs} is as in {@link AnalyzedStatement}. */
     record Result(QueryNode node, List<Expression> outputs, Write write) {}
+
+    /** The rows that a statement may update or delete. */
+    record TargetScan(TableDefinition table, Source source, List<Expression> rowId) {
+        List<Expression> replaceValues(Map<String, Expression> newValuesByName) {
+            return source.namespace().fields().stream()
+                    .map(field -> newValuesByName.getOrDefault(field.name(), field.value()))
+                    .toList();
+        }
+    }
 
     private final AnalysisContext context;
     private final Scope scope;
@@ -57,18 +67,7 @@ final class WriteAnalyzer {
     }
 
     Result analyzeInsert(Insert insert) {
-        List<ColumnDefinition> targets = insert.columnNames().isEmpty()
-                ? table.columns()
-                : insert.columnNames().stream().map(this::resolveColumn).toList();
-        Set<ColumnDefinition> distinctTargets = new HashSet<>();
-        for (ColumnDefinition target : targets) {
-            if (!distinctTargets.add(target)) {
-                throw new SqlException(
-                        SqlState.DUPLICATE_COLUMN, "column \"" + target.name() + "\" specified more than once");
-            }
-        }
-        Write write = new Write(table, Operation.INSERT, false);
-        int minimumCount = insert.columnNames().size();
+        Write write = new Write(table, Operation.INSERT, Set.of(Operation.INSERT), false);
         Query source = insert.source();
         QueryBody.ValuesList values =
                 source == null ? new QueryBody.ValuesList(List.of(List.of())) : findPlainValues(source);
@@ -76,23 +75,22 @@ final class WriteAnalyzer {
             QueryAnalyzer.checkRowLengths(values);
             ExpressionAnalyzer expressions =
                     new ExpressionAnalyzer(context, scope.createChild(Namespace.EMPTY, Clause.VALUES));
-            List<Integer> valueIndexes =
-                    mapValueIndexes(targets, values.rows().getFirst().size(), minimumCount);
+            List<Integer> valueIndexes = mapValueIndexes(
+                    insert.columnNames(), values.rows().getFirst().size());
             QueryResult rows = new QueryAnalyzer(context)
                     .createRows(values.rows().stream()
-                            .map(row -> completeRow(
-                                    valueIndexes,
-                                    index -> analyzeValue(row.get(index), targets.get(index), expressions)))
+                            .map(row -> analyzeInsertedRow(valueIndexes, row, expressions))
                             .toList());
             return new Result(rows.node(), Field.getValues(rows.fields()), write);
         }
         QueryResult query = new QueryAnalyzer(context).analyzeQuery(requireNonNull(source), scope);
-        List<Integer> valueIndexes = mapValueIndexes(targets, query.fields().size(), minimumCount);
+        List<Integer> valueIndexes =
+                mapValueIndexes(insert.columnNames(), query.fields().size());
         return new Result(
                 query.node(),
                 completeRow(
                         valueIndexes,
-                        index -> assignValue(query.fields().get(index).value(), targets.get(index))),
+                        (index, column) -> assignValue(query.fields().get(index).value(), column)),
                 write);
     }
 
@@ -106,7 +104,18 @@ final class WriteAnalyzer {
     }
 
     /** Returns, for each column of the table, the index of its value, or -1 if it gets its default. */
-    private List<Integer> mapValueIndexes(List<ColumnDefinition> targets, int valueCount, int minimumCount) {
+    List<Integer> mapValueIndexes(List<String> columnNames, int valueCount) {
+        List<ColumnDefinition> targets = columnNames.isEmpty()
+                ? table.columns()
+                : columnNames.stream().map(this::resolveColumn).toList();
+        Set<ColumnDefinition> distinctTargets = new HashSet<>();
+        for (ColumnDefinition target : targets) {
+            if (!distinctTargets.add(target)) {
+                throw new SqlException(
+                        SqlState.DUPLICATE_COLUMN, "column \"" + target.name() + "\" specified more than once");
+            }
+        }
+        int minimumCount = columnNames.size();
         if (valueCount > targets.size() || valueCount < minimumCount) {
             throw new SqlException(
                     SqlState.SYNTAX_ERROR,
@@ -119,32 +128,28 @@ final class WriteAnalyzer {
                 .toList();
     }
 
-    private List<Expression> completeRow(List<Integer> valueIndexes, IntFunction<Expression> values) {
+    List<Expression> analyzeInsertedRow(
+            List<Integer> valueIndexes, List<SqlExpression> row, ExpressionAnalyzer expressions) {
+        return completeRow(valueIndexes, (index, column) -> analyzeValue(row.get(index), column, expressions));
+    }
+
+    private List<Expression> completeRow(
+            List<Integer> valueIndexes, BiFunction<Integer, ColumnDefinition, Expression> values) {
         List<Expression> row = new ArrayList<>(valueIndexes.size());
         for (int valueIndex : valueIndexes) {
-            row.add(
-                    valueIndex < 0
-                            ? analyzeDefault(context, table.columns().get(row.size()))
-                            : values.apply(valueIndex));
+            ColumnDefinition column = table.columns().get(row.size());
+            row.add(valueIndex < 0 ? analyzeDefault(context, column) : values.apply(valueIndex, column));
         }
         return row;
     }
 
     Result analyzeUpdate(Update update) {
-        Map<String, SqlExpression> assignments = new HashMap<>();
-        for (Assignment assignment : update.assignments()) {
-            ColumnDefinition column =
-                    AnalysisContext.locateErrors(assignment.position(), () -> resolveColumn(assignment.columnName()));
-            if (assignments.put(column.name(), assignment.value()) != null) {
-                throw new SqlException(
-                        SqlState.SYNTAX_ERROR, "multiple assignments to same column \"" + column.name() + "\"");
-            }
-        }
-        return analyzeModification(Operation.UPDATE, update.table(), update.from(), update.where(), assignments);
+        return analyzeModification(
+                Operation.UPDATE, update.table(), update.from(), update.where(), update.assignments());
     }
 
     Result analyzeDelete(Delete delete) {
-        return analyzeModification(Operation.DELETE, delete.table(), delete.using(), delete.where(), Map.of());
+        return analyzeModification(Operation.DELETE, delete.table(), delete.using(), delete.where(), List.of());
     }
 
     private Result analyzeModification(
@@ -152,41 +157,65 @@ final class WriteAnalyzer {
             FromItem.TableReference reference,
             List<FromItem> from,
             @Nullable SqlExpression where,
-            Map<String, SqlExpression> assignments) {
-        int columnCount = table.columns().size();
-        QueryResult scan = new TableAnalyzer(context, scope)
-                .createScan(table, QueryNodes.concatenate(table.columns(), ColumnDefinition.ROW_ID));
-        List<Field> oldValues = scan.fields().subList(0, columnCount);
-        Source target = new Source(
-                scan.node(),
-                Namespace.ofTable(
-                        table.name().schema(), table.name().name(), oldValues, Constant.TRUE, reference.alias()),
-                List.of());
-        Source source = new FromAnalyzer(context, scope).joinItems(target, from);
+            List<Assignment> assignments) {
+        TargetScan target = scanTarget(reference);
+        Source source = new FromAnalyzer(context, scope).joinItems(target.source(), from);
         NodeBuilder builder = new NodeBuilder(context, source.node());
         builder.addFilter(new ExpressionAnalyzer(context, scope.createChild(source.namespace(), Clause.WHERE))
                 .analyzeCondition("WHERE", where));
-
-        List<Expression> outputs = new ArrayList<>(
-                Field.getValues(scan.fields().subList(columnCount, scan.fields().size())));
+        List<Expression> outputs = new ArrayList<>(target.rowId());
         BitSet readIds = new BitSet();
-        ExpressionAnalyzer expressions =
-                new ExpressionAnalyzer(context, scope.createChild(source.namespace(), Clause.UPDATE));
-        for (int index = 0; operation == Operation.UPDATE && index < columnCount; index++) {
-            SqlExpression assigned = assignments.get(oldValues.get(index).name());
-            if (assigned == null) {
-                outputs.add(oldValues.get(index).value());
-            } else {
-                outputs.add(builder.prepareExpression(
-                        analyzeValue(assigned, table.columns().get(index), expressions)));
-                readIds.or(Expressions.getColumnIndexes(outputs.getLast()));
-            }
+        if (operation == Operation.UPDATE) {
+            Map<String, Expression> newValues = analyzeAssignments(
+                    assignments, new ExpressionAnalyzer(context, scope.createChild(source.namespace(), Clause.UPDATE)));
+            newValues.values().forEach(value -> readIds.or(Expressions.getColumnIndexes(value)));
+            outputs.addAll(builder.prepareExpressions(target.replaceValues(newValues)));
         }
         QueryNodes.listNodes(builder.getNode()).forEach(node -> readIds.or(QueryNodes.getUsedIds(node)));
-        if (readIds.intersects(QueryNodes.getOutputIds(scan.node()))) {
+        if (readIds.intersects(QueryNodes.getOutputIds(target.source().node()))) {
             context.readRelations.add(table);
         }
-        return new Result(builder.getNode(), outputs, new Write(table, operation, !from.isEmpty()));
+        return new Result(builder.getNode(), outputs, new Write(table, operation, Set.of(operation), !from.isEmpty()));
+    }
+
+    TargetScan scanTarget(FromItem.TableReference reference) {
+        int columnCount = table.columns().size();
+        QueryResult scan = new TableAnalyzer(context, scope)
+                .createScan(table, QueryNodes.concatenate(table.columns(), ColumnDefinition.ROW_ID));
+        List<Field> fields = scan.fields().subList(0, columnCount);
+        Namespace names =
+                Namespace.ofTable(table.name().schema(), table.name().name(), fields, Constant.TRUE, reference.alias());
+        return new TargetScan(
+                table,
+                new Source(scan.node(), names, List.of()),
+                Field.getValues(scan.fields().subList(columnCount, scan.fields().size())));
+    }
+
+    /** Returns the assigned values by column name. */
+    Map<String, Expression> analyzeAssignments(List<Assignment> assignments, ExpressionAnalyzer expressions) {
+        Map<String, Expression> valuesByName = new HashMap<>();
+        for (Assignment assignment : assignments) {
+            List<Expression> values = AnalysisContext.locateErrors(
+                    assignment.position(), () -> analyzeAssignment(assignment, expressions));
+            Streams.forEachPair(assignment.columnNames().stream(), values.stream(), (name, value) -> {
+                if (valuesByName.put(name, value) != null) {
+                    throw new SqlException(
+                            SqlState.SYNTAX_ERROR, "multiple assignments to same column \"" + name + "\"");
+                }
+            });
+        }
+        return valuesByName;
+    }
+
+    private List<Expression> analyzeAssignment(Assignment assignment, ExpressionAnalyzer expressions) {
+        List<ColumnDefinition> columns =
+                assignment.columnNames().stream().map(this::resolveColumn).toList();
+        if (columns.size() == 1) {
+            return List.of(analyzeValue(assignment.value(), columns.getFirst(), expressions));
+        }
+        List<Expression> values = expressions.analyzeRowOrSubquery(assignment.value(), columns.size());
+        return Streams.zip(values.stream(), columns.stream(), WriteAnalyzer::assignValue)
+                .toList();
     }
 
     private ColumnDefinition resolveColumn(String name) {

@@ -53,7 +53,7 @@ public final class PhysicalPlanner {
         return planModification(plan, write);
     }
 
-    /** Finishes an {@code UPDATE} or {@code DELETE}, whose input has a row id followed by the new values, if any. */
+    /** Finishes a write whose input has a row id followed by the new values, if any. */
     private static PlanTemplate planModification(Subplan input, AnalyzedStatement.Write write) {
         PlanContext context = input.context();
         TableDefinition table = write.table();
@@ -61,9 +61,11 @@ public final class PhysicalPlanner {
         List<ColumnReference> newValues =
                 input.columns().subList(rowIdSize, input.columns().size());
         boolean keepsShards = write.operation() == TableWrite.Operation.DELETE
-                || table.getDistributionColumnIndexes().stream()
-                        .allMatch(index -> context.isUnmodified(
-                                newValues.get(index), table.columns().get(index).id()));
+                || (write.operation() == TableWrite.Operation.UPDATE
+                        && table.getDistributionColumnIndexes().stream()
+                                .allMatch(index -> context.isUnmodified(
+                                        newValues.get(index),
+                                        table.columns().get(index).id())));
 
         Subplan rows = write.mayRepeatRows() ? keepOneRowPerId(input, rowIdSize) : input;
         List<ColumnReference> columns = new ArrayList<>(input.columns());

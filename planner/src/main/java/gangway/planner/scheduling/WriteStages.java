@@ -24,6 +24,7 @@ import gangway.planner.template.WriteTemplate;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -49,20 +50,17 @@ record WriteStages(List<StageTemplate> stages, ShardAccess access) {
         StageTemplate query = plan.stages().getLast();
         PlanNode rows = query.root();
         BitSet shards = new BitSet();
-        if (write.keepsShards()) {
-            plan.scans().stream()
-                    .filter(scan -> scan.template().readsRowId())
-                    .forEach(scan -> shards.or(scan.shards()));
-        } else if (table.distribution() instanceof Distribution.Hashed) {
+        plan.scans().stream().filter(scan -> scan.template().readsRowId()).forEach(scan -> shards.or(scan.shards()));
+        if (!write.keepsShards() && table.distribution() instanceof Distribution.Hashed) {
             shards.or(insertedShards);
             rows = new AssignShard(
                     rows, new ShardRule.ByKey(table.getDistributionColumnIndexes(), table.getShardCount()));
-        } else {
+        } else if (!write.keepsShards()) {
             ShardRule.RoundRobin rule = createRoundRobin(table, plan, layout);
             rule.shards().forEach(shards::set);
             rows = new AssignShard(rows, rule);
         }
-        if (write.operation() == TableWrite.Operation.UPDATE) {
+        if (write.operation() == TableWrite.Operation.UPDATE || write.operation() == TableWrite.Operation.MERGE) {
             rows = splitUpdates(rows, write);
         }
         return new WriteStages(createStages(plan, rows, write), new ShardAccess(ShardAccess.WRITE, table, shards));
@@ -101,17 +99,34 @@ record WriteStages(List<StageTemplate> stages, ShardAccess access) {
     /** Turns each row of new values, row id and possibly new shard into an insertion and a deletion. */
     private static PlanNode splitUpdates(PlanNode rows, WriteTemplate write) {
         List<DataType> types = rows.getOutputTypes();
+        IntFunction<Expression> columns = index -> new ColumnReference(index, types.get(index));
         int columnCount = write.table().columns().size();
-        int endIndex = columnCount + ColumnDefinition.ROW_ID.size();
+        boolean isMerge = write.operation() == TableWrite.Operation.MERGE;
+        int rowIdIndex = columnCount + (isMerge ? 1 : 0);
         List<Expression> insertion = new ArrayList<>();
         List<Expression> deletion = new ArrayList<>();
-        for (int index = 0; index < endIndex; index++) {
-            Expression value = new ColumnReference(index, types.get(index));
-            Expression absent = new Constant(null, types.get(index));
-            insertion.add(index < columnCount ? value : absent);
-            deletion.add(index < columnCount ? absent : value);
+        for (int index = 0; index < columnCount; index++) {
+            insertion.add(columns.apply(index));
+            deletion.add(new Constant(null, types.get(index)));
         }
-        insertion.set(columnCount, new ColumnReference(write.keepsShards() ? columnCount : endIndex, DataType.BIGINT));
-        return new Expand(rows, List.of(insertion, deletion));
+        Expression absent = new Constant(null, DataType.BIGINT);
+        Expression newShard = columns.apply(write.keepsShards() ? rowIdIndex : types.size() - 1);
+        for (int index = 0; index < ColumnDefinition.ROW_ID.size(); index++) {
+            insertion.add(index == 0 ? newShard : absent);
+            deletion.add(columns.apply(rowIdIndex + index));
+        }
+        if (!isMerge) {
+            return new Expand(rows, List.of(insertion, deletion));
+        }
+        // The half that a merged row does not need has no shard, and is dropped.
+        Expression isDeleted = columns.apply(columnCount);
+        insertion.set(
+                columnCount,
+                new Expression.Case(List.of(new Expression.Case.Branch(isDeleted, absent)), newShard, DataType.BIGINT));
+        insertion.add(isDeleted);
+        deletion.add(isDeleted);
+        return new PlanNode.Filter(
+                new Expand(rows, List.of(insertion, deletion)),
+                new Expression.Not(new Expression.IsNull(new ColumnReference(columnCount, DataType.BIGINT))));
     }
 }

@@ -20,7 +20,16 @@ public sealed interface DataStatement extends Statement {
             @Nullable SqlExpression where)
             implements DataStatement {}
 
-    record Assignment(String columnName, SqlExpression value, int position) {}
+    /** {@code a = x}, or {@code (a, b) = (SELECT ...)}. */
+    record Assignment(List<String> columnNames, SqlExpression value, int position) {}
+
+    record Merge(
+            List<Query.CommonTable> commonTables,
+            FromItem.TableReference table,
+            FromItem source,
+            SqlExpression condition,
+            List<MergeClause> clauses)
+            implements DataStatement {}
 
     record Delete(
             List<Query.CommonTable> commonTables,

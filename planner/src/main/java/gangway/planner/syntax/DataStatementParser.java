@@ -17,11 +17,13 @@ import gangway.planner.syntax.Query.CommonTable;
 import gangway.planner.syntax.SqlExpression.RowValue;
 import gangway.planner.syntax.Token.Kind;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Parses queries, {@code INSERT}, {@code UPDATE}, {@code DELETE} and {@code COPY}. */
+/** Parses queries, {@code INSERT}, {@code UPDATE}, {@code DELETE}, {@code MERGE} and {@code COPY}. */
 final class DataStatementParser {
     private final TokenCursor tokens;
     private final QueryParser queries;
@@ -39,14 +41,10 @@ final class DataStatementParser {
         if (tokens.accept("insert")) {
             statement = parseInsert(commonTables);
         } else if (tokens.accept("update")) {
-            TableReference table = parseTargetTable();
-            tokens.expect("set");
-            List<Assignment> assignments =
-                    ImmutableList.copyOf(Iterables.concat(tokens.parseList(this::parseAssignments)));
             statement = new Update(
                     commonTables,
-                    table,
-                    assignments,
+                    parseTargetTable(),
+                    parseSetClause(),
                     queries.parseOptionalFromList("from"),
                     expressions.parseOptionalClause("where"));
         } else if (tokens.accept("delete")) {
@@ -56,8 +54,10 @@ final class DataStatementParser {
                     parseTargetTable(),
                     queries.parseOptionalFromList("using"),
                     expressions.parseOptionalClause("where"));
+        } else if (tokens.accept("merge", "into")) {
+            statement = parseMerge(commonTables);
         } else {
-            return queries.parseQueryAfter(commonTables);
+            return queries.parseStatementAfter(commonTables);
         }
         tokens.rejectFeature("returning");
         return statement;
@@ -75,6 +75,70 @@ final class DataStatementParser {
         return new Insert(commonTables, table, columnNames, source);
     }
 
+    private DataStatement.Merge parseMerge(List<CommonTable> commonTables) {
+        TableReference table = parseTargetTable();
+        tokens.expect("using");
+        FromItem source = new FromParser(tokens, queries, expressions).parseFromItem();
+        tokens.expect("on");
+        SqlExpression condition = expressions.parseExpression();
+        List<MergeClause> clauses = new ArrayList<>();
+        Set<MergeClause.MatchKind> exhaustedKinds = new HashSet<>();
+        do {
+            int position = tokens.getPosition();
+            MergeClause clause = parseMergeClause();
+            if (exhaustedKinds.contains(clause.matchKind())) {
+                throw SqlText.createError(
+                        SqlState.SYNTAX_ERROR,
+                        "unreachable WHEN clause specified after unconditional WHEN clause",
+                        position);
+            }
+            if (clause.condition() == null) {
+                exhaustedKinds.add(clause.matchKind());
+            }
+            clauses.add(clause);
+        } while (tokens.isAt("when"));
+        return new DataStatement.Merge(commonTables, table, source, condition, List.copyOf(clauses));
+    }
+
+    private MergeClause parseMergeClause() {
+        tokens.expect("when");
+        MergeClause.MatchKind matchKind = MergeClause.MatchKind.MATCHED;
+        if (tokens.accept("not", "matched", "by", "source")) {
+            matchKind = MergeClause.MatchKind.NOT_MATCHED_BY_SOURCE;
+        } else if (tokens.accept("not", "matched")) {
+            tokens.accept("by", "target");
+            matchKind = MergeClause.MatchKind.NOT_MATCHED_BY_TARGET;
+        } else {
+            tokens.expect("matched");
+        }
+        SqlExpression condition = expressions.parseOptionalClause("and");
+        tokens.expect("then");
+        return new MergeClause(matchKind, condition, parseMergeAction(matchKind));
+    }
+
+    private MergeClause.Action parseMergeAction(MergeClause.MatchKind matchKind) {
+        if (tokens.accept("do", "nothing")) {
+            return new MergeClause.NoAction();
+        }
+        if (matchKind != MergeClause.MatchKind.NOT_MATCHED_BY_TARGET) {
+            return tokens.expectAny("update", "delete").equals("update")
+                    ? new MergeClause.UpdateAction(parseSetClause())
+                    : new MergeClause.DeleteAction();
+        }
+        tokens.expect("insert");
+        if (tokens.accept("default", "values")) {
+            return new MergeClause.InsertAction(List.of(), List.of());
+        }
+        List<String> columnNames = tokens.isAt("values") ? List.of() : tokens.parseColumnNames();
+        tokens.expect("values");
+        return new MergeClause.InsertAction(columnNames, tokens.parseParenthesized(expressions::parseExpressions));
+    }
+
+    private List<Assignment> parseSetClause() {
+        tokens.expect("set");
+        return ImmutableList.copyOf(Iterables.concat(tokens.parseList(this::parseAssignments)));
+    }
+
     private TableReference parseTargetTable() {
         tokens.accept("only");
         QualifiedName name = tokens.parseQualifiedName();
@@ -89,19 +153,21 @@ final class DataStatementParser {
         List<String> names = isRow ? tokens.parseColumnNames() : List.of(tokens.parseIdentifier());
         tokens.expect("=");
         SqlExpression value = expressions.parseExpression();
-        if (!isRow) {
-            return List.of(new Assignment(names.getFirst(), value, position));
+        if (!isRow || value instanceof SqlExpression.ScalarSubquery) {
+            return List.of(new Assignment(names, value, position));
         }
         if (!(value instanceof RowValue row)) {
             throw SqlText.createUnsupported(
-                    "a multiple-column assignment whose source is not a row constructor", value.position());
+                    "a multiple-column assignment whose source is neither a row constructor nor a subquery",
+                    value.position());
         }
         if (row.fields().size() != names.size()) {
             throw SqlText.createError(
                     SqlState.SYNTAX_ERROR, "number of columns does not match number of values", position);
         }
         return IntStream.range(0, names.size())
-                .mapToObj(index -> new Assignment(names.get(index), row.fields().get(index), position))
+                .mapToObj(index ->
+                        new Assignment(List.of(names.get(index)), row.fields().get(index), position))
                 .toList();
     }
 

@@ -12,7 +12,6 @@ import gangway.planner.syntax.SqlExpression.NullTest;
 import gangway.planner.syntax.SqlExpression.OperatorCall;
 import gangway.planner.syntax.SqlExpression.QuantifiedArray;
 import gangway.planner.syntax.SqlExpression.QuantifiedSubquery;
-import gangway.planner.syntax.SqlExpression.TypeCast;
 import gangway.planner.syntax.Token.Kind;
 import java.util.ArrayList;
 import java.util.List;
@@ -154,7 +153,7 @@ final class ExpressionParser {
             }
             case CAST -> {
                 tokens.expect("::");
-                yield new TypeCast(left, types.parseType(), position);
+                yield types.parseCastTarget(left, position);
             }
             default -> {
                 String symbol = parseOperatorSymbol();

@@ -13,11 +13,12 @@ public sealed interface FromItem {
     record DerivedTable(
             Query query, boolean isLateral, @Nullable Alias alias) implements FromItem {}
 
-    /** A function call, which may always refer to the items on its left. */
+    /** A function call, which may always refer to the items on its left. A column definition list gives {@code columnTypes}. */
     record TableFunction(
             SqlExpression.FunctionCall call,
             boolean hasOrdinality,
-            @Nullable Alias alias) implements FromItem {}
+            @Nullable Alias alias,
+            List<TypeName> columnTypes) implements FromItem {}
 
     /** A join. A cross join is an inner join with no condition. */
     record JoinedTable(

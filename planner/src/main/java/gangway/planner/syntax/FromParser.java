@@ -8,6 +8,7 @@ import gangway.planner.syntax.FromItem.JoinKind;
 import gangway.planner.syntax.FromItem.JoinedTable;
 import gangway.planner.syntax.FromItem.TableFunction;
 import gangway.planner.syntax.FromItem.TableReference;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +33,7 @@ final class FromParser {
         });
     }
 
-    private FromItem parseFromItem() {
+    FromItem parseFromItem() {
         return tokens.parseNested(() -> {
             FromItem left = parsePrimary();
             while (tokens.isAtAny("cross", "natural", "join", "inner", "left", "right", "full")) {
@@ -73,7 +74,7 @@ final class FromParser {
         }
         tokens.rejectFeature("rows", "from");
         if (calls.isAtCall()) {
-            return new TableFunction(calls.parseCall(), tokens.accept("with", "ordinality"), parseOptionalAlias());
+            return parseTableFunction();
         }
         if (isLateral) {
             throw tokens.createSyntaxError();
@@ -96,6 +97,25 @@ final class FromParser {
         SqlExpression percentage = tokens.parseParenthesized(expressions::parseExpression);
         tokens.rejectFeature("repeatable");
         return new FromItem.SampledTable(table, percentage);
+    }
+
+    private TableFunction parseTableFunction() {
+        SqlExpression.FunctionCall call = calls.parseCall();
+        boolean hasOrdinality = tokens.accept("with", "ordinality");
+        int listDistance = tokens.isAt("as") ? 2 : 1;
+        if (!tokens.peek(listDistance - 1).isIdentifier()
+                || !tokens.peek(listDistance).matches("(")
+                || !tokens.peek(listDistance + 2).isLabel()) {
+            return new TableFunction(call, hasOrdinality, parseOptionalAlias(), List.of());
+        }
+        tokens.accept("as");
+        List<TypeName> columnTypes = new ArrayList<>();
+        Alias alias = new Alias(tokens.parseIdentifier(), tokens.parseParenthesizedList(() -> {
+            String columnName = tokens.parseIdentifier();
+            columnTypes.add(new TypeParser(tokens).parseType());
+            return columnName;
+        }));
+        return new TableFunction(call, hasOrdinality, alias, List.copyOf(columnTypes));
     }
 
     private @Nullable Alias parseOptionalAlias() {

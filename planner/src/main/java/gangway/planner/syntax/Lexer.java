@@ -35,6 +35,10 @@ final class Lexer {
         return position;
     }
 
+    boolean isAtWord(String word) {
+        return end - start == word.length() && sql.regionMatches(true, start, word, 0, word.length());
+    }
+
     /** Moves to the next token and returns its kind. */
     Kind scanToken() {
         skipWhitespaceAndComments();

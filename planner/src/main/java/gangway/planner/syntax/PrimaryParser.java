@@ -17,7 +17,6 @@ import gangway.planner.syntax.SqlExpression.FunctionCall;
 import gangway.planner.syntax.SqlExpression.Literal;
 import gangway.planner.syntax.SqlExpression.LiteralKind;
 import gangway.planner.syntax.SqlExpression.ParameterReference;
-import gangway.planner.syntax.SqlExpression.QualifiedInterval;
 import gangway.planner.syntax.SqlExpression.RowValue;
 import gangway.planner.syntax.SqlExpression.ScalarSubquery;
 import gangway.planner.syntax.SqlExpression.Slice;
@@ -139,12 +138,8 @@ final class PrimaryParser {
         TypeName type = types.parseType();
         int textPosition = tokens.getPosition();
         String text = tokens.parseString();
-        if (type.name().equals("interval") && types.isAtIntervalField()) {
-            String firstField = tokens.next().value();
-            String lastField = tokens.accept("to") ? tokens.expectAny("month", "hour", "minute", "second") : firstField;
-            return new QualifiedInterval(text, firstField, lastField, position);
-        }
-        return new TypeCast(new Literal(LiteralKind.STRING, text, textPosition), type, position);
+        return types.parseIntervalQualifier(
+                new TypeCast(new Literal(LiteralKind.STRING, text, textPosition), type, position));
     }
 
     private SqlExpression parseIndirection(SqlExpression operand) {
@@ -195,9 +190,9 @@ final class PrimaryParser {
         tokens.expect("cast", "(");
         SqlExpression operand = expressions.parseExpression();
         tokens.expect("as");
-        TypeName type = types.parseType();
+        SqlExpression cast = types.parseCastTarget(operand, position);
         tokens.expect(")");
-        return new TypeCast(operand, type, position);
+        return cast;
     }
 
     private SqlExpression parseArray(int position) {

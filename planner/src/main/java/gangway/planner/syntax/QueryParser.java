@@ -27,6 +27,11 @@ final class QueryParser {
     private final TokenCursor tokens;
     private final ExpressionParser expressions;
     private final FromParser fromItems;
+    private boolean isAtFirstSelect;
+    private @Nullable IntoClause intoClause;
+
+    /** {@code INTO [TEMPORARY] name}, from the token {@code first} to the token {@code last}. */
+    record IntoClause(QualifiedName name, boolean isTemporary, Token first, Token last) {}
 
     QueryParser(TokenCursor tokens) {
         this.tokens = tokens;
@@ -60,6 +65,17 @@ final class QueryParser {
 
     Query parseQuery() {
         return tokens.parseNested(() -> parseQueryAfter(parseOptionalWith()));
+    }
+
+    /** Parses the rest of a query that is a whole statement, and so may have an {@code INTO} clause. */
+    Query parseStatementAfter(List<CommonTable> commonTables) {
+        isAtFirstSelect = tokens.isAt("select");
+        return parseQueryAfter(commonTables);
+    }
+
+    @Nullable
+    IntoClause getIntoClause() {
+        return intoClause;
     }
 
     List<CommonTable> parseOptionalWith() {
@@ -109,7 +125,7 @@ final class QueryParser {
         if (offset == null) {
             offset = parseOptionalOffset();
         }
-        if (tokens.isAt("for")) {
+        if (!tokens.accept("for", "read", "only") && tokens.isAt("for")) {
             throw tokens.createUnsupported("row locking with FOR UPDATE or FOR SHARE");
         }
         // As in PostgreSQL, clauses after a parenthesized query attach to that query.
@@ -189,14 +205,16 @@ final class QueryParser {
 
     private Select parseSelect() {
         tokens.expect("select");
+        boolean acceptsInto = isAtFirstSelect;
+        isAtFirstSelect = false;
         List<SqlExpression> distinctOn =
                 tokens.accept("distinct", "on") ? tokens.parseParenthesized(expressions::parseExpressions) : List.of();
         boolean isDistinct = distinctOn.isEmpty() && !tokens.accept("all") && tokens.accept("distinct");
         boolean hasItems = isDistinct || !(tokens.isAtAny("from", "where", ")") || tokens.isAtStatementEnd());
         GroupByParser groupByParser = new GroupByParser(tokens, expressions);
         List<SelectItem> items = hasItems ? tokens.parseList(() -> parseSelectItem(groupByParser)) : List.of();
-        if (tokens.isAt("into")) {
-            throw tokens.createUnsupported("SELECT INTO");
+        if (acceptsInto && tokens.isAt("into")) {
+            intoClause = parseInto();
         }
         List<FromItem> from = parseOptionalFromList("from");
         SqlExpression where = expressions.parseOptionalClause("where");
@@ -210,6 +228,15 @@ final class QueryParser {
         SqlExpression having = expressions.parseOptionalClause("having");
         return new Select(
                 isDistinct, distinctOn, items, from, where, groupBy, isGroupByDistinct, having, parseOptionalWindows());
+    }
+
+    private IntoClause parseInto() {
+        Token first = tokens.next();
+        tokens.acceptAny("global", "local", "unlogged");
+        boolean isTemporary = (tokens.peek(1).isIdentifier() || tokens.peek(1).matches("table"))
+                && tokens.acceptAny("temporary", "temp");
+        tokens.accept("table");
+        return new IntoClause(tokens.parseQualifiedName(), isTemporary, first, tokens.peek(-1));
     }
 
     private SelectItem parseSelectItem(GroupByParser groupByParser) {

@@ -84,6 +84,9 @@ public sealed interface SchemaStatement extends Statement {
         CHECK
     }
 
-    /** The {@code WITH (...)} and {@code DISTRIBUTED} clauses. Each is optional. */
-    record TableLayout(List<Option> options, List<String> distributionColumns, boolean isReplicated) {}
+    /** The {@code WITH (...)}, {@code ON COMMIT} and {@code DISTRIBUTED} clauses. Each is optional. */
+    record TableLayout(
+            List<Option> options, boolean dropsOnCommit, List<String> distributionColumns, boolean isReplicated) {
+        static final TableLayout DEFAULT = new TableLayout(List.of(), false, List.of(), false);
+    }
 }

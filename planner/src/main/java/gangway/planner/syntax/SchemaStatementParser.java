@@ -131,7 +131,7 @@ final class SchemaStatementParser {
                     isTemporary,
                     ifNotExists,
                     columnNames,
-                    tokens.isAt("distributed") ? parseDistribution(layout.options()) : layout,
+                    tokens.isAt("distributed") ? parseDistribution(layout.options(), layout.dropsOnCommit()) : layout,
                     query,
                     withData);
         }
@@ -156,15 +156,19 @@ final class SchemaStatementParser {
         tokens.rejectFeature("partition", "by");
         tokens.rejectFeature("inherits");
         List<Option> options = tokens.accept("with") ? tokens.parseOptions() : List.of();
-        tokens.accept("on", "commit", "preserve", "rows");
-        tokens.rejectFeature("on", "commit");
-        return parseDistribution(options);
+        boolean dropsOnCommit =
+                !tokens.accept("on", "commit", "preserve", "rows") && tokens.accept("on", "commit", "drop");
+        tokens.rejectFeature("on", "commit", "delete", "rows");
+        return parseDistribution(options, dropsOnCommit);
     }
 
-    private TableLayout parseDistribution(List<Option> options) {
+    private TableLayout parseDistribution(List<Option> options, boolean dropsOnCommit) {
         String method = tokens.accept("distributed") ? tokens.expectAny("by", "replicated", "randomly") : "randomly";
         return new TableLayout(
-                options, method.equals("by") ? tokens.parseColumnNames() : List.of(), method.equals("replicated"));
+                options,
+                dropsOnCommit,
+                method.equals("by") ? tokens.parseColumnNames() : List.of(),
+                method.equals("replicated"));
     }
 
     private CreateIndex parseCreateIndex(boolean isUnique) {
@@ -176,11 +180,24 @@ final class SchemaStatementParser {
         if (tokens.accept("using")) {
             tokens.parseIdentifier();
         }
-        return new CreateIndex(name, isUnique, table, tokens.parseParenthesizedList(() -> {
-            String columnName = tokens.parseIdentifier();
-            tokens.acceptAny("asc", "desc");
-            return columnName;
-        }));
+        List<String> columnNames = new ArrayList<>();
+        for (SqlExpression key : tokens.parseParenthesizedList(this::parseIndexKey)) {
+            if (key instanceof SqlExpression.ColumnName column) {
+                columnNames.add(column.parts().getLast());
+            }
+        }
+        if (tokens.isAtAny("include", "with", "where")) {
+            tokens.skipToStatementEnd(); // No index is built.
+        }
+        return new CreateIndex(name, isUnique, table, List.copyOf(columnNames));
+    }
+
+    private SqlExpression parseIndexKey() {
+        SqlExpression key = queries.getExpressionParser().parseExpression();
+        while (tokens.peek().isLabel()) {
+            tokens.next(); // The operator class and the sort order.
+        }
+        return key;
     }
 
     private Alter parseAlter() {
@@ -241,6 +258,13 @@ final class SchemaStatementParser {
         }
         List.of("full", "freeze", "verbose", "analyze").forEach(tokens::accept);
         return new Maintain(
-                commandTag, tokens.isAtStatementEnd() ? List.of() : tokens.parseList(tokens::parseQualifiedName));
+                commandTag,
+                tokens.isAtStatementEnd()
+                        ? List.of()
+                        : tokens.parseList(() -> {
+                            QualifiedName table = tokens.parseQualifiedName();
+                            tokens.parseOptionalColumnNames();
+                            return table;
+                        }));
     }
 }

@@ -78,8 +78,12 @@ public sealed interface SqlExpression {
 
     record TypeCast(SqlExpression operand, TypeName type, int position) implements SqlExpression {}
 
-    /** {@code INTERVAL 'text' [firstField TO] lastField}. The fields are equal if only one is written. */
-    record QualifiedInterval(String text, String firstField, String lastField, int position) implements SqlExpression {}
+    /**
+     * A literal of, or cast to, {@code INTERVAL [firstField TO] lastField(precision)}. The fields are equal if only one is
+     * written, and {@code second} if none is.
+     */
+    record QualifiedInterval(SqlExpression operand, String firstField, String lastField, int precision, int position)
+            implements SqlExpression {}
 
     record Collate(SqlExpression operand, String collation, int position) implements SqlExpression {}
 

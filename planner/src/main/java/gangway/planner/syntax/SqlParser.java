@@ -86,14 +86,30 @@ public final class SqlParser {
                     "listen",
                     "load",
                     "lock",
-                    "merge",
                     "notify",
                     "reassign",
                     "refresh",
                     "reindex",
                     "unlisten" -> throw tokens.createUnsupported(Ascii.toUpperCase(keyword));
-            default -> new DataStatementParser(tokens, queries).parseQueryOrWrite();
+            default -> parseDataStatement();
         };
+    }
+
+    /** Parses a query or write, and turns {@code SELECT INTO} into {@code CREATE TABLE AS}. */
+    private Statement parseDataStatement() {
+        Statement statement = new DataStatementParser(tokens, queries).parseQueryOrWrite();
+        QueryParser.IntoClause into = queries.getIntoClause();
+        if (into == null) {
+            return statement;
+        }
+        return new SchemaStatement.CreateTableAs(
+                into.name(),
+                into.isTemporary(),
+                false,
+                List.of(),
+                SchemaStatement.TableLayout.DEFAULT,
+                new NestedStatement(statement, tokens.getTextWithout(into.first(), into.last()), 0),
+                true);
     }
 
     private Statement parseAdministrationStatement() {
@@ -112,8 +128,10 @@ public final class SqlParser {
             throw tokens.createUnsupported(
                     "EXPLAIN " + Ascii.toUpperCase(tokens.peek().value()));
         }
-        return new DataStatement.Explain(
-                tokens.captureStatement(new DataStatementParser(tokens, queries)::parseQueryOrWrite),
-                List.copyOf(options));
+        NestedStatement target = tokens.captureStatement(this::parseDataStatement);
+        if (queries.getIntoClause() != null) {
+            throw tokens.createUnsupported("EXPLAIN SELECT INTO");
+        }
+        return new DataStatement.Explain(target, List.copyOf(options));
     }
 }

@@ -17,15 +17,20 @@ import java.util.Set;
 public final class SqlText {
     private static final int MAX_QUOTED_TOKEN_LENGTH = 200;
 
+    private static final Set<String> PLANNED_KEYWORDS =
+            Set.of("select", "with", "values", "table", "insert", "update", "delete", "merge");
+    /** After any other token, {@code INTO} belongs to {@code SELECT INTO}. */
+    private static final Set<String> TOKENS_BEFORE_OTHER_INTO = Set.of("insert", "merge", "as", ".");
+
     private SqlText() {}
 
     /**
      * One statement of a script, without its semicolon.
      *
      * @param offset the number of code points before {@code text} in the script
-     * @param firstKeyword the first word in lower case, or the empty string if there is none
+     * @param isQueryOrWrite whether the planner runs it, as opposed to a utility statement such as {@code SELECT INTO}
      */
-    public record StatementText(String text, int offset, String firstKeyword) {}
+    public record StatementText(String text, int offset, boolean isQueryOrWrite) {}
 
     /** Splits {@code script} at semicolons, and omits empty statements. Throws 42601 for an unterminated token. */
     public static List<StatementText> splitStatements(String script) {
@@ -36,15 +41,23 @@ public final class SqlText {
             int end = start;
             int offset = lexer.getPosition() - 1;
             String firstKeyword = "";
+            int previousStart = start;
+            boolean isSelectInto = false;
             while (kind != Kind.END && script.charAt(lexer.getStart()) != ';') {
                 if (kind == Kind.WORD && firstKeyword.isEmpty()) {
                     firstKeyword = lexer.decodeValue();
                 }
+                isSelectInto |= lexer.isAtWord("into")
+                        && !TOKENS_BEFORE_OTHER_INTO.contains(Ascii.toLowerCase(script.substring(previousStart, end)));
+                previousStart = lexer.getStart();
                 end = lexer.getEnd();
                 kind = lexer.scanToken();
             }
             if (end > start) {
-                statements.add(new StatementText(script.substring(start, end), offset, firstKeyword));
+                statements.add(new StatementText(
+                        script.substring(start, end),
+                        offset,
+                        PLANNED_KEYWORDS.contains(firstKeyword) && !isSelectInto));
             }
         }
         return statements;

@@ -233,6 +233,20 @@ final class TokenCursor {
         return new NestedStatement(statement, getTextFrom(first), first.position() - 1);
     }
 
+    /** Returns the source text with spaces in place of the tokens from {@code first} to {@code last}. */
+    String getTextWithout(Token first, Token last) {
+        return sql.substring(0, first.start())
+                + " ".repeat(sql.codePointCount(first.start(), last.end()))
+                + sql.substring(last.end());
+    }
+
+    /** Skips the rest of the statement. */
+    void skipToStatementEnd() {
+        while (!isAtStatementEnd()) {
+            next();
+        }
+    }
+
     int getIndex() {
         return index;
     }

@@ -10,6 +10,7 @@ import java.util.Set;
 final class TypeParser {
     private static final int REAL_PRECISION_BITS = 24;
     private static final int DOUBLE_PRECISION_BITS = 53;
+    private static final Set<String> INTERVAL_FIELDS = Set.of("year", "month", "day", "hour", "minute", "second");
 
     private final TokenCursor tokens;
 
@@ -61,8 +62,37 @@ final class TypeParser {
         return new TypeName(name, modifiers, parseArrayBounds(), position);
     }
 
-    boolean isAtIntervalField() {
-        return tokens.isAtAny("year", "month", "day", "hour", "minute", "second");
+    /** Parses a type name, and returns the cast of {@code operand} to it. */
+    SqlExpression parseCastTarget(SqlExpression operand, int position) {
+        TypeName type = tokens.isAt("interval")
+                        && INTERVAL_FIELDS.contains(tokens.peek(1).getSyntax())
+                ? new TypeName("interval", List.of(), false, tokens.next().position())
+                : parseType();
+        return parseIntervalQualifier(new SqlExpression.TypeCast(operand, type, position));
+    }
+
+    /** Parses the fields that may follow a cast to interval. Returns any cast without fields or precision unchanged. */
+    SqlExpression parseIntervalQualifier(SqlExpression.TypeCast cast) {
+        TypeName type = cast.type();
+        if (!type.name().equals("interval")
+                || type.isArray()
+                || (type.modifiers().isEmpty() && !isAtIntervalField())) {
+            return cast;
+        }
+        if (!type.modifiers().isEmpty()) {
+            return new SqlExpression.QualifiedInterval(
+                    cast.operand(), "second", "second", type.modifiers().getFirst(), cast.position());
+        }
+        String firstField = tokens.next().value();
+        String lastField = tokens.accept("to") ? tokens.expectAny("month", "hour", "minute", "second") : firstField;
+        int precision = lastField.equals("second") && tokens.isAt("(")
+                ? tokens.parseParenthesized(this::parseModifier)
+                : Integer.MAX_VALUE;
+        return new SqlExpression.QualifiedInterval(cast.operand(), firstField, lastField, precision, cast.position());
+    }
+
+    private boolean isAtIntervalField() {
+        return INTERVAL_FIELDS.contains(tokens.peek().getSyntax());
     }
 
     private String parseKeywordType(String word) {

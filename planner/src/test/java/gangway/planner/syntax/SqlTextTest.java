@@ -12,8 +12,8 @@ final class SqlTextTest {
     void splitsOnlyAtSemicolonTokens() {
         assertThat(SqlText.splitStatements("; (SELECT ';', $$;$$ \";\") -- ;\n;; /* ; */ Commit"))
                 .containsExactly(
-                        new StatementText("(SELECT ';', $$;$$ \";\")", 2, "select"),
-                        new StatementText("Commit", 42, "commit"));
+                        new StatementText("(SELECT ';', $$;$$ \";\")", 2, true),
+                        new StatementText("Commit", 42, false));
     }
 
     @ParameterizedTest

@@ -25,8 +25,12 @@ public record TaskReport(
         List<ScanAssignment> scans,
         @Nullable Write write) {
 
-    /** The files of one table writer, and the statistics of their rows by column id. */
-    public record Write(List<ShardFile> files, Map<Integer, ColumnStatistics> statistics) {}
+    /**
+     * The files of one table writer, and the statistics of their rows by column id.
+     *
+     * @param updatedRowCount the number of its deletions that belong to an insertion, here or in another writer
+     */
+    public record Write(List<ShardFile> files, Map<Integer, ColumnStatistics> statistics, long updatedRowCount) {}
 
     /** One segment. Each of {@code durableWorkers} has completed an fsync of it. */
     public record ShardFile(

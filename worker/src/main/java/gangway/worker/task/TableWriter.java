@@ -48,6 +48,7 @@ final class TableWriter implements BatchSink, AutoCloseable {
     private final int[] selection = new int[Batch.MAX_ROW_COUNT];
     private long retainedBytes;
     private long reservedBytes;
+    private long updatedRowCount;
 
     TableWriter(PlanNode.TableWrite node, QueryContext query, TaskServices services) {
         this.node = node;
@@ -120,7 +121,8 @@ final class TableWriter implements BatchSink, AutoCloseable {
                 writersByShard.values().stream()
                         .map(writer -> writer.describeFile(requireNonNull(durableWorkers.get(writer.getId()))))
                         .toList(),
-                statisticsByColumnId);
+                statisticsByColumnId,
+                updatedRowCount);
     }
 
     /** Deletes the files that were not finished. */
@@ -154,12 +156,17 @@ final class TableWriter implements BatchSink, AutoCloseable {
         long writeId = getLongs(batch, node.getShardColumn() + 1)[rowIndex];
         long storedRowIndex = getLongs(batch, node.getShardColumn() + 2)[rowIndex];
         if (!getWriter(shard).deleteRow(writeId, storedRowIndex)
-                && node.operation() == PlanNode.TableWrite.Operation.UPDATE) {
+                && node.operation() != PlanNode.TableWrite.Operation.DELETE) {
             throw new SqlException(
                     SqlState.CARDINALITY_VIOLATION,
-                    "UPDATE cannot affect a row a second time",
-                    "Ensure that at most one row of the FROM clause matches each row.");
+                    node.operation() + " cannot affect a row a second time",
+                    "Ensure that at most one source row matches each target row.");
         }
+        updatedRowCount += switch (node.operation()) {
+            case INSERT, DELETE -> 0;
+            case UPDATE -> 1;
+            case MERGE -> 1 - getLongs(batch, node.getShardColumn() + 3)[rowIndex];
+        };
     }
 
     /** Groups {@code rows} by shard with a counting sort, which keeps their order. */
