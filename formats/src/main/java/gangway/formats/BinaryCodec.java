@@ -213,7 +213,7 @@ public final class BinaryCodec {
         return DateTimes.isInfinite(value) ? value : value - epoch;
     }
 
-    private static long checkTime(long micros) {
+    static long checkTime(long micros) {
         if (micros < 0 || micros > MICROS_PER_DAY) {
             throw ValueErrors.createDateTimeOverflow("time");
         }

@@ -3,15 +3,21 @@ package gangway.formats;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import gangway.columnar.ByteWords;
+import gangway.expression.text.OutputBuffer;
 import java.util.Arrays;
 
 /** Scans the binary format: a header, then records of a field count and length-prefixed fields, then a count of -1. */
 final class BinaryScanner extends RecordScanner {
-    static final byte[] SIGNATURE = "PGCOPY\n\377\r\n\0".getBytes(ISO_8859_1);
+    private static final byte[] SIGNATURE = "PGCOPY\n\377\r\n\0".getBytes(ISO_8859_1);
     private static final int HEADER_LENGTH = SIGNATURE.length + 2 * Integer.BYTES;
     private static final int TRAILER = -1;
 
     private boolean hasHeader;
+
+    static void writeHeader(OutputBuffer output) {
+        output.writeBytes(SIGNATURE);
+        output.writeLong(0);
+    }
 
     @Override
     boolean isPastPreamble() {

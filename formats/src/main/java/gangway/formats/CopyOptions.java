@@ -39,7 +39,9 @@ public final class CopyOptions {
     enum Format {
         TEXT,
         CSV,
-        BINARY
+        BINARY,
+        /** The format of {@link ColumnarWriter}. */
+        COLUMNAR
     }
 
     final Format format;
@@ -57,7 +59,7 @@ public final class CopyOptions {
 
     private CopyOptions(Map<String, List<String>> arguments) {
         this.arguments = Map.copyOf(arguments);
-        format = Format.valueOf(Ascii.toUpperCase(getChoice("format", "text", "csv", "binary")));
+        format = Format.valueOf(Ascii.toUpperCase(getChoice("format", "text", "csv", "binary", "columnar")));
         delimiter = getCharacter("delimiter", format == Format.CSV ? ',' : '\t');
         quote = getCharacter("quote", '"');
         escape = getCharacter("escape", (char) quote);
@@ -95,7 +97,7 @@ public final class CopyOptions {
     }
 
     public boolean isBinary() {
-        return format == Format.BINARY;
+        return format == Format.BINARY || format == Format.COLUMNAR;
     }
 
     /** Returns, for each of {@code columns}, whether the column list of {@code option} includes it. */
@@ -117,6 +119,7 @@ public final class CopyOptions {
     }
 
     private void checkApplicability(boolean isInput) {
+        requireValid(isInput || format != Format.COLUMNAR, "COPY format \"columnar\" cannot be used with COPY TO");
         if (isBinary()) {
             refuseOptions(
                     SqlState.SYNTAX_ERROR,

@@ -198,6 +198,10 @@ public final class CopyReader {
                             : "missing data for column \"%s\""
                                     .formatted(columns.get(fieldCount).name()));
         }
+        if (options.format == CopyOptions.Format.COLUMNAR) {
+            readPage();
+            return;
+        }
         for (int index = 0; index < fieldCount; index++) {
             try {
                 readField(index);
@@ -218,18 +222,55 @@ public final class CopyReader {
             codecs[index].parseInto(nullText, 0, nullText.length, builders[index]);
         } else if (scanner.isNull(index)
                 || (forcesNull[index] && Arrays.equals(bytes, start, end, nullText, 0, nullText.length))) {
-            if (!columns.get(index).isNullable()) {
-                throw new SqlException(
-                        SqlState.NOT_NULL_VIOLATION,
-                        "null value in column \"%s\" of relation \"%s\" violates not-null constraint"
-                                .formatted(columns.get(index).name(), tableName));
-            }
-            builders[index].appendNull();
+            appendNull(index);
         } else if (options.isBinary()) {
             BinaryCodec.decodeInto(bytes, start, end, codecs[index], builders[index]);
         } else {
             codecs[index].parseInto(bytes, start, end, builders[index]);
         }
+    }
+
+    /** Reads a record of the columnar format as one batch. Each of its rows counts as a line. */
+    private void readPage() {
+        for (int index = 0; index < builders.length; index++) {
+            try {
+                readPageColumn(index);
+            } catch (SqlException exception) {
+                scanner.lineNumber += builders[index].getRowCount();
+                throw addContext(exception, ", column " + columns.get(index).name());
+            }
+        }
+        scanner.lineNumber += batchRowCount - 1;
+        emitBatch();
+    }
+
+    private void readPageColumn(int index) {
+        int start = scanner.isNull(index) ? scanner.getEnd(index) : scanner.getStart(index);
+        ColumnarField field =
+                new ColumnarField(scanner.getBytes(), start, scanner.getEnd(index), codecs[index], builders[index]);
+        if (index > 0 && field.getRowCount() != batchRowCount) {
+            throw RecordScanner.createFormatError(
+                    "column has %s rows, but its page has %s".formatted(field.getRowCount(), batchRowCount));
+        }
+        batchRowCount = field.getRowCount();
+        builders[index].reserveRows(batchRowCount);
+        for (int rowIndex = 0; rowIndex < field.getRowCount(); rowIndex++) {
+            if (field.isNull(rowIndex)) {
+                appendNull(index);
+            } else {
+                field.appendValue(rowIndex);
+            }
+        }
+    }
+
+    private void appendNull(int index) {
+        if (!columns.get(index).isNullable()) {
+            throw new SqlException(
+                    SqlState.NOT_NULL_VIOLATION,
+                    "null value in column \"%s\" of relation \"%s\" violates not-null constraint"
+                            .formatted(columns.get(index).name(), tableName));
+        }
+        builders[index].appendNull();
     }
 
     private void rejectRow(int columnIndex, SqlException exception) {

@@ -53,8 +53,7 @@ public final class CopyWriter {
     /** Writes what precedes the first row, which may be nothing. */
     public void writeHeader(OutputBuffer output) {
         if (options.isBinary()) {
-            output.writeBytes(BinaryScanner.SIGNATURE);
-            output.writeLong(0);
+            BinaryScanner.writeHeader(output);
         } else if (options.hasHeader) {
             int lineStart = output.getLength();
             for (int index = 0; index < codecs.length; index++) {

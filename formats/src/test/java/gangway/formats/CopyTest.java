@@ -61,6 +61,7 @@ class CopyTest {
             strings = {
                 "format=text",
                 "format=binary",
+                "format=columnar",
                 "format=csv header=true",
                 "format=csv escape=\\ delimiter=; null=NA"
             })
@@ -73,7 +74,7 @@ class CopyTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"format=text", "format=binary", "format=csv", "format=csv escape=\\"})
+    @ValueSource(strings = {"format=text", "format=binary", "format=columnar", "format=csv", "format=csv escape=\\"})
     void givesSameRowsOrSqlErrorForCorruptInputInAnyChunks(String options) {
         Random random = new Random(2);
         byte[] specialBytes = "\0\r\n\t\",\\.-9x{\377".getBytes(ISO_8859_1);
@@ -254,9 +255,18 @@ class CopyTest {
     }
 
     private static byte[] writeRows(List<List<Object>> rows, String options) {
-        CopyWriter writer = new CopyWriter(ALL_TYPES, parseOptions(options, false), SessionValues.DEFAULT);
         Batch batch = Batch.fromRows(SAMPLES.keySet().asList(), rows);
         OutputBuffer output = new OutputBuffer();
+        if (options.equals("format=columnar")) {
+            ColumnarWriter writer = new ColumnarWriter(
+                    SAMPLES.keySet().asList(), SAMPLES.keySet().asList());
+            writer.writeHeader(output);
+            for (int startRow = 0; startRow < batch.rowCount(); ) {
+                startRow += writer.writePage(batch, startRow, output);
+            }
+            return output.toByteArray();
+        }
+        CopyWriter writer = new CopyWriter(ALL_TYPES, parseOptions(options, false), SessionValues.DEFAULT);
         writer.writeHeader(output);
         for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
             writer.writeRow(batch, rowIndex, output);

@@ -82,7 +82,7 @@ public final class RestoreCommand implements Callable<Integer> {
                 columns.stream()
                         .map(column -> new CopyColumn(column.name(), column.type(), true))
                         .toList(),
-                /* convertsTypes= */ false);
+                columns.stream().map(ColumnDefinition::type).toList());
         for (Batch batch = cursor.readBatch(() -> {}); batch != null; batch = cursor.readBatch(() -> {})) {
             copy.sendBatch(batch);
         }

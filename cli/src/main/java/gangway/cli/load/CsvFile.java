@@ -74,8 +74,8 @@ final class CsvFile implements SourceFile {
     }
 
     @Override
-    public List<CopyColumn> getBatchColumns(List<CopyColumn> targets) {
-        return targets;
+    public List<DataType> getBatchTypes(List<CopyColumn> targets) {
+        return targets.stream().map(CopyColumn::type).toList();
     }
 
     @Override

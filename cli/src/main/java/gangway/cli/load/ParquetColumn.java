@@ -6,7 +6,9 @@ import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.reader.ColumnReader;
 import dev.hardwood.schema.ColumnSchema;
 import gangway.columnar.DataType;
+import gangway.columnar.LongVector;
 import gangway.columnar.SqlException;
+import gangway.columnar.TextVector;
 import gangway.columnar.TypeKind;
 import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
@@ -19,6 +21,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Path;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Maps one Parquet column to a SQL type, and converts its values. Nanoseconds are rounded down to microseconds. */
 final class ParquetColumn {
@@ -36,6 +39,10 @@ final class ParquetColumn {
 
     /** Returns the reader's current batch as a borrowed vector. The other parameters locate an error. */
     Vector convertBatch(ColumnReader reader, Path path, long precedingRowCount) throws LoadException {
+        Vector identicalVector = wrapIdenticalValues(reader);
+        if (identicalVector != null) {
+            return identicalVector;
+        }
         builder.clear();
         IntConsumer appender = createAppender(reader);
         var validity = reader.getLeafValidity();
@@ -92,6 +99,21 @@ final class ParquetColumn {
         };
     }
 
+    /** Returns a view of the reader's arrays, or null if the batch has NULLs or values that need a conversion. */
+    private @Nullable Vector wrapIdenticalValues(ColumnReader reader) {
+        if (reader.getLeafValidity().hasNulls()) {
+            return null;
+        }
+        if (type.kind() == TypeKind.TEXT) {
+            return new TextVector(reader.getBinaryValues(), reader.getBinaryOffsets(), null);
+        }
+        boolean isUnconvertedLong =
+                type.kind() == TypeKind.BIGINT || schema.logicalType() instanceof LogicalType.DecimalType;
+        return schema.type() == PhysicalType.INT64 && isUnconvertedLong
+                ? new LongVector(reader.getLongs(), null)
+                : null;
+    }
+
     private IntConsumer createAppender(ColumnReader reader) {
         return switch (schema.type()) {
             case BOOLEAN -> {
@@ -125,15 +147,15 @@ final class ParquetColumn {
     }
 
     private void appendInteger(long value) {
-        switch (schema.logicalType()) {
-            case LogicalType.TimestampType timestamp ->
-                builder.appendLong(DateTimes.checkTimestamp(convertToMicros(value, timestamp.unit())));
-            case LogicalType.TimeType time -> builder.appendLong(convertToMicros(value, time.unit()));
-            case LogicalType.DateType _ -> builder.appendLong(DateTimes.checkDate(value));
-            case LogicalType.IntType integer
-            when !integer.isSigned() && value < 0 && type.kind() == TypeKind.NUMERIC ->
-                builder.appendValue(new BigDecimal(Long.toUnsignedString(value)));
-            case null, default -> builder.appendLong(value);
+        LogicalType logicalType = schema.logicalType();
+        if (logicalType instanceof LogicalType.TimestampType timestamp) {
+            builder.appendLong(DateTimes.checkTimestamp(convertToMicros(value, timestamp.unit())));
+        } else if (logicalType instanceof LogicalType.TimeType time) {
+            builder.appendLong(convertToMicros(value, time.unit()));
+        } else if (value < 0 && logicalType instanceof LogicalType.IntType && type.kind() == TypeKind.NUMERIC) {
+            builder.appendValue(new BigDecimal(Long.toUnsignedString(value)));
+        } else {
+            builder.appendLong(type.kind() == TypeKind.DATE ? DateTimes.checkDate(value) : value);
         }
     }
 

@@ -62,10 +62,10 @@ final class ParquetFile implements SourceFile {
                 .toList();
     }
 
-    /** The batches have the file's own types, and the server converts their text to the table's. */
+    /** The batches have the file's own types, and the server converts them to the table's. */
     @Override
-    public List<CopyColumn> getBatchColumns(List<CopyColumn> targets) {
-        return getColumns();
+    public List<DataType> getBatchTypes(List<CopyColumn> targets) {
+        return columns.stream().map(column -> column.type).toList();
     }
 
     @Override

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.base.CharMatcher;
 import gangway.columnar.Batch;
+import gangway.columnar.DataType;
 import gangway.formats.CopyColumn;
 import java.io.IOException;
 import java.io.InputStream;
@@ -47,11 +48,11 @@ interface SourceFile {
     List<CopyColumn> getColumns();
 
     /**
-     * Returns the columns of the batches that {@link #readBatches} produces.
+     * Returns the column types of the batches that {@link #readBatches} produces.
      *
      * @param targets the table's column for each of {@link #getColumns}
      */
-    List<CopyColumn> getBatchColumns(List<CopyColumn> targets);
+    List<DataType> getBatchTypes(List<CopyColumn> targets);
 
     void readBatches(List<CopyColumn> targets, BatchSink sink) throws IOException;
 }

@@ -1,10 +1,8 @@
 package gangway.cli.load;
 
-import gangway.cli.client.CopyStream;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlState;
 import gangway.columnar.TypeKind;
-import gangway.expression.kernel.Casts;
 import gangway.expression.text.SqlQuoting;
 import gangway.formats.CopyColumn;
 import java.io.IOException;
@@ -19,7 +17,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** Creates a missing table and copies files into it, all in one transaction. */
 final class TableLoader {
@@ -43,9 +40,16 @@ final class TableLoader {
         Optional<List<CopyColumn>> existingColumns = findTableColumns();
         connection.setAutoCommit(false);
         List<CopyColumn> columns = existingColumns.isPresent() ? existingColumns.get() : createTable(files);
-        long rowCount = 0;
+        List<FileGroup> groups = new ArrayList<>();
         for (SourceFile file : files) {
-            rowCount += copyFile(file, ColumnMatching.findTargets(file, columns));
+            List<CopyColumn> targets = ColumnMatching.findTargets(file, columns);
+            if (groups.isEmpty() || !groups.getLast().tryAddFile(file, targets)) {
+                groups.add(new FileGroup(file, targets));
+            }
+        }
+        long rowCount = 0;
+        for (FileGroup group : groups) {
+            rowCount += group.copyFiles(connection, tableName);
         }
         connection.commit();
         return rowCount;
@@ -71,13 +75,13 @@ final class TableLoader {
         }
     }
 
-    /** An array column is given the type unknown, so that only the server parses it. */
+    /** An array column is given the type text, so that only the server parses it. */
     private static DataType getColumnType(ResultSetMetaData metadata, int number) throws SQLException {
         String typeName = metadata.getColumnTypeName(number);
         TypeKind kind = Arrays.stream(TypeKind.values())
                 .filter(candidate -> candidate.getCatalogName().equals(typeName))
                 .findFirst()
-                .orElse(TypeKind.UNKNOWN);
+                .orElse(TypeKind.TEXT);
         int precision = metadata.getPrecision(number);
         if (precision <= 0 || precision == Integer.MAX_VALUE) {
             return DataType.of(kind);
@@ -99,41 +103,5 @@ final class TableLoader {
             statement.execute(sql);
         }
         return columns;
-    }
-
-    private long copyFile(SourceFile file, List<CopyColumn> targets) throws IOException {
-        String columnList = targets.stream()
-                .map(column -> SqlQuoting.quoteIdentifier(column.name()))
-                .collect(Collectors.joining(", "));
-        List<CopyColumn> batchColumns = file.getBatchColumns(targets);
-        boolean convertsTypes = IntStream.range(0, targets.size())
-                .anyMatch(index -> needsConversion(
-                        batchColumns.get(index).type().kind(),
-                        targets.get(index).type().kind()));
-        try {
-            CopyStream copy =
-                    new CopyStream(connection, tableName + " (" + columnList + ")", batchColumns, convertsTypes);
-            file.readBatches(targets, batch -> {
-                try {
-                    copy.sendBatch(batch);
-                } catch (SQLException exception) {
-                    throw createCopyError(file, exception);
-                }
-            });
-            return copy.finishCopy();
-        } catch (SQLException exception) {
-            throw createCopyError(file, exception);
-        }
-    }
-
-    private static boolean needsConversion(TypeKind source, TypeKind target) {
-        return target == TypeKind.UNKNOWN || (source == TypeKind.TEXT ? !Casts.isString(target) : source != target);
-    }
-
-    /** Each line of the {@code COPY} stream is one row of the file. */
-    private static LoadException createCopyError(SourceFile file, SQLException exception) {
-        return new LoadException(
-                file.getPath() + ": " + String.valueOf(exception.getMessage()).replaceFirst("COPY .+?, line ", "row "),
-                exception);
     }
 }

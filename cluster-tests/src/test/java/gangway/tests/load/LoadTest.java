@@ -8,7 +8,10 @@ import gangway.tests.fixture.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.sql.Statement;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -44,6 +47,26 @@ class LoadTest {
             GangwayCommand.runGangway("load", url, "--table=events", parquet).requireSuccess();
             assertThat(cluster.queryRows("SELECT max(at)::text FROM events"))
                     .containsExactly("9999-12-31 23:59:59.999999");
+
+            cluster.executeSql("CREATE TABLE counts (n smallint)");
+            Path small = writeParquetRange("small.parquet", 100);
+            Path large = writeParquetRange("large.parquet", 40_000);
+            assertThat(GangwayCommand.runGangway("load", url, "--table=counts", small, large)
+                            .output())
+                    .contains("large.parquet", "\"32768\" is out of range for type smallint", "row 32769, column n");
+            GangwayCommand.runGangway("load", url, "--table=counts", small, small)
+                    .requireSuccess();
+            assertThat(cluster.queryRows("SELECT sum(n)::text FROM counts")).containsExactly("9900");
         }
+    }
+
+    private Path writeParquetRange(String fileName, int rowCount) throws SQLException {
+        Path file = directory.resolve(fileName);
+        try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+                Statement statement = connection.createStatement()) {
+            statement.execute("COPY (SELECT range AS n FROM range(%s)) TO %s"
+                    .formatted(rowCount, statement.enquoteLiteral(file.toString())));
+        }
+        return file;
     }
 }
