@@ -45,6 +45,7 @@ def create_relations(schema):
         (r"\dn", "public|admin"),
         (r"\du", "admin|Superuser"),
         (r"\dp lanes", "=r/analytics"),
+        (r"\ddp", "(0 rows)"),
         (r"\df", "(0 rows)"),
         (r"\df lpad", "pg_catalog|lpad|text|text, integer, [text]|func"),
         (r"\df unnest", "|SETOF anyelement|anyarray|func"),

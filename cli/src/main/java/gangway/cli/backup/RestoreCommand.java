@@ -1,5 +1,6 @@
 package gangway.cli.backup;
 
+import static com.google.common.base.Verify.verify;
 import static gangway.expression.text.SqlQuoting.quoteIdentifier;
 
 import gangway.cli.client.ConnectionOptions;
@@ -86,6 +87,8 @@ public final class RestoreCommand implements Callable<Integer> {
         for (Batch batch = cursor.readBatch(() -> {}); batch != null; batch = cursor.readBatch(() -> {})) {
             copy.sendBatch(batch);
         }
-        return copy.finishCopy();
+        long rowCount = copy.finishCopy();
+        verify(rowCount == table.rowCount(), "%s received %s rows, but the manifest lists %s", name, rowCount, table.rowCount());
+        return rowCount;
     }
 }

@@ -156,6 +156,7 @@ class ClientSecurityTest {
                 "CREATE TABLE public.other (a int)",
                 "CREATE SCHEMA finance",
                 "GRANT SELECT ON ledger.salaries TO sales",
+                "ALTER DEFAULT PRIVILEGES IN SCHEMA ledger GRANT SELECT ON TABLES TO sales",
                 "GRANT finance TO sam",
                 "SET ROLE finance",
                 "SELECT set_config('role', 'finance', false)",
@@ -183,6 +184,29 @@ class ClientSecurityTest {
         admin.execute("REVOKE SELECT ON rates.fuel FROM sales");
         sam.assertError("42501", "TABLE rates.fuel");
         sam.assertError("42501", "TABLE fuel_view");
+    }
+
+    @Test
+    void appliesDefaultPrivilegesOnlyToLaterRelationsOfTheSchemaOwner() throws SQLException {
+        admin.execute("CREATE SCHEMA reports AUTHORIZATION finance");
+        ana.execute(
+                "CREATE TABLE reports.earlier (a int)",
+                "ALTER DEFAULT PRIVILEGES IN SCHEMA reports GRANT SELECT ON TABLES TO sales",
+                "CREATE TABLE reports.later AS SELECT 1 AS a",
+                "CREATE VIEW reports.later_view AS TABLE reports.later");
+        admin.execute("CREATE TABLE reports.other_owner (a int)");
+        sam.assertRows("SELECT defaclacl, nspacl FROM pg_default_acl JOIN pg_namespace n ON n.oid = defaclnamespace", "{sales=r/finance}|{sales=U/finance}");
+        admin.assertError("0A000", "ALTER DEFAULT PRIVILEGES REVOKE ALL ON TABLES FROM sales");
+        admin.assertError("0A000", "ALTER DEFAULT PRIVILEGES IN SCHEMA reports REVOKE ALL ON TABLES FROM sales");
+        admin.execute("ALTER DEFAULT PRIVILEGES FOR ROLE finance IN SCHEMA reports REVOKE ALL ON TABLES FROM sales");
+        ana.execute("CREATE TABLE reports.after_revocation (a int)");
+
+        sam.assertRows("TABLE reports.later", "1");
+        sam.assertRows("TABLE reports.later_view", "1");
+        sam.assertError("42501", "DELETE FROM reports.later");
+        for (String name : List.of("earlier", "other_owner", "after_revocation")) {
+            sam.assertError("42501", "TABLE reports." + name);
+        }
     }
 
     @Test

@@ -35,6 +35,19 @@ class MonitoringTest extends ClientTestBase {
     }
 
     @Test
+    void explainsEachStageAndThePeakThreads() throws Exception {
+        client.execute("CREATE TABLE explained AS SELECT * FROM generate_series(1, 1000) AS numbers (id)");
+        String plan = String.join("\n", client.queryRows("EXPLAIN ANALYZE SELECT id % 7, sum(id) FROM explained GROUP BY 1"));
+        client.execute("DROP TABLE explained");
+
+        assertThat(plan)
+                .containsPattern("Rows: scanned=1000 output=[1-9].* spilled=0")
+                .containsPattern("Time: elapsed=[0-9.]+ ms cpu=[0-9.]+ ms skew=[1-9]")
+                .containsPattern("Threads: reserved=[1-9][0-9]* peak=[1-9]")
+                .contains("Rows: 7");
+    }
+
+    @Test
     void reportsUsageInSqlAndMetricsAfterManagerRestart() throws Exception {
         try (SqlClient analyst = connect(0, "a \"team\"")) {
             analyst.execute(

@@ -59,6 +59,8 @@ public final class AdministrationStatements {
                 applyChanges(change.isGrant() ? "GRANT ROLE" : "REVOKE ROLE", users.changeMembership(change));
             case AdministrationStatement.ChangePrivileges change ->
                 applyChanges(change.isGrant() ? "GRANT" : "REVOKE", PrivilegeChanges.planChanges(view, change));
+            case AdministrationStatement.AlterDefaultPrivileges alter ->
+                applyChanges("ALTER DEFAULT PRIVILEGES", PrivilegeChanges.planDefaultChanges(view, alter));
             case AdministrationStatement.DrainNode drain ->
                 applyAsAdministrator("ALTER NODE", new CatalogChange.DrainWorker(drain.name()));
             case AdministrationStatement.DropNode drop ->

@@ -1,5 +1,10 @@
 package gangway.coordinator.administration;
 
+import gangway.planner.syntax.AdministrationStatement.AlterDefaultPrivileges;
+import gangway.columnar.SqlState;
+import static java.util.Objects.requireNonNullElse;
+import static gangway.coordinator.security.DefaultPrivileges.TABLE_PRIVILEGES;
+import static gangway.coordinator.security.DefaultPrivileges.SCHEMA_PRIVILEGES;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
@@ -22,9 +27,6 @@ import java.util.Set;
 
 /** Authorizes and translates {@code GRANT} and {@code REVOKE} of privileges. */
 final class PrivilegeChanges {
-    private static final ImmutableSet<Privilege> SCHEMA_PRIVILEGES =
-            Sets.immutableEnumSet(Privilege.USAGE, Privilege.CREATE);
-
     private final CatalogView view;
     private final ChangePrivileges statement;
     private final List<CatalogChange> changes = new ArrayList<>();
@@ -45,16 +47,33 @@ final class PrivilegeChanges {
         return planner.changes.stream().distinct().toList();
     }
 
+    static List<CatalogChange> planDefaultChanges(CatalogView view, AlterDefaultPrivileges statement) {
+        String team = requireNonNullElse(statement.team(), view.getAccess().identity().team());
+        view.getAccess().requireMembership(team);
+        List<CatalogChange> changes = planChanges(view, statement.change());
+        for (QualifiedName schema : statement.change().objects()) {
+            String owner = requireNonNull(view.getCatalog().schemas().get(schema.getName())).owner();
+            if (!owner.equals(team)) {
+                throw new SqlException(
+                        SqlState.FEATURE_NOT_SUPPORTED,
+                        "team \"%s\" cannot have default privileges in schema \"%s\", which it does not own".formatted(team, schema.getName()),
+                        "For the owner's tables, add FOR ROLE \"%s\".".formatted(owner));
+            }
+        }
+        return changes;
+    }
+
     private void addObject(QualifiedName name, String grantee) {
         AttributeChange change = statement.isGrant()
                 ? new AttributeChange.GrantPrivileges(grantee, parsePrivileges())
                 : new AttributeChange.RevokePrivileges(grantee, parsePrivileges());
         switch (statement.target()) {
             case TABLE -> addRelation(view.requireRelation(name), grantee, change);
-            case SCHEMA -> {
+            case SCHEMA, FUTURE_TABLES_IN_SCHEMA -> {
                 view.requireSchema(name.getName());
                 view.getAccess().requireSchemaOwner(name.getName());
                 changes.add(new CatalogChange.AlterSchemaAttributes(name.getName(), change));
+addImpliedUsage(name.getName(), grantee);
             }
             case ALL_TABLES_IN_SCHEMA -> {
                 view.requireSchema(name.getName());
@@ -66,12 +85,15 @@ final class PrivilegeChanges {
         }
     }
 
-    /** A grant from the schema's owner includes {@code USAGE} of the schema, without which it would have no effect. */
     private void addRelation(Relation relation, String grantee, AttributeChange change) {
         view.getAccess().requireOwner(relation);
         changes.add(new CatalogChange.AlterRelationAttributes(view.getRelationId(relation), change));
-        String schema = relation.name().schema();
-        if (statement.isGrant() && view.getAccess().isSchemaOwner(schema)) {
+        addImpliedUsage(relation.name().schema(), grantee);
+    }
+
+    /** A table grant from the schema's owner includes {@code USAGE}, without which it would have no effect. */
+    private void addImpliedUsage(String schema, String grantee) {
+        if (statement.isGrant() && statement.target() != PrivilegeTarget.SCHEMA && view.getAccess().isSchemaOwner(schema)) {
             changes.add(new CatalogChange.AlterSchemaAttributes(
                     schema, new AttributeChange.GrantPrivileges(grantee, Set.of(Privilege.USAGE))));
         }
@@ -79,7 +101,7 @@ final class PrivilegeChanges {
 
     private Set<Privilege> parsePrivileges() {
         boolean isSchema = statement.target() == PrivilegeTarget.SCHEMA;
-        Set<Privilege> applicablePrivileges = isSchema ? SCHEMA_PRIVILEGES : Sets.complementOf(SCHEMA_PRIVILEGES);
+        Set<Privilege> applicablePrivileges = isSchema ? SCHEMA_PRIVILEGES : TABLE_PRIVILEGES;
         Set<Privilege> privileges = EnumSet.noneOf(Privilege.class);
         for (String keyword : statement.privileges()) {
             Set<Privilege> matches = Sets.filter(

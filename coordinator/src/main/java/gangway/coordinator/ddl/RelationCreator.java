@@ -1,5 +1,8 @@
 package gangway.coordinator.ddl;
 
+import static java.util.Objects.requireNonNull;
+import gangway.control.catalog.ObjectAttributes;
+import gangway.coordinator.security.DefaultPrivileges;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Streams;
 import gangway.columnar.DataType;
@@ -140,7 +143,9 @@ public final class RelationCreator {
         if (statement.orReplace() && view.findRelation(name) instanceof ViewDefinition oldView) {
             replaceView(oldView, definitions.apply(oldView.id()));
         } else {
-            transaction.addChange(new CatalogChange.CreateView(definitions.apply(allocateRelationId()), owner));
+            ViewDefinition definition = definitions.apply(allocateRelationId());
+            transaction.addChange(new CatalogChange.CreateView(definition, owner));
+            grantDefaultPrivileges(name, definition.id());
         }
         return "CREATE VIEW";
     }
@@ -184,6 +189,7 @@ public final class RelationCreator {
                 List.copyOf(columns),
                 TableDefinitions.createDistribution(layout, columns, view.getCatalog()));
         transaction.addChange(new CatalogChange.CreateTable(table, owner));
+        grantDefaultPrivileges(name, table.id());
         if (layout.dropsOnCommit()) {
             if (!CatalogView.isTemporarySchema(name.schema())) {
                 throw new SqlException(
@@ -192,6 +198,11 @@ public final class RelationCreator {
             transaction.dropTableOnCommit(table.id());
         }
         return table;
+    }
+
+    private void grantDefaultPrivileges(QualifiedName name, long relationId) {
+        ObjectAttributes schema = requireNonNull(transaction.getCatalog().schemas().get(name.schema()));
+        DefaultPrivileges.planGrants(schema, owner, relationId).forEach(transaction::addChange);
     }
 
     private void addTemporarySchemaIfNeeded(QualifiedName name) {

@@ -47,9 +47,10 @@ public final class HttpApiServer implements AutoCloseable {
 
     static {
         // The JDK's server has no other way to be configured. Its defaults delay each reply by Nagle's algorithm, keep
-        // only 200 idle connections, and wait for ever for the rest of a request.
+        // only 200 idle connections, accept any number of others, and wait for ever for the rest of a request.
         System.setProperty("sun.net.httpserver.nodelay", "true");
         System.setProperty("sun.net.httpserver.maxIdleConnections", "10000");
+        System.setProperty("jdk.httpserver.maxConnections", "20000");
         System.setProperty("sun.net.httpserver.maxReqTime", "60");
     }
 

@@ -87,6 +87,7 @@ public final class PostgresCatalog {
             case "pg_attribute" -> RelationRows.listAttributes(objects);
             case "pg_attrdef" -> RelationRows.listDefaults(objects);
             case "pg_namespace" -> RelationRows.listNamespaces(objects);
+            case "pg_default_acl" -> RelationRows.listDefaultPrivileges(objects);
             case "pg_description" -> RelationRows.listDescriptions(objects);
             case "pg_rewrite" -> RelationRows.listViewRules(objects);
             case "pg_depend" -> RelationRows.listDependencies(objects);

@@ -1,5 +1,9 @@
 package gangway.coordinator.pgcatalog;
 
+import java.util.Set;
+import gangway.coordinator.security.DefaultPrivileges;
+import static gangway.coordinator.security.DefaultPrivileges.TABLE_PRIVILEGES;
+import static gangway.coordinator.security.DefaultPrivileges.SCHEMA_PRIVILEGES;
 import com.google.common.collect.Streams;
 import gangway.columnar.DataType;
 import gangway.control.catalog.ObjectAttributes;
@@ -26,7 +30,20 @@ final class RelationRows {
                                 "nspowner",
                                 Oids.getRoleOid(
                                         objects.getSchemaAttributes(schema).owner()))
-                        .set("nspacl", formatAccessList(objects.getSchemaAttributes(schema))));
+                        .set("nspacl", formatAccessList(objects.getSchemaAttributes(schema), SCHEMA_PRIVILEGES)));
+    }
+
+    static Stream<CatalogRow> listDefaultPrivileges(CatalogObjects objects) {
+        return objects.listSchemas().flatMap(schema -> {
+            ObjectAttributes attributes = objects.getSchemaAttributes(schema);
+            return Stream.ofNullable(formatAccessList(attributes, TABLE_PRIVILEGES))
+                    .map(accessList -> new CatalogRow()
+                            .set("oid", Oids.getPartOid(Oids.getSchemaOid(schema), 0))
+                            .set("defaclrole", Oids.getRoleOid(attributes.owner()))
+                            .set("defaclnamespace", Oids.getSchemaOid(schema))
+                            .set("defaclobjtype", "r")
+                            .set("defaclacl", accessList));
+        });
     }
 
     static Stream<CatalogRow> listClasses(CatalogObjects objects) {
@@ -47,7 +64,7 @@ final class RelationRows {
                         .set("relnatts", entry.relation().columns().size())
                         .set("relispopulated", true)
                         .set("relreplident", entry.isTable() ? "d" : "n")
-                        .set("relacl", formatAccessList(entry.attributes()))
+                        .set("relacl", formatAccessList(entry.attributes(), TABLE_PRIVILEGES))
                         .set(
                                 "reloptions",
                                 entry.relation() instanceof TableDefinition table ? formatDistribution(table) : null));
@@ -179,9 +196,8 @@ final class RelationRows {
     }
 
     /** Returns the items {@code grantee=privileges/grantor}, or null if nothing was granted. */
-    private static @Nullable List<String> formatAccessList(ObjectAttributes attributes) {
-        List<String> items = attributes.privilegesByGrantee().entrySet().stream()
-                .filter(grant -> !grant.getValue().isEmpty())
+    private static @Nullable List<String> formatAccessList(ObjectAttributes attributes, Set<Privilege> privileges) {
+        List<String> items = DefaultPrivileges.filterGrants(attributes, privileges).entrySet().stream()
                 .map(grant -> "%s=%s/%s"
                         .formatted(
                                 grant.getKey().equals(ObjectAttributes.PUBLIC) ? "" : grant.getKey(),

@@ -49,7 +49,7 @@ final class ClientConnection implements SessionClient {
         }
     }
 
-    private void sendFatalError(SqlError error) {
+    void sendFatalError(SqlError error) {
         writer.writeFatalError(error);
         writer.flush();
     }

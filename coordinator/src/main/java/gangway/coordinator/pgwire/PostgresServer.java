@@ -1,5 +1,7 @@
 package gangway.coordinator.pgwire;
 
+import gangway.columnar.SqlState;
+import gangway.columnar.SqlError;
 import com.google.common.util.concurrent.Uninterruptibles;
 import gangway.coordinator.security.Authenticator;
 import gangway.coordinator.session.SessionManager;
@@ -24,11 +26,20 @@ public final class PostgresServer implements AutoCloseable {
     private static final Duration MONITOR_INTERVAL = Duration.ofMillis(250);
     private static final Duration ACCEPT_RETRY_DELAY = Duration.ofMillis(100);
 
+    /** Includes the connections that have not logged in, which the session limit does not count. */
+    private static final int MAX_CONNECTION_COUNT = 25_000;
+
     private final ServerSocket serverSocket;
+    private final int maxConnectionCount;
     private final Set<ClientConnection> connections = ConcurrentHashMap.newKeySet();
 
     /** Binds the port. Clients wait in the backlog until {@link #start}. */
     public PostgresServer(InetAddress listenAddress, int port) throws IOException {
+        this(listenAddress, port, MAX_CONNECTION_COUNT);
+    }
+
+    PostgresServer(InetAddress listenAddress, int port, int maxConnectionCount) throws IOException {
+        this.maxConnectionCount = maxConnectionCount;
         try {
             serverSocket = new ServerSocket(port, BACKLOG, listenAddress);
         } catch (BindException exception) {
@@ -44,6 +55,10 @@ public final class PostgresServer implements AutoCloseable {
         StartupHandshake handshake = new StartupHandshake(sessions, authenticator, sslContext);
         Thread.ofPlatform().daemon().name("sql-accept").start(() -> acceptConnections(handshake));
         Thread.ofPlatform().daemon().name("sql-monitor").start(this::monitorConnections);
+    }
+
+    int getPort() {
+        return serverSocket.getLocalPort();
     }
 
     private void acceptConnections(StartupHandshake handshake) {
@@ -65,7 +80,11 @@ public final class PostgresServer implements AutoCloseable {
             ClientConnection connection = new ClientConnection(new ClientSocket(socket));
             connections.add(connection);
             try {
-                connection.serveClient(handshake);
+                if (connections.size() > maxConnectionCount) {
+                    connection.sendFatalError(new SqlError(SqlState.TOO_MANY_CONNECTIONS, "the coordinator already has %s connections".formatted(maxConnectionCount)));
+                } else {
+                    connection.serveClient(handshake);
+                }
             } finally {
                 connections.remove(connection);
             }

@@ -45,10 +45,14 @@ public sealed interface AdministrationStatement extends Statement {
             List<String> grantees)
             implements AdministrationStatement {}
 
+    /** {@code ALTER DEFAULT PRIVILEGES [FOR ROLE team] IN SCHEMA}, whose change has the target {@code FUTURE_TABLES_IN_SCHEMA}. */
+    record AlterDefaultPrivileges(@Nullable String team, ChangePrivileges change) implements AdministrationStatement {}
+
     enum PrivilegeTarget {
         TABLE,
         SCHEMA,
-        ALL_TABLES_IN_SCHEMA
+        ALL_TABLES_IN_SCHEMA,
+        FUTURE_TABLES_IN_SCHEMA
     }
 
     /** {@code GRANT team TO user} or {@code REVOKE team FROM user}. */

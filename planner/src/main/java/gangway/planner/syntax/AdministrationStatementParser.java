@@ -1,5 +1,6 @@
 package gangway.planner.syntax;
 
+import gangway.planner.syntax.AdministrationStatement.AlterDefaultPrivileges;
 import gangway.planner.syntax.AdministrationStatement.AlterTeam;
 import gangway.planner.syntax.AdministrationStatement.AlterUser;
 import gangway.planner.syntax.AdministrationStatement.CancelTicket;
@@ -31,7 +32,7 @@ final class AdministrationStatementParser {
         String verb = tokens.next().value();
         return switch (verb) {
             case "create" -> parseCreate();
-            case "alter" -> parseAlter();
+            case "alter" -> tokens.accept("default", "privileges") ? parseDefaultPrivileges() : parseAlter();
             case "drop" -> parseDrop();
             case "cancel" -> parseCancel();
             default -> parseGrantOrRevoke(verb.equals("grant"));
@@ -99,7 +100,7 @@ final class AdministrationStatementParser {
     }
 
     private AdministrationStatement parseGrantOrRevoke(boolean isGrant) {
-        List<String> names = tokens.accept("all", "privileges") ? List.of("all") : tokens.parseList(tokens::parseLabel);
+        List<String> names = parsePrivileges();
         if (tokens.isAt("(")) {
             throw tokens.createUnsupported("a column privilege");
         }
@@ -114,6 +115,25 @@ final class AdministrationStatementParser {
         }
         return new ChangePrivileges(
                 isGrant, names, target, tokens.parseList(tokens::parseQualifiedName), parseGrantees(isGrant));
+    }
+
+    private AdministrationStatement parseDefaultPrivileges() {
+        String team = tokens.accept("for", "role") || tokens.accept("for", "user") ? tokens.parseIdentifier() : null;
+        if (!tokens.accept("in", "schema")) {
+            throw tokens.createUnsupported("ALTER DEFAULT PRIVILEGES without IN SCHEMA");
+        }
+        List<QualifiedName> schemas = tokens.parseList(tokens::parseQualifiedName);
+        boolean isGrant = tokens.expectAny("grant", "revoke").equals("grant");
+        List<String> privileges = parsePrivileges();
+        tokens.expect("on");
+        if (!tokens.accept("tables")) {
+            throw tokens.createUnsupported("a default privilege on objects other than TABLES");
+        }
+        return new AlterDefaultPrivileges(team, new ChangePrivileges(isGrant, privileges, PrivilegeTarget.FUTURE_TABLES_IN_SCHEMA, schemas, parseGrantees(isGrant)));
+    }
+
+    private List<String> parsePrivileges() {
+        return tokens.accept("all", "privileges") ? List.of("all") : tokens.parseList(tokens::parseLabel);
     }
 
     private List<String> parseGrantees(boolean isGrant) {

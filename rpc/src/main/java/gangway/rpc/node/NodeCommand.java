@@ -151,9 +151,7 @@ public abstract class NodeCommand implements Callable<Integer> {
     @Override
     public final Integer call() throws Exception {
         NodeConfig config = createConfig();
-        Files.createDirectories(
-                dataDirectory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-        try (Closeable _ = lockDataDirectory(dataDirectory)) {
+        try (Closeable _ = openDataDirectory()) {
             configureLog();
             AutoCloseable node = startNode(config);
             Runtime.getRuntime().addShutdownHook(new Thread(() -> closeNode(node), "shutdown"));
@@ -161,6 +159,16 @@ public abstract class NodeCommand implements Callable<Integer> {
             Thread.currentThread().join();
         }
         return 0;
+    }
+
+    private Closeable openDataDirectory() {
+        try {
+            Files.createDirectories(
+                dataDirectory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+            return lockDataDirectory(dataDirectory);
+        } catch (IOException exception) {
+            throw new StartupException("cannot write to --data-directory %s: %s".formatted(dataDirectory, exception), exception);
+        }
     }
 
     private void configureLog() {
