@@ -21,38 +21,60 @@ class InstallationTest {
 
     @BeforeAll
     static void unpackArchive() {
-        archive = runCommand(GangwayCommand.HOME.resolve("bin/release")).requireSuccess().lines().toList().getLast();
+        archive = runCommand(GangwayCommand.HOME.resolve("bin/release"))
+                .requireSuccess()
+                .lines()
+                .toList()
+                .getLast();
         runCommand("tar", "-xzf", archive, "--strip-components", 1).requireSuccess();
     }
 
     @Test
     void containsOnlyFilesThatRootAloneCanChange() {
-        assertThat(runCommand("tar", "--numeric-owner", "-tvf", archive).requireSuccess().lines()).isNotEmpty().allMatch(line -> line.matches(".....-..-. 0/0 .*"));
+        assertThat(runCommand("tar", "--numeric-owner", "-tvf", archive)
+                        .requireSuccess()
+                        .lines())
+                .isNotEmpty()
+                .allMatch(line -> line.matches(".....-..-. 0/0 .*"));
     }
 
     @Test
     void startsAClusterAndLoadsAFile() throws IOException {
         Files.writeString(directory.resolve("orders.csv"), "id,amount\n1,10\n2,20\n");
         try (PortRange ports = PortRange.reserve()) {
-            runCommand("bin/gangway", "cluster", "start", "--directory=cluster", "--managers=1", "--coordinators=1", "--workers=1", "--base-port=" + ports.getBasePort()).requireSuccess();
+            runCommand(
+                            "bin/gangway",
+                            "cluster",
+                            "start",
+                            "--directory=cluster",
+                            "--managers=1",
+                            "--coordinators=1",
+                            "--workers=1",
+                            "--base-port=" + ports.getBasePort())
+                    .requireSuccess();
             try {
                 String url = "postgresql://admin@127.0.0.1:%s/gangway".formatted(ports.getBasePort());
-                assertThat(runCommand("bin/gangway", "load", "--url", url, "--table=orders", "orders.csv").requireSuccess()).contains("Loaded 2 rows");
+                assertThat(runCommand("bin/gangway", "load", "--url", url, "--table=orders", "orders.csv")
+                                .requireSuccess())
+                        .contains("Loaded 2 rows");
             } finally {
-                runCommand("bin/gangway", "cluster", "stop", "--directory=cluster").requireSuccess();
+                runCommand("bin/gangway", "cluster", "stop", "--directory=cluster")
+                        .requireSuccess();
             }
         }
     }
 
     @Test
     void namesTheOptionOfAnUnwritableDataDirectory() {
-        GangwayCommand.Result result = runCommand("bin/gangway", "manager", "--managers=127.0.0.1:5435", "--data-directory=LICENSE/data");
+        GangwayCommand.Result result =
+                runCommand("bin/gangway", "manager", "--managers=127.0.0.1:5435", "--data-directory=LICENSE/data");
 
         assertThat(result.exitStatus()).isOne();
         assertThat(result.output()).contains("cannot write to --data-directory LICENSE/data");
     }
 
     private static GangwayCommand.Result runCommand(Object... words) {
-        return GangwayCommand.runProcess(new ProcessBuilder(Stream.of(words).map(Object::toString).toList()).directory(directory.toFile()));
+        return GangwayCommand.runProcess(
+                new ProcessBuilder(Stream.of(words).map(Object::toString).toList()).directory(directory.toFile()));
     }
 }

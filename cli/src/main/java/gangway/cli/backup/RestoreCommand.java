@@ -88,7 +88,12 @@ public final class RestoreCommand implements Callable<Integer> {
             copy.sendBatch(batch);
         }
         long rowCount = copy.finishCopy();
-        verify(rowCount == table.rowCount(), "%s received %s rows, but the manifest lists %s", name, rowCount, table.rowCount());
+        verify(
+                rowCount == table.rowCount(),
+                "%s received %s rows, but the manifest lists %s",
+                name,
+                rowCount,
+                table.rowCount());
         return rowCount;
     }
 }

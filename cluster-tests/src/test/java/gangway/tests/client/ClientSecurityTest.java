@@ -195,7 +195,9 @@ class ClientSecurityTest {
                 "CREATE TABLE reports.later AS SELECT 1 AS a",
                 "CREATE VIEW reports.later_view AS TABLE reports.later");
         admin.execute("CREATE TABLE reports.other_owner (a int)");
-        sam.assertRows("SELECT defaclacl, nspacl FROM pg_default_acl JOIN pg_namespace n ON n.oid = defaclnamespace", "{sales=r/finance}|{sales=U/finance}");
+        sam.assertRows(
+                "SELECT defaclacl, nspacl FROM pg_default_acl JOIN pg_namespace n ON n.oid = defaclnamespace",
+                "{sales=r/finance}|{sales=U/finance}");
         admin.assertError("0A000", "ALTER DEFAULT PRIVILEGES REVOKE ALL ON TABLES FROM sales");
         admin.assertError("0A000", "ALTER DEFAULT PRIVILEGES IN SCHEMA reports REVOKE ALL ON TABLES FROM sales");
         admin.execute("ALTER DEFAULT PRIVILEGES FOR ROLE finance IN SCHEMA reports REVOKE ALL ON TABLES FROM sales");

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import gangway.tests.fixture.GangwayCommand;
 import java.nio.file.Files;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -37,7 +38,8 @@ class MonitoringTest extends ClientTestBase {
     @Test
     void explainsEachStageAndThePeakThreads() throws Exception {
         client.execute("CREATE TABLE explained AS SELECT * FROM generate_series(1, 1000) AS numbers (id)");
-        String plan = String.join("\n", client.queryRows("EXPLAIN ANALYZE SELECT id % 7, sum(id) FROM explained GROUP BY 1"));
+        String plan =
+                String.join("\n", client.queryRows("EXPLAIN ANALYZE SELECT id % 7, sum(id) FROM explained GROUP BY 1"));
         client.execute("DROP TABLE explained");
 
         assertThat(plan)
@@ -45,6 +47,22 @@ class MonitoringTest extends ClientTestBase {
                 .containsPattern("Time: elapsed=[0-9.]+ ms cpu=[0-9.]+ ms skew=[1-9]")
                 .containsPattern("Threads: reserved=[1-9][0-9]* peak=[1-9]")
                 .contains("Rows: 7");
+    }
+
+    @Test
+    void readsTheTextsOfCompressedTicketsWhenAQueryUsesThem() throws Exception {
+        try (SqlClient analyst = connect(0, "history")) {
+            analyst.execute("CREATE TABLE zero AS SELECT 0 AS a");
+            for (int index = 0; index < 130; index++) {
+                analyst.assertError("22012", "SELECT 1 / a FROM zero");
+            }
+            analyst.execute("DROP TABLE zero");
+
+            for (String condition : List.of(
+                    "error_sqlstate = '22012'", "sql LIKE 'SELECT 1 / a%'", "error_message = 'division by zero'")) {
+                analyst.waitForRows("SELECT count(*) FROM gangway.tickets WHERE " + condition, "130");
+            }
+        }
     }
 
     @Test

@@ -1,22 +1,21 @@
 package gangway.coordinator.administration;
 
-import gangway.planner.syntax.AdministrationStatement.AlterDefaultPrivileges;
-import gangway.columnar.SqlState;
-import static java.util.Objects.requireNonNullElse;
-import static gangway.coordinator.security.DefaultPrivileges.TABLE_PRIVILEGES;
 import static gangway.coordinator.security.DefaultPrivileges.SCHEMA_PRIVILEGES;
+import static gangway.coordinator.security.DefaultPrivileges.TABLE_PRIVILEGES;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Ascii;
-import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
 import gangway.control.catalog.AttributeChange;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.ObjectAttributes;
 import gangway.control.catalog.Privilege;
 import gangway.coordinator.state.CatalogView;
 import gangway.plan.catalog.Relation;
+import gangway.planner.syntax.AdministrationStatement.AlterDefaultPrivileges;
 import gangway.planner.syntax.AdministrationStatement.ChangePrivileges;
 import gangway.planner.syntax.AdministrationStatement.PrivilegeTarget;
 import gangway.planner.syntax.QualifiedName;
@@ -48,15 +47,18 @@ final class PrivilegeChanges {
     }
 
     static List<CatalogChange> planDefaultChanges(CatalogView view, AlterDefaultPrivileges statement) {
-        String team = requireNonNullElse(statement.team(), view.getAccess().identity().team());
+        String team =
+                requireNonNullElse(statement.team(), view.getAccess().identity().team());
         view.getAccess().requireMembership(team);
         List<CatalogChange> changes = planChanges(view, statement.change());
         for (QualifiedName schema : statement.change().objects()) {
-            String owner = requireNonNull(view.getCatalog().schemas().get(schema.getName())).owner();
+            String owner = requireNonNull(view.getCatalog().schemas().get(schema.getName()))
+                    .owner();
             if (!owner.equals(team)) {
                 throw new SqlException(
                         SqlState.FEATURE_NOT_SUPPORTED,
-                        "team \"%s\" cannot have default privileges in schema \"%s\", which it does not own".formatted(team, schema.getName()),
+                        "team \"%s\" cannot have default privileges in schema \"%s\", which it does not own"
+                                .formatted(team, schema.getName()),
                         "For the owner's tables, add FOR ROLE \"%s\".".formatted(owner));
             }
         }
@@ -73,7 +75,7 @@ final class PrivilegeChanges {
                 view.requireSchema(name.getName());
                 view.getAccess().requireSchemaOwner(name.getName());
                 changes.add(new CatalogChange.AlterSchemaAttributes(name.getName(), change));
-addImpliedUsage(name.getName(), grantee);
+                addImpliedUsage(name.getName(), grantee);
             }
             case ALL_TABLES_IN_SCHEMA -> {
                 view.requireSchema(name.getName());
@@ -93,7 +95,9 @@ addImpliedUsage(name.getName(), grantee);
 
     /** A table grant from the schema's owner includes {@code USAGE}, without which it would have no effect. */
     private void addImpliedUsage(String schema, String grantee) {
-        if (statement.isGrant() && statement.target() != PrivilegeTarget.SCHEMA && view.getAccess().isSchemaOwner(schema)) {
+        if (statement.isGrant()
+                && statement.target() != PrivilegeTarget.SCHEMA
+                && view.getAccess().isSchemaOwner(schema)) {
             changes.add(new CatalogChange.AlterSchemaAttributes(
                     schema, new AttributeChange.GrantPrivileges(grantee, Set.of(Privilege.USAGE))));
         }

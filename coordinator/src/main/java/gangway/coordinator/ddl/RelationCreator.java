@@ -1,19 +1,20 @@
 package gangway.coordinator.ddl;
 
 import static java.util.Objects.requireNonNull;
-import gangway.control.catalog.ObjectAttributes;
-import gangway.coordinator.security.DefaultPrivileges;
+
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Streams;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.ObjectAttributes;
 import gangway.control.catalog.Privilege;
 import gangway.coordinator.pgcatalog.Identifiers;
 import gangway.coordinator.pgcatalog.Oids;
 import gangway.coordinator.query.AnalyzedQuery;
 import gangway.coordinator.query.QueryRunner;
+import gangway.coordinator.security.DefaultPrivileges;
 import gangway.coordinator.state.CatalogView;
 import gangway.coordinator.state.SessionState;
 import gangway.coordinator.state.Transaction;
@@ -201,7 +202,8 @@ public final class RelationCreator {
     }
 
     private void grantDefaultPrivileges(QualifiedName name, long relationId) {
-        ObjectAttributes schema = requireNonNull(transaction.getCatalog().schemas().get(name.schema()));
+        ObjectAttributes schema =
+                requireNonNull(transaction.getCatalog().schemas().get(name.schema()));
         DefaultPrivileges.planGrants(schema, owner, relationId).forEach(transaction::addChange);
     }
 

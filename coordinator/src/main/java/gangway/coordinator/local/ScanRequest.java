@@ -5,6 +5,7 @@ import gangway.control.catalog.Catalog;
 import gangway.coordinator.security.AccessControl;
 import gangway.coordinator.security.Identity;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -14,12 +15,14 @@ import org.jspecify.annotations.Nullable;
  * @param settings returns the session's value of a built-in setting
  * @param domains by column name, the values that the query can use. The engine filters the rows again, so a table uses
  *     these only to avoid work.
+ * @param columnNames the columns that the query reads. The values of the others may be missing.
  */
 public record ScanRequest(
         AccessControl access,
         VirtualTables virtualTables,
         Function<String, @Nullable String> settings,
-        Map<String, ValueDomain> domains) {
+        Map<String, ValueDomain> domains,
+        Set<String> columnNames) {
     public Identity identity() {
         return access.identity();
     }
@@ -30,6 +33,10 @@ public record ScanRequest(
     }
 
     ScanRequest withDomains(Map<String, ValueDomain> newDomains) {
-        return new ScanRequest(access, virtualTables, settings, newDomains);
+        return new ScanRequest(access, virtualTables, settings, newDomains, columnNames);
+    }
+
+    ScanRequest withColumnNames(Set<String> newColumnNames) {
+        return new ScanRequest(access, virtualTables, settings, domains, newColumnNames);
     }
 }

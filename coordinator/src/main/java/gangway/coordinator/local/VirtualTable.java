@@ -2,6 +2,7 @@ package gangway.coordinator.local;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import gangway.columnar.Batch;
 import gangway.columnar.DataType;
@@ -9,6 +10,7 @@ import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -70,7 +72,9 @@ public final class VirtualTable<T> {
     public Iterator<Batch> readBatches(ScanRequest request, List<Integer> columnIndexes) {
         List<Column<T>> selectedColumns =
                 columnIndexes.stream().map(columns::get).toList();
-        return Streams.stream(Iterables.partition(reader.apply(request), Batch.MAX_ROW_COUNT))
+        Set<String> columnNames = Set.copyOf(Lists.transform(selectedColumns, Column::name));
+        return Streams.stream(
+                        Iterables.partition(reader.apply(request.withColumnNames(columnNames)), Batch.MAX_ROW_COUNT))
                 .map(elements -> createBatch(elements, selectedColumns))
                 .iterator();
     }

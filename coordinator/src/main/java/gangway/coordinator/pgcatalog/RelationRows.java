@@ -1,18 +1,19 @@
 package gangway.coordinator.pgcatalog;
 
-import java.util.Set;
-import gangway.coordinator.security.DefaultPrivileges;
-import static gangway.coordinator.security.DefaultPrivileges.TABLE_PRIVILEGES;
 import static gangway.coordinator.security.DefaultPrivileges.SCHEMA_PRIVILEGES;
+import static gangway.coordinator.security.DefaultPrivileges.TABLE_PRIVILEGES;
+
 import com.google.common.collect.Streams;
 import gangway.columnar.DataType;
 import gangway.control.catalog.ObjectAttributes;
 import gangway.control.catalog.Privilege;
 import gangway.coordinator.pgcatalog.CatalogObjects.RelationEntry;
+import gangway.coordinator.security.DefaultPrivileges;
 import gangway.plan.catalog.Distribution;
 import gangway.plan.catalog.TableDefinition;
 import gangway.plan.catalog.ViewDefinition;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,8 @@
 package gangway.coordinator.pgwire;
 
-import gangway.columnar.SqlState;
-import gangway.columnar.SqlError;
 import com.google.common.util.concurrent.Uninterruptibles;
+import gangway.columnar.SqlError;
+import gangway.columnar.SqlState;
 import gangway.coordinator.security.Authenticator;
 import gangway.coordinator.session.SessionManager;
 import gangway.rpc.node.StartupException;
@@ -81,7 +81,9 @@ public final class PostgresServer implements AutoCloseable {
             connections.add(connection);
             try {
                 if (connections.size() > maxConnectionCount) {
-                    connection.sendFatalError(new SqlError(SqlState.TOO_MANY_CONNECTIONS, "the coordinator already has %s connections".formatted(maxConnectionCount)));
+                    connection.sendFatalError(new SqlError(
+                            SqlState.TOO_MANY_CONNECTIONS,
+                            "the coordinator already has %s connections".formatted(maxConnectionCount)));
                 } else {
                     connection.serveClient(handshake);
                 }

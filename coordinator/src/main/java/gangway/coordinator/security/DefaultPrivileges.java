@@ -16,8 +16,10 @@ import java.util.Set;
  * themselves, and are copied to each relation that the schema's owner creates there.
  */
 public final class DefaultPrivileges {
-    public static final ImmutableSet<Privilege> SCHEMA_PRIVILEGES = Sets.immutableEnumSet(Privilege.USAGE, Privilege.CREATE);
-    public static final ImmutableSet<Privilege> TABLE_PRIVILEGES = Sets.immutableEnumSet(Sets.complementOf(SCHEMA_PRIVILEGES));
+    public static final ImmutableSet<Privilege> SCHEMA_PRIVILEGES =
+            Sets.immutableEnumSet(Privilege.USAGE, Privilege.CREATE);
+    public static final ImmutableSet<Privilege> TABLE_PRIVILEGES =
+            Sets.immutableEnumSet(Sets.complementOf(SCHEMA_PRIVILEGES));
 
     private DefaultPrivileges() {}
 
@@ -35,7 +37,8 @@ public final class DefaultPrivileges {
     /** Returns which of {@code privileges} each grantee has, without the grantees that have none. */
     public static Map<String, Set<Privilege>> filterGrants(ObjectAttributes attributes, Set<Privilege> privileges) {
         Map<String, Set<Privilege>> grants = Maps.transformValues(
-                attributes.privilegesByGrantee(), granted -> Sets.immutableEnumSet(Sets.intersection(granted, privileges)));
+                attributes.privilegesByGrantee(),
+                granted -> Sets.immutableEnumSet(Sets.intersection(granted, privileges)));
         return Maps.filterValues(grants, granted -> !granted.isEmpty());
     }
 }

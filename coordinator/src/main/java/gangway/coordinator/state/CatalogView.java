@@ -17,6 +17,7 @@ import gangway.planner.syntax.SqlText;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One version of the catalog as a session sees it: with virtual tables, its temporary tables and its search path. Immutable. */
@@ -84,7 +85,7 @@ public final class CatalogView implements RelationResolver {
     }
 
     public ScanRequest createScanRequest() {
-        return new ScanRequest(access, virtualTables, settings::findValue, Map.of());
+        return new ScanRequest(access, virtualTables, settings::findValue, Map.of(), Set.of());
     }
 
     @Override

@@ -70,11 +70,13 @@ public final class ClusterReader {
     }
 
     /** Returns the unfinished and the retained finished tickets as of one instant, in ticket order. */
-    List<Ticket> listTickets(Identity identity) {
+    List<Ticket> listTickets(Identity identity, boolean includesTexts) {
         ReadResult.Tickets unfinished = readTickets(new ReadRequest.ListUnfinishedTickets());
         List<Ticket> tickets = new ArrayList<>(filterVisible(unfinished, identity));
         new FinishedTicketPages(
-                        unfinished.nextCursor(), request -> controlPlane.readState(request, ReadResult.Tickets.class))
+                        unfinished.nextCursor(),
+                        includesTexts,
+                        request -> controlPlane.readState(request, ReadResult.Tickets.class))
                 .forEachRemaining(page -> tickets.addAll(filterVisible(page, identity)));
         tickets.sort(Comparator.comparingLong(Ticket::ticketId));
         return tickets;

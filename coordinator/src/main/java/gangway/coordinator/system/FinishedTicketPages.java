@@ -16,18 +16,22 @@ final class FinishedTicketPages extends AbstractIterator<ReadResult.Tickets> {
 
     private final Function<ListFinishedTickets, CompletableFuture<ReadResult.Tickets>> pageReader;
     private final Queue<CompletableFuture<ReadResult.Tickets>> pendingPages = new ArrayDeque<>();
+    private final boolean includesTexts;
     private long nextCursor;
 
     FinishedTicketPages(
-            long firstCursor, Function<ListFinishedTickets, CompletableFuture<ReadResult.Tickets>> pageReader) {
+            long firstCursor,
+            boolean includesTexts,
+            Function<ListFinishedTickets, CompletableFuture<ReadResult.Tickets>> pageReader) {
         this.pageReader = pageReader;
+        this.includesTexts = includesTexts;
         nextCursor = firstCursor;
     }
 
     @Override
     protected ReadResult.@Nullable Tickets computeNext() {
         while (nextCursor > 0 && pendingPages.size() < MAX_PENDING_PAGE_COUNT) {
-            pendingPages.add(pageReader.apply(new ListFinishedTickets(nextCursor, true)));
+            pendingPages.add(pageReader.apply(new ListFinishedTickets(nextCursor, includesTexts)));
             nextCursor -= ListFinishedTickets.PAGE_TICKET_COUNT;
         }
         if (pendingPages.isEmpty()) {

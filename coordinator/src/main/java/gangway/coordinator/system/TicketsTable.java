@@ -96,8 +96,10 @@ public final class TicketsTable {
                 || Stream.of(TicketState.values())
                         .anyMatch(state ->
                                 state.isFinished() && states.toPredicate().test(formatState(state)));
+        boolean needsTexts =
+                request.columnNames().contains("sql") || request.columnNames().contains("error_message");
         return needsFinished
-                ? reader.listTickets(request.identity())
+                ? reader.listTickets(request.identity(), needsTexts)
                 : reader.listUnfinishedTickets(request.identity());
     }
 

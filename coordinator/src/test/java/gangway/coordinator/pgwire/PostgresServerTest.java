@@ -23,7 +23,8 @@ class PostgresServerTest {
             assertThat(first.getInputStream().read()).isEqualTo('N');
 
             try (Socket second = new Socket(address, server.getPort())) {
-                assertThat(new String(second.getInputStream().readAllBytes(), UTF_8)).contains("FATAL", "53300");
+                assertThat(new String(second.getInputStream().readAllBytes(), UTF_8))
+                        .contains("FATAL", "53300");
             }
         }
     }

@@ -39,7 +39,7 @@ class FinishedTicketPagesTest {
     }
 
     private FinishedTicketPages createPages(long finishedCount, long evictedCount) {
-        return new FinishedTicketPages(finishedCount, request -> {
+        return new FinishedTicketPages(finishedCount, true, request -> {
             requestedCursors.add(request.cursor());
             long nextCursor = request.cursor() - PAGE_TICKET_COUNT;
             return CompletableFuture.completedFuture(

@@ -129,7 +129,10 @@ final class AdministrationStatementParser {
         if (!tokens.accept("tables")) {
             throw tokens.createUnsupported("a default privilege on objects other than TABLES");
         }
-        return new AlterDefaultPrivileges(team, new ChangePrivileges(isGrant, privileges, PrivilegeTarget.FUTURE_TABLES_IN_SCHEMA, schemas, parseGrantees(isGrant)));
+        return new AlterDefaultPrivileges(
+                team,
+                new ChangePrivileges(
+                        isGrant, privileges, PrivilegeTarget.FUTURE_TABLES_IN_SCHEMA, schemas, parseGrantees(isGrant)));
     }
 
     private List<String> parsePrivileges() {

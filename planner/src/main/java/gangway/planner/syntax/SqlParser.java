@@ -52,7 +52,8 @@ public final class SqlParser {
         String keyword = tokens.peek().getSyntax();
         return switch (keyword) {
             case "create", "alter", "drop" ->
-                Set.of("team", "user", "node").contains(tokens.peek(1).getSyntax()) || tokens.isAt("alter", "default", "privileges")
+                Set.of("team", "user", "node").contains(tokens.peek(1).getSyntax())
+                                || tokens.isAt("alter", "default", "privileges")
                         ? parseAdministrationStatement()
                         : new SchemaStatementParser(tokens, queries).parseStatement();
             case "truncate", "comment", "analyze", "analyse", "vacuum" ->

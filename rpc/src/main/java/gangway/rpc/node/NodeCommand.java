@@ -164,10 +164,11 @@ public abstract class NodeCommand implements Callable<Integer> {
     private Closeable openDataDirectory() {
         try {
             Files.createDirectories(
-                dataDirectory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+                    dataDirectory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
             return lockDataDirectory(dataDirectory);
         } catch (IOException exception) {
-            throw new StartupException("cannot write to --data-directory %s: %s".formatted(dataDirectory, exception), exception);
+            throw new StartupException(
+                    "cannot write to --data-directory %s: %s".formatted(dataDirectory, exception), exception);
         }
     }
 
