@@ -16,6 +16,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -129,6 +130,34 @@ class QueryLifecycleTest {
                                 "SELECT count(*), count(DISTINCT a.note) FROM shipments a JOIN shipments b USING (lane_id)")
                         .get())
                 .containsExactly("1600000|400000");
+    }
+
+    @Test
+    void failsQueuedWriteOnlyIfAColumnThatItReadsWasAltered() throws Exception {
+        cluster.nodes()
+                .executeSql(
+                        "CREATE TABLE tariffs AS SELECT 1 AS obsolete, 2 AS id",
+                        "CREATE TEAM copying",
+                        "ALTER TEAM copying PAUSE");
+        List<Future<Integer>> writes = Stream.of("id", "obsolete")
+                .<Future<Integer>>map(column -> BackgroundClients.startTask(() -> {
+                    try (Connection connection = cluster.nodes().openConnection(0, "copying");
+                            Statement statement = connection.createStatement()) {
+                        return statement.executeUpdate(
+                                "CREATE TABLE copy_of_%1$s AS SELECT %1$s FROM tariffs".formatted(column));
+                    }
+                }))
+                .toList();
+        cluster.waitForRows("SELECT count(*) FROM gangway.tickets WHERE team = 'copying'", "2");
+        cluster.nodes()
+                .executeSql(
+                        "ALTER TABLE tariffs DROP obsolete",
+                        "ALTER TABLE tariffs ADD amount int",
+                        "ALTER TEAM copying RESUME");
+
+        assertThat(writes.getFirst().get()).isOne();
+        assertThat(cluster.nodes().queryRows("SELECT * FROM copy_of_id")).containsExactly("2");
+        assertThatThrownBy(writes.getLast()::get).hasMessageContaining("was altered or dropped");
     }
 
     @Test

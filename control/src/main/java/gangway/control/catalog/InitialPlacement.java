@@ -44,7 +44,7 @@ final class InitialPlacement {
                 .toList());
         if (ring.isEmpty()) {
             throw new SqlException(
-                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    SqlState.IO_ERROR,
                     "cannot create table %s because the cluster has no live worker".formatted(table.name()));
         }
         if (table.isReplicated()) {

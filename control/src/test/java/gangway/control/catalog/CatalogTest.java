@@ -28,6 +28,17 @@ final class CatalogTest {
     private Catalog catalog = Catalog.INITIAL;
     private long lastWriteId = 100;
 
+    @Test
+    void reportsUnavailableReplicasForATableWithoutLiveWorkers() {
+        TableDefinition table = new TableDefinition(
+                TABLE_ID, new QualifiedName("public", "rates"), List.of(), new Distribution.Replicated());
+
+        assertThatThrownBy(() -> catalog.applyChanges(List.of(new CatalogChange.CreateTable(table, "admin"))))
+                .isInstanceOfSatisfying(
+                        SqlException.class,
+                        exception -> assertThat(exception.getState()).isEqualTo(SqlState.IO_ERROR));
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {3, 4, 16, 64, 400, 1000})
     void placesShardsEvenlyOnDistinctHosts(int workerCount) {

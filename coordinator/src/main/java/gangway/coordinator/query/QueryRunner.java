@@ -125,13 +125,17 @@ public final class QueryRunner {
         for (int analysisCount = 1; ; analysisCount++) {
             QueryInvocation invocation = bindQuery(query, parameters);
             try {
-                return new StatementResult.Rows("SELECT", invocation.query().getColumns(), openRows(invocation));
+                return new StatementResult.Rows(
+                        "SELECT",
+                        invocation.query().getColumns(),
+                        openRows(invocation, /* isSynchronized= */ analysisCount > 1));
             } catch (SqlException exception) {
                 if (exception.getState() != SqlState.SERIALIZATION_FAILURE
                         || analysisCount == MAX_ANALYSIS_COUNT
                         || invocation.query().isCurrent(session.getCatalogView())) {
                     throw exception;
                 }
+                session.synchronizeCatalog();
             }
         }
     }
@@ -147,14 +151,14 @@ public final class QueryRunner {
         }
     }
 
-    private RowStream openRows(QueryInvocation invocation) {
+    private RowStream openRows(QueryInvocation invocation, boolean isSynchronized) {
         LocalPlan localPlan = invocation.bound().findLocalPlan();
         if (localPlan != null) {
             return new BatchRowStream(runLocalPlan(invocation, localPlan));
         }
         RowStream rows = tickets.awaitRows(tickets.submitQuery(invocation));
         try {
-            revalidateInvocation(invocation);
+            revalidateInvocation(invocation, isSynchronized);
             return rows;
         } catch (RuntimeException exception) {
             rows.close();
@@ -165,7 +169,8 @@ public final class QueryRunner {
     /** Runs a write as part of the transaction, and returns the number of affected rows. */
     public long runWrite(AnalyzedQuery query, List<@Nullable Object> parameters) {
         session.requireConnection();
-        if (insertBuffer.isEmpty()) {
+        boolean isSynchronized = insertBuffer.isEmpty();
+        if (isSynchronized) {
             // A write is not analyzed again after its grant. The later INSERTs of a batch avoid the round trip.
             session.synchronizeCatalog();
         }
@@ -178,7 +183,7 @@ public final class QueryRunner {
             insertBuffer.flushRows();
             try (QueryHandle handle = tickets.submitQuery(invocation)) {
                 long rowCount = tickets.awaitWrite(handle);
-                revalidateInvocation(invocation);
+                revalidateInvocation(invocation, isSynchronized);
                 return rowCount;
             }
         }
@@ -197,23 +202,30 @@ public final class QueryRunner {
         if (!invocation.query().prepared().getReadRelations().stream()
                 .allMatch(VirtualTableDefinition.class::isInstance)) {
             session.synchronizeCatalog();
-            revalidateInvocation(invocation);
+            revalidateInvocation(invocation, /* isSynchronized= */ false);
         }
         return invocation.runLocalPlan(plan);
     }
 
-    private void revalidateInvocation(QueryInvocation invocation) {
+    /**
+     * Checks the analysis and the privileges against the current catalog.
+     *
+     * @param isSynchronized whether the analysis saw every commit that preceded the statement. A later change is then
+     *     concurrent with the statement, and the planner refuses those that matter.
+     */
+    private void revalidateInvocation(QueryInvocation invocation, boolean isSynchronized) {
         if (session.getTransaction().getChanges().isEmpty()
                 && session.getTransaction().getCatalog().version()
                         == invocation.view().getCatalog().version()) {
             return;
         }
         CatalogView view = session.getCatalogView();
-        if (!invocation.query().isCurrent(view)) {
+        if (invocation.query().isCurrent(view)) {
+            invocation.query().checkPrivileges(view);
+        } else if (!isSynchronized) {
             throw new SqlException(
                     SqlState.SERIALIZATION_FAILURE, "a table or view of the statement was changed concurrently");
         }
-        invocation.query().checkPrivileges(view);
     }
 
     /** Stores the buffered rows of {@code INSERT} statements. Required before a commit, a savepoint or a utility statement. */

@@ -33,9 +33,9 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntToDoubleFunction;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -98,7 +98,7 @@ public final class StageScheduler {
     }
 
     private @Nullable Schedule scheduleWrite(BoundPlan plan, WriteTemplate write, BitSet insertedShards) {
-        addTable(write.table());
+        addTable(write.table(), write.table()::equals);
         WriteStages writeStages = WriteStages.create(plan, write, insertedShards, layout);
         plan.stages().subList(0, plan.stages().size() - 1).forEach(stage -> addDraft(stage, plan));
         writeStages.stages().forEach(stage -> addDraft(stage, plan));
@@ -132,7 +132,7 @@ public final class StageScheduler {
     private ShardAccess createAccess(BoundScan scan) {
         TableDefinition table = scan.template().table();
         int scanId = scan.template().scanId();
-        addTable(table);
+        addTable(table, scan.template()::canRead);
         BitSet shards = (BitSet) scan.shards().clone();
         if (table.distribution() instanceof Distribution.Unkeyed) {
             // Shard 0 receives a table's first rows. Scanning it always keeps plans valid while the table is small.
@@ -145,13 +145,14 @@ public final class StageScheduler {
         return new ShardAccess(scanId, table, shards);
     }
 
-    private void addTable(TableDefinition table) {
-        if (!Objects.equals(table, layout.findTable(table.id()))) {
+    private void addTable(TableDefinition table, Predicate<TableDefinition> isCompatible) {
+        TableDefinition current = layout.findTable(table.id());
+        if (current == null || !isCompatible.test(current)) {
             throw new SqlException(
                     SqlState.SERIALIZATION_FAILURE,
                     "table \"%s\" was altered or dropped while the statement was waiting".formatted(table.name()));
         }
-        tablesById.put(table.id(), table);
+        tablesById.put(table.id(), current);
     }
 
     private @Nullable Schedule scheduleDrafts() {

@@ -67,6 +67,16 @@ public record ScanTemplate(int scanId, TableDefinition table, List<ScanColumn> c
                         layout.getColumnStatistics(table.id(), column.id()), column.type(), rowCount);
     }
 
+    /** Returns whether {@code current}, a later definition of the table, differs only in columns that are not scanned. */
+    public boolean canRead(TableDefinition current) {
+        return current.equals(table)
+                || (current.name().equals(table.name())
+                        && current.distribution().equals(table.distribution())
+                        && table.columns().stream()
+                                .filter(column -> columns.stream().anyMatch(scanned -> scanned.id() == column.id()))
+                                .allMatch(current.columns()::contains));
+    }
+
     /** Returns whether the scan finds the rows that an {@code UPDATE} or {@code DELETE} modifies. */
     public boolean readsRowId() {
         return columns.stream().anyMatch(column -> column.id() < 0);

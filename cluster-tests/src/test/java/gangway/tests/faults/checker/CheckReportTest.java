@@ -96,6 +96,10 @@ class CheckReportTest {
                         Promise.P4,
                         createLedgerRead(900, 7, HOLDER, 2),
                         createLedgerRead(11_001, 7, HOLDER, 2)),
+                plantEvents(
+                        "grant with two owners",
+                        Promise.P4,
+                        createLedgerRead(600, new Reservation(1, 1, "coordinator-1", HOLDER, WORKER, 2))),
                 plantEvents("ledger over capacity", Promise.P4, createLedgerRead(5000, 3, "admin", 5)),
                 plantEvents(
                         "starved query",

@@ -24,8 +24,12 @@ record ReclaimCheck(History history, CheckReport report) {
     void checkHistory() {
         Map<Long, String> ownersByGrant = new HashMap<>();
         for (LedgerRead read : history.listSuccesses(LedgerRead.class)) {
-            read.reservations()
-                    .forEach(reservation -> ownersByGrant.put(reservation.grantIndex(), reservation.coordinator()));
+            for (Reservation reservation : read.reservations()) {
+                String owner = ownersByGrant.putIfAbsent(reservation.grantIndex(), reservation.coordinator());
+                if (owner != null && !owner.equals(reservation.coordinator())) {
+                    report.addViolation(Promise.P4, "%s was also granted to %s".formatted(reservation, owner));
+                }
+            }
         }
         for (Fault fault : history.listEvents(Fault.class)) {
             boolean losesLease = switch (fault.kind()) {
