@@ -35,6 +35,7 @@ final class NodeCommandLine {
 
     static List<String> buildCommand(ClusterFile cluster, LocalNode node, List<String> extraJvmOptions) {
         NodeCommandLine commandLine = new NodeCommandLine(cluster, node);
+        commandLine.addPriority();
         commandLine.addJvmOptions();
         commandLine.words.addAll(extraJvmOptions);
         commandLine.addMainClass();
@@ -44,6 +45,16 @@ final class NodeCommandLine {
 
     static Path getLibraryDirectory() {
         return Path.of(System.getProperty("gangway.libraries"));
+    }
+
+    /**
+     * Among dozens of runnable worker threads for each core, a coordinator's collection pause would stretch beyond its
+     * lease. Unlike the workers' timeouts, a lease must not grow. See journal/large-clusters.md.
+     */
+    private void addPriority() {
+        if (node.role() == NodeRole.WORKER && cluster.settings().workerCount() > WORKERS_PER_CORE * machine.coreCount()) {
+            addWords("nice", "-n", 10);
+        }
     }
 
     private void addJvmOptions() {
