@@ -22,7 +22,7 @@ public final class ForcedRecovery {
     private final ClusterStateMachine stateMachine;
     private String lastEntryTime = "unknown";
 
-    /** Replays the stored log, including entries that may not have been committed. Changes nothing. */
+    /** Replays the stored log, including entries that may not have been committed. Changes no existing file. */
     public ForcedRecovery(Path directory) throws IOException {
         this.directory = directory;
         contents = new RaftFiles(directory, List.of()).readContents();

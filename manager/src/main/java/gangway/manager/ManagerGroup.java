@@ -11,7 +11,14 @@ import java.util.List;
  *
  * @param self the index of this manager
  */
-record ManagerGroup(List<NodeAddress> addresses, int self) {
+public record ManagerGroup(List<NodeAddress> addresses, int self) {
+    /** Refuses the sizes in which MicroRaft commits without a majority. */
+    public static void checkSize(int managerCount) {
+        if (managerCount % 2 == 0 && managerCount != 2) {
+            throw new StartupException("--managers must give 2 or an odd number of managers, got " + managerCount);
+        }
+    }
+
     static ManagerGroup fromConfig(NodeConfig config) {
         List<NodeAddress> addresses = sortAddresses(config.managers());
         NodeAddress ownAddress = new NodeAddress(config.advertisedHost(), config.port());
@@ -32,9 +39,7 @@ record ManagerGroup(List<NodeAddress> addresses, int self) {
                 .distinct()
                 .sorted(Comparator.comparing(NodeAddress::toString))
                 .toList();
-        if (sorted.size() % 2 == 0 && sorted.size() != 2) {
-            throw new StartupException("--managers must name 2 or an odd number of managers, got " + sorted.size());
-        }
+        checkSize(sorted.size());
         return sorted;
     }
 }

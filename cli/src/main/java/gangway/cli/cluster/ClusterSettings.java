@@ -1,5 +1,6 @@
 package gangway.cli.cluster;
 
+import gangway.manager.ManagerGroup;
 import gangway.rpc.node.StartupException;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,7 @@ public record ClusterSettings(
 
     public ClusterSettings {
         requirePositive("--managers", managerCount);
+        ManagerGroup.checkSize(managerCount);
         requirePositive("--coordinators", coordinatorCount);
         requirePositive("--workers", workerCount);
         requirePositive("--base-port", basePort);

@@ -52,7 +52,8 @@ final class NodeCommandLine {
      * lease. Unlike the workers' timeouts, a lease must not grow. See journal/large-clusters.md.
      */
     private void addPriority() {
-        if (node.role() == NodeRole.WORKER && cluster.settings().workerCount() > WORKERS_PER_CORE * machine.coreCount()) {
+        if (node.role() == NodeRole.WORKER
+                && cluster.settings().workerCount() > WORKERS_PER_CORE * machine.coreCount()) {
             addWords("nice", "-n", 10);
         }
     }
@@ -69,7 +70,7 @@ final class NodeCommandLine {
                 resources.coreCount() > 2 ? "-XX:+UseParallelGC" : "-XX:+UseSerialGC",
                 "-Xms" + formatSize(Math.min(resources.heapBytes() / 4, MAX_INITIAL_HEAP_BYTES)),
                 "-Xmx" + formatSize(resources.heapBytes()));
-        addCompilerOptions(configDirectory);
+        addRoleOptions(configDirectory);
         int timeoutFactor = cluster.settings().workerCount() / (WORKERS_PER_CORE * machine.coreCount());
         addWords("-D%s=%s".formatted(Timeouts.WORKER_TIMEOUT_FACTOR_PROPERTY, Math.max(1, timeoutFactor)));
         for (String variable :
@@ -84,7 +85,7 @@ final class NodeCommandLine {
      * Limits the C2 compiler, which takes its CPU time from the workers here. For code that runs once per query, it pays
      * off only after about 100,000 queries. See journal/control-path-cost.md.
      */
-    private void addCompilerOptions(Path configDirectory) {
+    private void addRoleOptions(Path configDirectory) {
         switch (node.role()) {
             case MANAGER -> addWords("-XX:TieredStopAtLevel=1");
             case COORDINATOR -> {
@@ -101,6 +102,8 @@ final class NodeCommandLine {
                 if (cluster.settings().workerCount() >= C1_ONLY_WORKERS_PER_CORE * machine.coreCount()) {
                     // The vector size selects the scalar loops, because the Vector API is fast only with C2.
                     addWords("-XX:TieredStopAtLevel=1", "-XX:MaxVectorSize=16");
+                    // Otherwise one large query leaves every heap at its maximum size.
+                    addWords("-XX:MinHeapFreeRatio=20", "-XX:MaxHeapFreeRatio=50", "-XX:-ShrinkHeapInSteps");
                 }
             }
         }

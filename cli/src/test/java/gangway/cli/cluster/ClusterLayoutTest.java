@@ -44,6 +44,12 @@ final class ClusterLayoutTest {
     }
 
     @Test
+    void refusesInvalidManagerCountBeforeItIsStored() {
+        assertThatThrownBy(() -> new ClusterSettings(4, 1, 1, 5430, 256, null, false))
+                .hasMessageEndingWith("2 or an odd number of managers, got 4");
+    }
+
+    @Test
     void growthKeepsExistingNodesAndAssignsUnusedPorts() {
         ClusterFile original = ClusterFile.assignNodes(directory, createSettings(2, 4), List.of());
         ClusterFile grown = ClusterFile.assignNodes(directory, createSettings(3, 6), original.nodes());

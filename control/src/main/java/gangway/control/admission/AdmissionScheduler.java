@@ -42,7 +42,8 @@ public final class AdmissionScheduler {
     public static final long AGING_THRESHOLD_MILLIS = 5_000;
     public static final long AGING_INTERVAL_MILLIS = 1_000;
 
-    /** How many tickets that do not fit a pass skips in one backfill queue. It bounds the cost of a pass. */
+    /** How many tickets that do not fit a pass skips in one backfill queue. It bounds the cost of a pass,
+     * and is part of the stored format. */
     private static final int BACKFILL_DEPTH = 128;
 
     private static final Comparator<AdmissionRequest> SHARE_ORDER = (left, right) -> {

@@ -23,7 +23,7 @@ public final class Timeouts {
     /** The silence after which plans avoid a worker. */
     public static final long WORKER_TIMEOUT_MILLIS = 4_500 * WORKER_TIMEOUT_FACTOR;
 
-    /** How long a queued ticket may lack a valid plan before it fails. */
+    /** How long a queued ticket may lack a valid plan before it fails. It is part of the stored format. */
     public static final long PLAN_TIMEOUT_MILLIS = 15_000;
 
     /** How long an adopted read may run while its client is probably gone. With the lease, it is below 10 s. */
