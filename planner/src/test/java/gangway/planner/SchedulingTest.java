@@ -193,6 +193,21 @@ class SchedulingTest {
     }
 
     @Test
+    void combinesShortTasksOnBusyCluster() {
+        FakeCatalog catalog = FakeCatalog.createFreight(400);
+        BoundQuery query = catalog.bindQuery(planner, "SELECT amount FROM charges");
+
+        DistributedPlan plan = query.planDistributed(
+                new ExecutionTarget(catalog, 48, Set.of(), worker -> worker == 5 ? 1e20 : 1e8, 0));
+
+        assertThat(plan.vector().getWorkers()).hasSizeLessThan(200).doesNotContain(5);
+        assertThat(getScannedShards(plan, catalog.getTable("charges")))
+                .hasSize(400)
+                .doesNotHaveDuplicates();
+        assertThat(plan.isValid(catalog)).isTrue();
+    }
+
+    @Test
     void movesShardsOnlyFromWorkersWithLongDelay() {
         FakeCatalog catalog = FakeCatalog.createFreight(64);
         BoundQuery query = catalog.bindQuery(planner, "SELECT amount FROM charges");

@@ -154,7 +154,9 @@ final class StartMessages {
         for (StreamGroup group : producer.streamGroups()) {
             streamCount = Ints.max(streamCount, group.producers().length, group.consumers().length);
         }
-        return Math.clamp(TASK_WINDOW_BYTES / streamCount, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+        // Forwarded rows are sent twice, so larger messages save twice as much.
+long taskWindowBytes = TASK_WINDOW_BYTES * Math.min(2, producer.streamGroups().size());
+return Math.clamp(taskWindowBytes / streamCount, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
     }
 
     private TaskStreams getStreams(Stage stage, int worker) {

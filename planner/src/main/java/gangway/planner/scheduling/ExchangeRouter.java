@@ -37,7 +37,10 @@ final class ExchangeRouter {
     @Nullable
     StageDraft routeExchange(StageDraft producer, int[] consumers, @Nullable PlanNode reader) {
         int[] producers = producer.workers;
-        boolean isWide = Math.max(producers.length, consumers.length) > Costs.MAX_DIRECT_PEER_COUNT;
+        // On a large cluster, the direct streams of many moderately wide queries would in time connect all pairs.
+        int maxDirectWidth =
+                Costs.MAX_DIRECT_PEER_COUNT / (grid.getWorkerCount() > Costs.MAX_DIRECT_PEER_COUNT ? 2 : 1);
+        boolean isWide = Math.max(producers.length, consumers.length) > maxDirectWidth;
         if (isWide || Costs.isForwardingCheaper(0, producers.length, consumers.length, 1, 1)) {
             List<int[]> rows = grid.groupByRow(producers);
             List<int[]> columns = grid.groupByColumn(consumers);

@@ -1,5 +1,6 @@
 package gangway.planner.scheduling;
 
+import com.google.common.math.Quantiles;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.primitives.Ints;
@@ -18,6 +19,12 @@ import java.util.random.RandomGenerator;
 final class ReplicaChooser {
     /** Smaller differences between the delays of workers also occur on an idle cluster. */
     private static final double MIN_DELAY_DIFFERENCE_NANOS = 10_000_000;
+
+    /** The median delay from which tasks mostly wait for cores, and not for the network. */
+    private static final double BUSY_DELAY_NANOS = 20_000_000;
+
+    /** Below this work, the start, the operator state and the messages of a task are a large part of its cost. */
+    private static final double SHORT_TASK_WORK = 4_000_000;
 
     private final int[][] candidatesByPartition;
     private final RandomGenerator random;
@@ -60,12 +67,30 @@ final class ReplicaChooser {
     }
 
     /**
-     * Minimizes the greatest number of partitions on one worker by augmenting paths, and then moves some partitions away from
-     * overloaded workers.
+     * Spreads the partitions evenly, except where the workers' load makes another choice faster.
      *
      * @param delayNanosByWorker how long a task currently waits on a worker, or NaN if that is unknown
      */
-    int[] chooseEvenLoad(IntToDoubleFunction delayNanosByWorker, double partitionWork) {
+    int[] chooseByLoad(IntToDoubleFunction delayNanosByWorker, double partitionWork) {
+        double taskWork = partitionWork * Math.ceilDiv(activePartitions.length, allCandidates.cardinality());
+        double[] knownDelays = allCandidates.stream()
+                .mapToDouble(delayNanosByWorker)
+                .filter(Double::isFinite)
+                .toArray();
+        double medianNanos = knownDelays.length == 0 ? 0 : Quantiles.median().computeInPlace(knownDelays);
+        if (taskWork < SHORT_TASK_WORK && medianNanos > BUSY_DELAY_NANOS) {
+            combineShortTasks(delayNanosByWorker, medianNanos);
+        } else {
+            assignEvenly();
+            for (int partition : activePartitions) {
+                moveToLessLoadedWorker(partition, delayNanosByWorker, taskWork);
+            }
+        }
+        return workerByPartition;
+    }
+
+    /** Minimizes the greatest number of partitions on one worker, by augmenting paths. */
+    private void assignEvenly() {
         ListMultimap<Integer, Integer> partitionsByWorker = ArrayListMultimap.create();
         int maxLoad = Math.ceilDiv(activePartitions.length, allCandidates.cardinality());
         for (int partition : activePartitions) {
@@ -73,10 +98,42 @@ final class ReplicaChooser {
                 maxLoad++;
             }
         }
+    }
+
+    /**
+     * Gives each chosen worker all unassigned partitions that it holds, because fewer tasks save more on a busy cluster than parallel ones.
+     * A worker is drawn with a weight that grows steeply with its number of those partitions over its delay.
+     */
+    private void combineShortTasks(IntToDoubleFunction delayNanosByWorker, double medianNanos) {
+        int[] coverCounts = new int[allCandidates.length()];
         for (int partition : activePartitions) {
-            moveToLessLoadedWorker(partition, delayNanosByWorker, maxLoad * partitionWork);
+            for (int worker : candidatesByPartition[partition]) {
+                coverCounts[worker]++;
+            }
         }
-        return workerByPartition;
+        BitSet chosenWorkers = new BitSet();
+        for (int index = 0; index < activePartitions.length; index++) {
+            int partition = activePartitions[(index + rotation) % activePartitions.length];
+            double totalWeight = 0;
+            for (int worker : candidatesByPartition[partition]) {
+                if (chosenWorkers.get(worker)) {
+                    workerByPartition[partition] = worker;
+                    break;
+                }
+                double delayNanos = delayNanosByWorker.applyAsDouble(worker);
+                double ratio = coverCounts[worker]
+                        / (MIN_DELAY_DIFFERENCE_NANOS + (Double.isNaN(delayNanos) ? medianNanos : delayNanos));
+                double weight = ratio * ratio * ratio;
+                totalWeight += weight;
+                if (random.nextDouble(totalWeight) < weight) {
+                    workerByPartition[partition] = worker;
+                }
+            }
+            chosenWorkers.set(workerByPartition[partition]);
+            for (int worker : candidatesByPartition[partition]) {
+                coverCounts[worker]--;
+            }
+        }
     }
 
     /**

@@ -113,7 +113,7 @@ final class WorkerAssigner {
         double partitionWork = stage.isSleeping ? Double.POSITIVE_INFINITY : stage.work / partitions.cardinality();
         int[] workerByPartition = isSmall
                 ? chooser.chooseFewestWorkers(usedWorkers)
-                : chooser.chooseEvenLoad(delayNanosByWorker, partitionWork);
+                : chooser.chooseByLoad(delayNanosByWorker, partitionWork);
         BitSet workers = toBitSet(workerByPartition);
         if (workers.isEmpty()) {
             workers = toBitSet(chooseWorkers(eligibleWorkers, 1));

@@ -25,6 +25,10 @@ final class WorkerGrid {
         sideLength = liveWorkers.length == 0 ? 1 : (int) Math.sqrt(Ints.max(liveWorkers)) + 1;
     }
 
+    int getWorkerCount() {
+        return liveWorkers.length;
+    }
+
     int getRow(int worker) {
         return worker / sideLength;
     }
