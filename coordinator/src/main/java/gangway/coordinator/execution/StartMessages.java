@@ -155,8 +155,9 @@ final class StartMessages {
             streamCount = Ints.max(streamCount, group.producers().length, group.consumers().length);
         }
         // Forwarded rows are sent twice, so larger messages save twice as much.
-long taskWindowBytes = TASK_WINDOW_BYTES * Math.min(2, producer.streamGroups().size());
-return Math.clamp(taskWindowBytes / streamCount, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+        long taskWindowBytes =
+                TASK_WINDOW_BYTES * Math.min(2, producer.streamGroups().size());
+        return Math.clamp(taskWindowBytes / streamCount, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
     }
 
     private TaskStreams getStreams(Stage stage, int worker) {
