@@ -114,10 +114,6 @@ public final class AdmissionScheduler {
 
     /** Runs one admission pass. Returns the admitted requests, whose grant indexes follow {@code lastIndex}. */
     public List<AdmissionRequest> admitRequests(long nowMillis, long lastIndex) {
-        // For a comparison on one cluster, the existence of a team selects the policy on all managers at once.
-        if (teamsByName.containsKey("policy_first_come") || teamsByName.containsKey("policy_global_fifo")) {
-            return admitInTicketOrder(lastIndex, teamsByName.containsKey("policy_global_fifo"));
-        }
         List<AdmissionRequest> candidates = new ArrayList<>();
         for (TeamQueue team : teamsByName.values()) {
             addCandidate(team, nowMillis, candidates);
@@ -150,27 +146,6 @@ public final class AdmissionScheduler {
                 ? Math.max(nextAgingAtMillis, oldestBlockedSinceMillis + AGING_THRESHOLD_MILLIS)
                 : Long.MAX_VALUE;
         backfillTeams(lastIndex, admitted);
-        return admitted;
-    }
-
-    /** Admits every request that fits, oldest first. If {@code isFifo}, the first that does not fit ends the pass. */
-    private List<AdmissionRequest> admitInTicketOrder(long lastIndex, boolean isFifo) {
-        List<AdmissionRequest> requests = new ArrayList<>(queuedCount);
-        teamsByName.values().stream()
-                .filter(team -> !team.definition.isPaused())
-                .forEach(team -> requests.addAll(team.requestsBySequence.values()));
-        requests.sort(Comparator.comparingLong(request -> request.ticketId));
-        List<AdmissionRequest> admitted = new ArrayList<>();
-        for (AdmissionRequest request : requests) {
-            if (request.vector != null
-                    && ledger.fitsCapacity(request, new ThreadCounts())
-                    && request.team.fitsLimit(request)) {
-                grantRequest(request, lastIndex, admitted);
-            } else if (isFifo) {
-                break;
-            }
-        }
-        nextPassAtMillis = Long.MAX_VALUE;
         return admitted;
     }
 

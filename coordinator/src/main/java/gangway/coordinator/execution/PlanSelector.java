@@ -46,7 +46,7 @@ final class PlanSelector {
                         Math.min(teamLimit, work.maxThreadsPerWorker()),
                         workers.getAvoidedWorkers(),
                         workerIndex -> workers.getDelays().getDelayNanos(workerIndex, nowMillis),
-                        catalog.teams().containsKey("policy_fixed_vectors") ? 0 : statementsByTeam.count(team)));
+                        statementsByTeam.count(team)));
         return plan;
     }
 

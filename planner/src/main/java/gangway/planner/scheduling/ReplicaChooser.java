@@ -1,8 +1,8 @@
 package gangway.planner.scheduling;
 
-import com.google.common.math.Quantiles;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.math.Quantiles;
 import com.google.common.primitives.Ints;
 import gangway.columnar.KeyHash;
 import gangway.plan.Partitioning;
