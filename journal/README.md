@@ -23,6 +23,7 @@ One file per decision, with its options, measurements and wrong guesses. Unlike 
 - [Plan once per statement shape, schedule once per execution](plan-cache.md)
 - [Replicate the manager with a library, and survive stale disks](raft.md)
 - [Run a recursive query under one grant](recursive-queries.md)
+- [Review of the planner and the expression module](review-sql.md)
 - [Store one integer per row, and verify every read](segment-format.md)
 - [Replicate a write by letting replicas pull the finished file](segment-replication.md)
 - [Parse and analyze SQL ourselves, and use Calcite only for relational algebra](sql-parser-and-analyzer.md)

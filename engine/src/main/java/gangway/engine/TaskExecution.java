@@ -8,6 +8,7 @@ import gangway.engine.context.TaskContext;
 import gangway.engine.memory.TaskResources;
 import gangway.engine.pipeline.Driver;
 import gangway.engine.pipeline.StepSequence;
+import gangway.expression.Checkpoints;
 import gangway.plan.Partitioning;
 import gangway.plan.node.PlanNode;
 
@@ -38,7 +39,7 @@ public final class TaskExecution implements AutoCloseable {
      */
     public void runDriver(DriverContext context, BatchSink sink) {
         try {
-            steps.runSteps(new Driver(context, sink, resources, steps));
+            Checkpoints.runWithContext(context, () -> steps.runSteps(new Driver(context, sink, resources, steps)));
         } catch (RuntimeException | Error cause) {
             RuntimeException failure = cause instanceof RuntimeException exception
                     ? exception

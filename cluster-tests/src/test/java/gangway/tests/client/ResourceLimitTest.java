@@ -90,6 +90,15 @@ class ResourceLimitTest {
         client.execute("ROLLBACK");
     }
 
+    @Test
+    void releasesThreadsOfCanceledFunctionCall() throws SQLException {
+        client.execute("SET statement_timeout = '500ms'");
+        // Without a checkpoint inside the call, it would hold its thread for hours.
+        client.assertError(
+                "57014", "SELECT repeat('a', 8000000 * n) LIKE '%' || repeat('a_', 1000000 * n) || 'b%' FROM one_row");
+        client.execute("RESET statement_timeout");
+    }
+
     static Stream<Arguments> generateOversizedStatements() {
         String doublingItems = IntStream.range(0, 40)
                 .mapToObj(index -> ", t%s AS (SELECT a.n FROM t%s a, t%s b)".formatted(index + 1, index, index))
@@ -111,6 +120,8 @@ class ResourceLimitTest {
                 Arguments.argumentSet("numeric literal", "22003", "SELECT " + "9".repeat(2001)),
                 Arguments.argumentSet("numeric exponent", "22003", "SELECT 1e999999999"),
                 Arguments.argumentSet("string", "54000", "SELECT repeat('ab', 1000000000 * n) FROM one_row"),
+                Arguments.argumentSet(
+                        "array", "54000", "SELECT string_to_array(repeat('a', 9000000 * n), NULL) FROM one_row"),
                 Arguments.argumentSet("format width", "54000", "SELECT format('%900000000s', n) FROM one_row"),
                 Arguments.argumentSet(
                         "regular expression", "2201B", "SELECT n::text ~ '((a{255}){255}){255}' FROM one_row"),

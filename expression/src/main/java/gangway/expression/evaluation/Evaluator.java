@@ -3,6 +3,7 @@ package gangway.expression.evaluation;
 import gangway.columnar.Batch;
 import gangway.columnar.Values;
 import gangway.columnar.Vector;
+import gangway.expression.Checkpoints;
 import gangway.expression.EvaluationContext;
 import gangway.expression.Expression;
 import gangway.expression.Expression.Call;
@@ -28,7 +29,11 @@ public final class Evaluator {
 
     /** Returns the boxed value of an expression that has no column references. */
     public static @Nullable Object evaluateConstant(Expression expression, EvaluationContext context) {
-        return Values.getValue(expression.type(), compile(expression, context).evaluate(SINGLE_ROW), 0);
+        return Values.getValue(
+                expression.type(),
+                Checkpoints.callWithContext(
+                        context, () -> compile(expression, context).evaluate(SINGLE_ROW)),
+                0);
     }
 
     /** Returns the boxed rows of a set-returning {@code call} for the boxed values of its arguments, lazily. */

@@ -127,14 +127,18 @@ public final class TypeCoercion {
         return removeModifiers(common);
     }
 
-    /** Like {@link #getCommonType}, but a NULL literal does not remove the modifiers of the other expressions. */
+    /** Like {@link #getCommonType}, but a NULL literal keeps the scale or padding of the other expressions. */
     public static DataType getCommonTypeOf(String construct, List<Expression> expressions) {
-        return getCommonType(
-                construct,
-                expressions.stream()
-                        .filter(expression -> !isUntypedNull(expression))
-                        .map(Expression::type)
-                        .toList());
+        List<DataType> types = expressions.stream()
+                .filter(expression -> !isUntypedNull(expression))
+                .map(Expression::type)
+                .toList();
+        DataType type = getCommonType(construct, types);
+        if (types.size() == expressions.size() || type.kind() == TypeKind.CHAR) {
+            return type;
+        }
+        // As in PostgreSQL, a table that is created from such a column does not round or limit later values.
+        return type.hasFixedScale() ? DataType.ofNumeric(DataType.UNSPECIFIED, type.scale()) : removeModifiers(type);
     }
 
     /** Returns {@code type} without its length, precision and scale. */

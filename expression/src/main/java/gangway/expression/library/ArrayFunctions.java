@@ -1,12 +1,12 @@
 package gangway.expression.library;
 
-import com.google.common.base.Splitter;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.columnar.TypeKind;
 import gangway.expression.Volatility;
 import gangway.expression.kernel.Row;
 import gangway.expression.text.TextCodec;
+import gangway.expression.text.Utf8Slice;
 import gangway.expression.value.Texts;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -145,6 +145,7 @@ final class ArrayFunctions {
                 elements.add(row.getValue(index));
             } else if (!row.isNull(index)) {
                 elements.addAll(row.getArray(index));
+                Texts.checkElementCount(elements.size());
             }
         }
         return elements;
@@ -207,11 +208,10 @@ final class ArrayFunctions {
         String text = row.getText(0);
         List<String> parts;
         if (row.isNull(1)) {
+            Texts.checkElementCount(Texts.getLength(text));
             parts = text.codePoints().mapToObj(Character::toString).toList();
         } else {
-            parts = row.getText(1).isEmpty()
-                    ? List.of(text)
-                    : Splitter.on(row.getText(1)).splitToList(text);
+            parts = SubstringFunctions.splitText(Utf8Slice.of(text), Utf8Slice.of(row.getText(1)));
         }
         for (String part : parts) {
             elements.add(row.getCount() > 2 && part.equals(row.getValue(2)) ? null : part);

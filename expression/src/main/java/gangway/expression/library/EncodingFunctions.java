@@ -11,6 +11,7 @@ import gangway.expression.Volatility;
 import gangway.expression.kernel.Row;
 import gangway.expression.text.ByteaText;
 import gangway.expression.text.Utf8Text;
+import gangway.expression.value.Texts;
 import gangway.expression.value.ValueErrors;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -127,8 +128,15 @@ final class EncodingFunctions {
             case "escape" -> {
                 StringBuilder text = new StringBuilder();
                 for (byte value : bytes) {
-                    text.append(
-                            value > 0 ? Character.toString(value).replace("\\", "\\\\") : "\\%03o".formatted(value));
+                    if (value > 0) {
+                        text.repeat(value, value == '\\' ? 2 : 1);
+                    } else {
+                        text.append('\\')
+                                .append((value >> 6) & 3)
+                                .append((value >> 3) & 7)
+                                .append(value & 7);
+                    }
+                    Texts.checkResultLength(text.length());
                 }
                 yield text.toString();
             }

@@ -3,6 +3,7 @@ package gangway.expression.library;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multimaps;
+import gangway.expression.Checkpoints;
 import gangway.expression.kernel.Row;
 import gangway.expression.text.JsonText;
 import gangway.expression.text.JsonText.Member;
@@ -79,7 +80,9 @@ final class JsonbFunctions {
         // The elements of an array all have the empty key.
         ImmutableListMultimap<String, Member> membersByKey =
                 Multimaps.index(JsonText.getMembers(container), Member::key);
+        int stepCount = 0;
         for (Member expected : JsonText.getMembers(contained)) {
+            stepCount = Checkpoints.passIfDue(stepCount + container.length());
             if (!Iterables.any(
                     membersByKey.get(expected.key()), member -> containsValue(member.value(), expected.value()))) {
                 return false;

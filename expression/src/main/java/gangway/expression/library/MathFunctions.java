@@ -5,6 +5,7 @@ import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.columnar.TypeKind;
 import gangway.columnar.Values;
+import gangway.expression.Checkpoints;
 import gangway.expression.Volatility;
 import gangway.expression.kernel.ArithmeticOperator;
 import gangway.expression.kernel.Row;
@@ -14,6 +15,7 @@ import gangway.expression.value.NumericPowers;
 import gangway.expression.value.Numerics;
 import gangway.expression.value.ValueErrors;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
@@ -26,6 +28,7 @@ import java.util.function.UnaryOperator;
 /** Powers, logarithms, trigonometry, bit operations and other mathematical functions. */
 final class MathFunctions {
     private static final int MAX_FACTORIAL_ARGUMENT = 32_177;
+    private static final int MAX_DIRECT_GCD_BIT_COUNT = 4096;
 
     private MathFunctions() {}
 
@@ -203,8 +206,17 @@ final class MathFunctions {
 
     private static BigDecimal computeGcd(BigDecimal left, BigDecimal right) {
         int scale = Math.max(left.scale(), right.scale());
-        return new BigDecimal(
-                left.setScale(scale).unscaledValue().gcd(right.setScale(scale).unscaledValue()), scale);
+        BigInteger dividend = left.setScale(scale).unscaledValue();
+        BigInteger divisor = right.setScale(scale).unscaledValue();
+        int stepCount = 0;
+        // BigInteger.gcd is quadratic and cannot be canceled, so it gets only short operands.
+        while (divisor.bitLength() > MAX_DIRECT_GCD_BIT_COUNT) {
+            BigInteger remainder = dividend.remainder(divisor);
+            dividend = divisor;
+            divisor = remainder;
+            stepCount = Checkpoints.passIfDue(stepCount + dividend.bitLength() / Byte.SIZE);
+        }
+        return new BigDecimal(dividend.gcd(divisor), scale);
     }
 
     private static BigDecimal computeLcm(BigDecimal left, BigDecimal right) {

@@ -2,6 +2,7 @@ package gangway.expression.library;
 
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
+import gangway.expression.Checkpoints;
 import gangway.expression.Expression.Call;
 import gangway.expression.kernel.Row;
 import gangway.expression.pattern.Regex;
@@ -85,9 +86,7 @@ final class RegexFunctions {
     }
 
     private static Regex getRegex(Row row, String options) {
-        return row.getCompiled(
-                List.of(row.getText(1), options),
-                _ -> new Regex(row.getText(1), options, row.getContext()::checkpoint));
+        return row.getCompiled(List.of(row.getText(1), options), _ -> new Regex(row.getText(1), options));
     }
 
     private static Stream<Regex.Match> findMatches(Row row, String options, int startPosition) {
@@ -140,7 +139,9 @@ final class RegexFunctions {
         String text = row.getText(0);
         StringBuilder result = new StringBuilder();
         int position = 0;
+        int stepCount = 0;
         while (replaced.hasNext()) {
+            stepCount = Checkpoints.passIfDue(stepCount + row.getText(2).length());
             Regex.Match match = replaced.next();
             appendReplacement(row.getText(2), match, result.append(text, position, match.starts()[0]));
             position = match.getEnd(0);
@@ -173,7 +174,10 @@ final class RegexFunctions {
         String text = row.getText(0);
         List<String> parts = new ArrayList<>();
         int position = 0;
-        for (Regex.Match match : findMatches(row, row.getText(2, ""), 1).toList()) {
+        Iterator<Regex.Match> matches = findMatches(row, row.getText(2, ""), 1).iterator();
+        while (matches.hasNext()) {
+            Regex.Match match = matches.next();
+            Texts.checkElementCount(parts.size());
             // An empty match at either end, or directly after another match, does not split.
             if (match.getEnd(0) > position && match.starts()[0] < text.length()) {
                 parts.add(text.substring(position, match.starts()[0]));

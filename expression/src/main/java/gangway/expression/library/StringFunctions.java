@@ -17,6 +17,10 @@ import gangway.expression.text.Utf8Slice;
 import gangway.expression.text.Utf8Text;
 import gangway.expression.value.Texts;
 import gangway.expression.value.ValueErrors;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PrimitiveIterator;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
 
@@ -101,7 +105,12 @@ final class StringFunctions {
                 row -> new StringBuilder(row.getText(0)).reverse().toString());
 
         library.define(
-                "translate(text,text,text) text", row -> translateText(row.getText(0), row.getText(1), row.getText(2)));
+                "translate(text,text,text) text",
+                row -> mapCodePoints(
+                        row.getText(0),
+                        row.getCompiled(
+                                List.of(row.getText(1), row.getText(2)),
+                                _ -> createTranslation(row.getText(1), row.getText(2)))));
         library.define("chr(int4) text", row -> convertCodePoint(row.getInt(0)));
     }
 
@@ -166,16 +175,13 @@ final class StringFunctions {
         return result.toString();
     }
 
-    private static String translateText(String text, String from, String to) {
-        int[] replacements = to.codePoints().toArray();
-        return mapCodePoints(text, codePoint -> {
-            int offset = from.indexOf(codePoint);
-            if (offset < 0) {
-                return codePoint;
-            }
-            int index = from.codePointCount(0, offset);
-            return index < replacements.length ? replacements[index] : -1;
-        });
+    /** Maps each code point of {@code from} to its counterpart in {@code to}, or to -1 if that is too short. */
+    private static IntUnaryOperator createTranslation(String from, String to) {
+        Map<Integer, Integer> replacements = new HashMap<>();
+        PrimitiveIterator.OfInt targets = to.codePoints().iterator();
+        from.codePoints()
+                .forEach(source -> replacements.putIfAbsent(source, targets.hasNext() ? targets.nextInt() : -1));
+        return codePoint -> replacements.getOrDefault(codePoint, codePoint);
     }
 
     private static String convertCodePoint(int codePoint) {

@@ -2,12 +2,15 @@ package gangway.expression.library;
 
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.expression.Checkpoints;
 import gangway.expression.kernel.UnboxedRow;
 import gangway.expression.text.OutputBuffer;
 import gangway.expression.text.Utf8Slice;
 import gangway.expression.text.Utf8Text;
 import gangway.expression.value.Texts;
 import gangway.expression.value.ValueErrors;
+import java.util.ArrayList;
+import java.util.List;
 
 /** The functions that find, cut out or replace parts of a string. Positions count code points from 1. */
 final class SubstringFunctions {
@@ -65,6 +68,20 @@ final class SubstringFunctions {
             int start = trimStart(text, row);
             text.writeRange(start, Math.max(start, trimEnd(text, row)), output);
         });
+    }
+
+    /** Returns the parts between the occurrences of {@code delimiter}, or the whole text if that is empty. */
+    static List<String> splitText(Utf8Slice text, Utf8Slice delimiter) {
+        List<String> parts = new ArrayList<>();
+        int start = text.getStart();
+        int end;
+        do {
+            end = findPartEnd(text, delimiter, start);
+            parts.add(new Utf8Slice().setRange(text.getBytes(), start, end).toString());
+            Texts.checkElementCount(parts.size());
+            start = end + delimiter.getByteCount();
+        } while (end < text.getEnd());
+        return parts;
     }
 
     private static long checkLength(long length) {
@@ -128,7 +145,9 @@ final class SubstringFunctions {
     private static int trimStart(Utf8Slice text, UnboxedRow row) {
         Utf8Slice characters = getTrimmedCharacters(row);
         int start = text.getStart();
+        int stepCount = 0;
         while (start < text.getEnd() && characters.containsCodePoint(text, start)) {
+            stepCount = Checkpoints.passIfDue(stepCount + characters.getByteCount());
             start += Utf8Text.getSequenceLength(text.getBytes()[start]);
         }
         return start;
@@ -138,12 +157,14 @@ final class SubstringFunctions {
     private static int trimEnd(Utf8Slice text, UnboxedRow row) {
         Utf8Slice characters = getTrimmedCharacters(row);
         int end = text.getEnd();
+        int stepCount = 0;
         for (int offset = end - 1; offset >= text.getStart(); offset--) {
             if (!Utf8Text.isContinuationByte(text.getBytes()[offset])) {
                 if (!characters.containsCodePoint(text, offset)) {
                     break;
                 }
                 end = offset;
+                stepCount = Checkpoints.passIfDue(stepCount + characters.getByteCount());
             }
         }
         return end;

@@ -1,6 +1,7 @@
 package gangway.expression.pattern;
 
 import com.google.common.base.Suppliers;
+import gangway.expression.Checkpoints;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -9,23 +10,14 @@ import java.util.function.Supplier;
 final class AutomatonCache {
     private static final int MAX_INSTRUCTION_COUNT = 100_000;
     private static final int MAX_STATE_BYTES = 1 << 20;
-    private static final int CHECKPOINT_STEP_COUNT = 1 << 14;
 
     private record Key(RegexNode node, Automaton.Direction direction) {}
 
     private final Map<Key, Automaton> automata = new HashMap<>();
-    private final Runnable checkpoint;
+
     private int instructionCount;
     private int stateBytes;
     private int stepCount;
-
-    AutomatonCache(Runnable checkpoint) {
-        this.checkpoint = checkpoint;
-    }
-
-    Runnable getCheckpoint() {
-        return checkpoint;
-    }
 
     Automaton compileNode(RegexNode node, Automaton.Direction direction) {
         return automata.computeIfAbsent(new Key(node, direction), _ -> new Automaton(node, direction, this));
@@ -52,10 +44,6 @@ final class AutomatonCache {
     }
 
     void countSteps(int newStepCount) {
-        stepCount += newStepCount;
-        if (stepCount >= CHECKPOINT_STEP_COUNT) {
-            stepCount = 0;
-            checkpoint.run();
-        }
+        stepCount = Checkpoints.passIfDue(stepCount + newStepCount);
     }
 }

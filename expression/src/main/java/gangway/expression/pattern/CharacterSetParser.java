@@ -6,6 +6,7 @@ import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import gangway.columnar.SqlException;
+import gangway.expression.Checkpoints;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -23,12 +24,11 @@ final class CharacterSetParser {
 
     private final RegexCursor cursor;
     private final RegexOptions options;
-    private final Runnable checkpoint;
+    private int stepCount;
 
-    CharacterSetParser(RegexCursor cursor, RegexOptions options, Runnable checkpoint) {
+    CharacterSetParser(RegexCursor cursor, RegexOptions options) {
         this.cursor = cursor;
         this.options = options;
-        this.checkpoint = checkpoint;
     }
 
     IntPredicate parseSet() {
@@ -95,7 +95,7 @@ final class CharacterSetParser {
         if (!options.ignoresCase()) {
             return;
         }
-        checkpoint.run();
+        stepCount = Checkpoints.passIfDue(stepCount + last - first);
         for (int codePoint = first; codePoint <= Math.min(last, Character.MAX_CODE_POINT); codePoint++) {
             for (int variant : new int[] {Character.toLowerCase(codePoint), Character.toUpperCase(codePoint)}) {
                 if (variant < first || variant > last) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.columnar.simd.TextLoops;
+import gangway.expression.Checkpoints;
 import gangway.expression.text.OutputBuffer;
 import gangway.expression.text.TextRows;
 import gangway.expression.text.Utf8Text;
@@ -218,6 +219,7 @@ public final class LikePattern {
         boolean hasLiteralPair = segment.length >= 2 && segment[0] != ANY_CHARACTER && segment[1] != ANY_CHARACTER;
         long firstBytes = (segment[0] & 0xFF) * LOW_BITS;
         long secondBytes = hasLiteralPair ? (segment[1] & 0xFF) * LOW_BITS : 0;
+        int stepCount = 0;
         int position = start;
         while (position <= end - segment.length) {
             if (hasLiteralPair && position < bytes.length - Long.BYTES) {
@@ -234,6 +236,7 @@ public final class LikePattern {
             if (matchEnd != NO_MATCH) {
                 return matchEnd;
             }
+            stepCount = Checkpoints.passIfDue(stepCount + segment.length);
             position += Utf8Text.getSequenceLength(bytes[position]);
         }
         return NO_MATCH;

@@ -38,12 +38,12 @@ public final class Regex {
     private final Supplier<Automaton> startAutomaton;
     private final Supplier<Automaton> endAutomaton;
 
-    /** Compiles {@code source} with PostgreSQL's option letters. A long search calls {@code checkpoint} periodically. */
-    public Regex(String source, String optionLetters, Runnable checkpoint) {
+    /** Compiles {@code source} with PostgreSQL's option letters. */
+    public Regex(String source, String optionLetters) {
         if (source.length() > MAX_SOURCE_LENGTH) {
             throw RegexCursor.createLimitError(MAX_SOURCE_LENGTH, "characters");
         }
-        AutomatonCache automata = new AutomatonCache(checkpoint);
+        AutomatonCache automata = new AutomatonCache();
         RegexParser parser = createParser(source, optionLetters, automata);
         RegexNode pattern = parser.parsePattern();
         groupCount = parser.getGroupCount();

@@ -41,7 +41,7 @@ final class RegexParser {
         cursor = new RegexCursor(source);
         this.options = options;
         this.automata = automata;
-        setParser = new CharacterSetParser(cursor, options, automata.getCheckpoint());
+        setParser = new CharacterSetParser(cursor, options);
     }
 
     RegexNode parsePattern() {

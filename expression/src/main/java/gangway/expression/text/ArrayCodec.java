@@ -54,6 +54,7 @@ final class ArrayCodec extends TextCodec {
             if (matcher.group(3) != null) {
                 return elements;
             }
+            Texts.checkElementCount(elements.size() + 1);
             position = matcher.end();
         }
         throw new SqlException(SqlState.INVALID_TEXT_REPRESENTATION, "malformed array literal: \"%s\"".formatted(text));

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.expression.Checkpoints;
+import gangway.expression.value.Texts;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -26,14 +28,15 @@ public final class JsonText {
 
     /** Returns the members of an object or the elements of an array, and nothing for a scalar. */
     public static List<Member> getMembers(String json) {
+        Checkpoints.passIfDue(json.length()); // Callers scan each level of a nested document again.
         Utf8Slice text = Utf8Slice.of(json);
         byte[] bytes = text.getBytes();
         List<Member> members = new ArrayList<>();
-        JsonScanner.scanDocument(
-                text,
-                (keyStart, keyEnd, valueStart, valueEnd) -> members.add(new Member(
-                        keyStart == keyEnd ? "" : unquoteString(new String(bytes, keyStart, keyEnd - keyStart, UTF_8)),
-                        new String(bytes, valueStart, valueEnd - valueStart, UTF_8))));
+        JsonScanner.scanDocument(text, (keyStart, keyEnd, valueStart, valueEnd) -> {
+            String key = keyStart == keyEnd ? "" : unquoteString(new String(bytes, keyStart, keyEnd - keyStart, UTF_8));
+            members.add(new Member(key, new String(bytes, valueStart, valueEnd - valueStart, UTF_8)));
+            Texts.checkElementCount(members.size());
+        });
         return members;
     }
 

@@ -3,8 +3,10 @@ package gangway.expression.text;
 import com.google.common.base.Utf8;
 import gangway.columnar.DataType;
 import gangway.columnar.Values;
+import gangway.expression.Checkpoints;
 import gangway.expression.SessionValues;
 import gangway.expression.text.JsonText.Member;
+import gangway.expression.value.Texts;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -50,8 +52,12 @@ public final class JsonbText {
         return switch (JsonText.getTypeName(json)) {
             case "object", "array" -> {
                 List<Member> members = new ArrayList<>();
+                long length = 0;
                 for (Member member : JsonText.getMembers(json)) {
                     members.add(new Member(member.key(), normalizeValue(member.value())));
+                    length += members.getLast().value().length(); // A number such as 1e100000 grows.
+                    Texts.checkResultLength(length);
+                    Checkpoints.passIfDue(members.getLast().value().length());
                 }
                 yield replaceMembers(json, members.stream());
             }

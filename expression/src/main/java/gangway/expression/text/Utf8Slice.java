@@ -3,6 +3,7 @@ package gangway.expression.text;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import gangway.expression.Checkpoints;
 import java.util.Arrays;
 
 /** A reusable view of one well-formed UTF-8 string. All offsets index {@link #getBytes}. Not thread-safe. */
@@ -55,9 +56,13 @@ public final class Utf8Slice {
         }
         byte firstByte = target.bytes[target.start];
         int lastOffset = end - target.getByteCount();
+        int stepCount = 0;
         for (int offset = fromOffset; offset <= lastOffset; offset++) {
-            if (bytes[offset] == firstByte && hasTextAt(target, offset)) {
-                return offset;
+            if (bytes[offset] == firstByte) {
+                if (hasTextAt(target, offset)) {
+                    return offset;
+                }
+                stepCount = Checkpoints.passIfDue(stepCount + target.getByteCount());
             }
         }
         return -1;

@@ -11,6 +11,9 @@ public final class Texts {
     /** The most characters in the result of a function that can make a string longer than its arguments. */
     public static final int MAX_RESULT_LENGTH = 64 << 20;
 
+    /** Each element is an object, so a long string could otherwise be split into more than the heap holds. */
+    private static final int MAX_ELEMENT_COUNT = 2 << 20;
+
     private static final CharMatcher SPACE = CharMatcher.is(' ');
     private static final CharMatcher WHITESPACE = CharMatcher.anyOf(" \t\n\r\f\013");
 
@@ -45,6 +48,15 @@ public final class Texts {
             throw new SqlException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "string length %s exceeds the maximum of %s".formatted(length, MAX_RESULT_LENGTH));
+        }
+    }
+
+    /** Throws 54000 if a computed array or a JSON container has too many elements. */
+    public static void checkElementCount(int elementCount) {
+        if (elementCount > MAX_ELEMENT_COUNT) {
+            throw new SqlException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "array or JSON value exceeds the maximum of %s elements".formatted(MAX_ELEMENT_COUNT));
         }
     }
 

@@ -6,8 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Utf8;
 import gangway.columnar.DataType;
-import gangway.columnar.SqlException;
-import gangway.columnar.SqlState;
 import gangway.columnar.VectorBuilder;
 import gangway.expression.text.TextRows;
 import java.util.Random;
@@ -41,23 +39,13 @@ class PatternTest {
     void finishesPatternsThatAreExponentialForBacktracking() {
         String text = "a".repeat(20_000);
 
-        assertThat(new Regex("^(a+)+b", "", () -> {}).hasMatch(text)).isFalse();
+        assertThat(new Regex("^(a+)+b", "").hasMatch(text)).isFalse();
         assertThat(new LikePattern("%a".repeat(50) + "%b%").matches(text)).isFalse();
     }
 
     @Test
-    void cancelsSearchInLongText() {
-        SqlException cancellation = new SqlException(SqlState.QUERY_CANCELED, "canceled");
-        Regex regex = new Regex("(a|b)*c", "", () -> {
-            throw cancellation;
-        });
-
-        assertThatThrownBy(() -> regex.hasMatch("a".repeat(20_000))).isSameAs(cancellation);
-    }
-
-    @Test
     void refusesBoundsThatExpandToHugeAutomaton() {
-        assertThatThrownBy(() -> new Regex("((a{255}){255}){255}", "", () -> {}).hasMatch("a"))
+        assertThatThrownBy(() -> new Regex("((a{255}){255}){255}", "").hasMatch("a"))
                 .hasMessageContaining("too complex");
     }
 

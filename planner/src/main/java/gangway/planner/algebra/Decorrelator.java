@@ -219,7 +219,7 @@ final class Decorrelator {
     private Result addCondition(Result input, Expression condition) {
         List<Expression> local = new ArrayList<>();
         List<Expression> predicates = new ArrayList<>(input.predicates());
-        for (Expression conjunct : Predicates.factorConjuncts(condition)) {
+        for (Expression conjunct : Conjuncts.factorConjuncts(condition)) {
             (usesOuter(conjunct) ? predicates : local).add(conjunct);
         }
         return new Result(QueryNodes.addFilter(input.node(), local), predicates, input.bindings());
@@ -335,6 +335,6 @@ final class Decorrelator {
     }
 
     private boolean usesOnlyOuter(Expression expression) {
-        return Predicates.usesOnly(expression, outerIds);
+        return Conjuncts.usesOnly(expression, outerIds);
     }
 }

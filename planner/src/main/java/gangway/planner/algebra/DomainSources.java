@@ -43,7 +43,7 @@ final class DomainSources {
                         input,
                         Expressions.splitConjuncts(filter.condition()).stream()
                                 .filter(conjunct ->
-                                        Predicates.usesOnly(conjunct, availableIds) && !QueryNodes.isVolatile(conjunct))
+                                        Conjuncts.usesOnly(conjunct, availableIds) && !QueryNodes.isVolatile(conjunct))
                                 .toList());
             }
             case Extend extend -> {

@@ -74,9 +74,8 @@ final class SetOperationAnalyzer {
 
     static List<List<Expression>> coerceToCommonTypes(String construct, List<List<Expression>> rows) {
         List<DataType> types = IntStream.range(0, rows.getFirst().size())
-                .mapToObj(index -> TypeCoercion.getCommonType(
-                        construct,
-                        rows.stream().map(row -> row.get(index).type()).toList()))
+                .mapToObj(index -> TypeCoercion.getCommonTypeOf(
+                        construct, rows.stream().map(row -> row.get(index)).toList()))
                 .toList();
         return rows.stream()
                 .map(row -> IntStream.range(0, types.size())

@@ -1,6 +1,5 @@
 package gangway.planner.relational;
 
-import gangway.expression.ComparisonOperator;
 import gangway.expression.Expression;
 import gangway.expression.Expression.Call;
 import gangway.expression.Expression.Cast;
@@ -26,7 +25,9 @@ final class ExpressionOperator extends SqlOperator {
     ExpressionOperator(Expression expression) {
         super(
                 getDisplayName(expression),
-                isEquality(expression) ? SqlKind.EQUALS : SqlKind.OTHER_FUNCTION,
+
+                // Not even an equality has its own kind: FilterJoinRule would rebuild equalities and drop x = x.
+                SqlKind.OTHER_FUNCTION,
                 0,
                 0,
                 null,
@@ -37,10 +38,6 @@ final class ExpressionOperator extends SqlOperator {
 
     Expression createExpression(List<Expression> children) {
         return Expressions.withChildren(template, children);
-    }
-
-    private static boolean isEquality(Expression expression) {
-        return expression instanceof Comparison comparison && comparison.operator() == ComparisonOperator.EQUAL;
     }
 
     private static String getDisplayName(Expression expression) {
@@ -58,11 +55,6 @@ final class ExpressionOperator extends SqlOperator {
     @Override
     public SqlSyntax getSyntax() {
         return SqlSyntax.FUNCTION_ID;
-    }
-
-    @Override
-    public @Nullable SqlOperator reverse() {
-        return isEquality(template) ? this : null;
     }
 
     @Override

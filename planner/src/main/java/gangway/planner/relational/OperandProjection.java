@@ -11,6 +11,7 @@ import gangway.plan.node.SortKey;
 import gangway.plan.node.WindowCall;
 import gangway.planner.algebra.Aggregation;
 import gangway.planner.algebra.OrderKey;
+import gangway.planner.algebra.QueryNodes;
 import gangway.planner.algebra.WindowComputation;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -25,6 +26,7 @@ final class OperandProjection {
     private final List<Expression> expressions = new ArrayList<>();
     private final Map<Expression, Integer> indexesByExpression = new HashMap<>();
     private final Map<Expression, Integer> indexesByFilter = new HashMap<>();
+    private final List<Integer> filterIndexes = new ArrayList<>();
 
     OperandProjection(ConvertedRel input, List<ColumnReference> retainedColumns) {
         this.input = input;
@@ -46,16 +48,33 @@ final class OperandProjection {
     }
 
     AggregateCall addAggregate(Aggregation call) {
-        return new AggregateCall(
+        AggregateCall result = new AggregateCall(
                 call.function(),
-                addOperands(call.arguments()),
+                call.arguments().stream().map(this::addArgument).toList(),
                 call.arguments().stream().map(Expression::type).toList(),
                 call.isDistinct(),
                 call.filter().equals(Constant.TRUE)
                         ? AggregateCall.NO_FILTER
-                        : indexesByFilter.computeIfAbsent(call.filter(), this::appendColumn),
+                        : indexesByFilter.computeIfAbsent(call.filter(), this::appendFilter),
                 addSortKeys(call.orderBy()),
                 call.type());
+        call.arguments().forEach(this::removeIfVolatile);
+        call.orderBy().forEach(key -> removeIfVolatile(key.expression()));
+        removeIfVolatile(call.filter());
+        return result;
+    }
+
+    /** A volatile argument gets a column of its own, which only a sort key of the same call shares. */
+    private int addArgument(Expression argument) {
+        removeIfVolatile(argument);
+        return addOperand(argument);
+    }
+
+    private void removeIfVolatile(Expression operand) {
+        if (QueryNodes.isVolatile(operand)) {
+            indexesByExpression.remove(operand);
+            indexesByFilter.remove(operand);
+        }
     }
 
     WindowCall addWindowCall(WindowComputation call) {
@@ -69,6 +88,11 @@ final class OperandProjection {
                 (WindowFunction) call.function(), addOperands(call.arguments()), call.frame(), call.type());
     }
 
+    private int appendFilter(Expression filter) {
+        filterIndexes.add(appendColumn(filter));
+        return filterIndexes.getLast();
+    }
+
     private int appendColumn(Expression expression) {
         expressions.add(expression);
         return expressions.size() - 1;
@@ -76,14 +100,14 @@ final class OperandProjection {
 
     /** Returns the projection. A computed column has the id -1, to which nothing refers. */
     ConvertedRel build() {
-        if (indexesByFilter.isEmpty() && expressions.equals(input.columns())) {
+        if (filterIndexes.isEmpty() && expressions.equals(input.columns())) {
             return input;
         }
         List<RexNode> projections = new ArrayList<>(input.convertExpressions(expressions));
         List<ColumnReference> columns = new ArrayList<>();
         expressions.forEach(expression -> columns.add(
                 expression instanceof ColumnReference column ? column : new ColumnReference(-1, expression.type())));
-        for (int index : indexesByFilter.values()) {
+        for (int index : filterIndexes) {
             // Calcite requires the filter of an aggregate to be NOT NULL.
             projections.set(index, RexBridge.REX_BUILDER.makeCall(SqlStdOperatorTable.IS_TRUE, projections.get(index)));
             columns.set(index, new ColumnReference(-1, DataType.BOOLEAN));

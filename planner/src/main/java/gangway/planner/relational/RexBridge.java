@@ -1,7 +1,6 @@
 package gangway.planner.relational;
 
 import gangway.columnar.DataType;
-import gangway.expression.ComparisonOperator;
 import gangway.expression.Expression;
 import gangway.expression.Expression.And;
 import gangway.expression.Expression.Coalesce;
@@ -94,8 +93,7 @@ public final class RexBridge {
             case IS_NULL -> new IsNull(first);
             case IS_NOT_NULL -> new Not(new IsNull(first));
             case IS_TRUE -> new Coalesce(List.of(first, Constant.FALSE), DataType.BOOLEAN);
-            // FilterJoinRule rebuilds the equalities between join columns with Calcite's own operator.
-            case EQUALS -> new Expression.Comparison(ComparisonOperator.EQUAL, first, operands.getLast());
+
             case CAST -> first; // Calcite adds a cast only to change nullability.
             default -> throw new IllegalArgumentException("call " + call + " has no Expression form");
         };

@@ -2,6 +2,7 @@ package gangway.planner.rewrite;
 
 import gangway.expression.Expression;
 import gangway.expression.Expressions;
+import gangway.planner.algebra.Conjuncts;
 import gangway.planner.relational.RexBridge;
 import java.util.List;
 import java.util.function.Predicate;
@@ -102,7 +103,7 @@ public final class LogicalRewriter {
     }
 
     private static List<Expression> factorConjuncts(RexNode condition) {
-        return gangway.planner.algebra.Predicates.factorConjuncts(RexBridge.toExpression(condition));
+        return Conjuncts.factorConjuncts(RexBridge.toExpression(condition));
     }
 
     /** Restricts a rule for a filter over {@code inputClass} to nodes without volatile expressions. */

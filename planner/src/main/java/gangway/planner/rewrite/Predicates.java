@@ -14,7 +14,9 @@ import gangway.expression.Expression.InList;
 import gangway.expression.Expression.Or;
 import gangway.expression.Expressions;
 import gangway.expression.Volatility;
+import gangway.expression.function.CoercionContext;
 import gangway.expression.function.FunctionRegistry;
+import gangway.expression.function.TypeCoercion;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -40,7 +42,11 @@ public final class Predicates {
         boolean isNodeSafe = switch (expression) {
             case Call call ->
                 call.type().kind() == TypeKind.NUMERIC && Set.of("+", "-", "*").contains(call.getName());
-            case Cast cast -> !cast.isExplicit();
+            // An assignment to a narrower column is not explicit either, but can fail.
+            case Cast cast ->
+                cast.type().precision() == DataType.UNSPECIFIED
+                        && !cast.isExplicit()
+                        && TypeCoercion.canCoerce(cast.operand().type(), cast.type(), CoercionContext.IMPLICIT);
             case ArrayComparison _ -> false;
             default -> true;
         };
@@ -50,7 +56,7 @@ public final class Predicates {
     /** Returns false for a type with equal values that a function can tell apart, such as 0.0 and -0.0. */
     public static boolean areEqualValuesIdentical(DataType type) {
         return switch (type.getRepresentation()) {
-            case LONG, TEXT -> true;
+            case LONG, TEXT -> type.kind() != TypeKind.JSONB;
             case NUMERIC -> type.hasFixedScale();
             case DOUBLE, OBJECT -> false;
         };

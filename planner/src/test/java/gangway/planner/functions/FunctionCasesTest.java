@@ -2,12 +2,14 @@ package gangway.planner.functions;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
 import gangway.columnar.Batch;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
 import gangway.columnar.Values;
 import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
@@ -98,6 +100,41 @@ class FunctionCasesTest {
         }
         assertThat(cases).isNotEmpty();
         assertThat(String.join("\n", failures)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "strpos(repeat('a', 30000), repeat('a', 1000) || 'b')",
+                "replace(repeat('a', 30000), repeat('a', 1000) || 'b', '')",
+                "split_part(repeat('a', 30000), repeat('a', 1000) || 'b', 1)",
+                "string_to_array(repeat('a', 30000), repeat('a', 1000) || 'b')",
+                "gcd(factorial(3000) + 1, repeat('7', 9000)::numeric)",
+                "ltrim(repeat('a', 30000), repeat('b', 1000) || 'a')",
+                "rtrim(repeat('a', 30000), repeat('b', 1000) || 'a')",
+                "repeat('a', 30000) LIKE '%' || repeat('a_', 500) || 'b%'",
+                "repeat('a', 3000) ~ '(?=a*b)'",
+                "regexp_count(repeat('a', 3000), 'a|a*b')",
+                "regexp_replace(repeat('a', 3000), '', repeat('\\1', 1000), 'g')",
+                "(repeat('[', 100) || repeat('1,', 40000) || '1' || repeat(']', 100))::jsonb",
+                "('[' || repeat('1,', 1000) || '2]')::jsonb @> ('[' || repeat('2,', 1000) || '2]')::jsonb"
+            })
+    void cancelsOneCallWithSuperlinearWork(String sql) {
+        SqlException cancellation = new SqlException(SqlState.QUERY_CANCELED, "canceled");
+        EvaluationContext canceledContext = new EvaluationContext() {
+            @Override
+            public SessionValues getSession() {
+                return SESSION;
+            }
+
+            @Override
+            public void checkpoint() {
+                throw cancellation;
+            }
+        };
+
+        assertThatThrownBy(() -> Evaluator.evaluateConstant(analyzeExpression(sql), canceledContext))
+                .isSameAs(cancellation);
     }
 
     private static String computeOutcome(String sql, boolean usesColumns) {

@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.Set;
 
 /** Operations on conditions. */
-public final class Predicates {
-    private Predicates() {}
+public final class Conjuncts {
+    private Conjuncts() {}
 
     /** Returns the conjuncts of {@code condition}, after rewriting {@code (a AND b) OR (a AND c)} to {@code a AND (b OR c)}. */
     public static List<Expression> factorConjuncts(Expression condition) {
@@ -22,7 +22,7 @@ public final class Predicates {
                 continue;
             }
             List<List<Expression>> branches =
-                    or.operands().stream().map(Predicates::factorConjuncts).toList();
+                    or.operands().stream().map(Conjuncts::factorConjuncts).toList();
             Set<Expression> common = new LinkedHashSet<>(branches.getFirst());
             branches.forEach(common::retainAll);
             branches.forEach(branch -> branch.removeAll(common));

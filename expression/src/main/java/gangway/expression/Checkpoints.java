@@ -1,0 +1,37 @@
+package gangway.expression;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.util.function.Supplier;
+
+/**
+ * Lets one long function call be canceled. Any loop whose work can grow faster than its input reports that work here. The
+ * context is bound per thread, because text codecs and scanners also run outside queries and take none.
+ */
+public final class Checkpoints {
+    /** In steps of about one compared or copied byte. */
+    private static final int CHECKPOINT_STEP_COUNT = 1 << 16;
+
+    private static final ScopedValue<EvaluationContext> CONTEXT = ScopedValue.newInstance();
+
+    private Checkpoints() {}
+
+    public static void runWithContext(EvaluationContext context, Runnable action) {
+        ScopedValue.where(CONTEXT, context).run(action);
+    }
+
+    public static <T> T callWithContext(EvaluationContext context, Supplier<T> action) {
+        return ScopedValue.where(CONTEXT, context).call(action::get);
+    }
+
+    /** Passes a checkpoint if {@code stepCount} steps since the last one are enough, and returns the new count. */
+    @CanIgnoreReturnValue
+    public static int passIfDue(int stepCount) {
+        if (stepCount < CHECKPOINT_STEP_COUNT) {
+            return stepCount;
+        }
+        if (CONTEXT.isBound()) {
+            CONTEXT.get().checkpoint();
+        }
+        return 0;
+    }
+}
