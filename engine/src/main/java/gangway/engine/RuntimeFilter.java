@@ -1,5 +1,6 @@
 package gangway.engine;
 
+import gangway.columnar.SortBound;
 import gangway.columnar.KeyFilter;
 import gangway.engine.context.BatchSource;
 import gangway.engine.context.TaskContext;
@@ -14,11 +15,13 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Permission to drop the rows whose value in {@code column} is no build key, because a join above would drop them.
+ * Permission to drop the rows whose value in {@code column} is no build key of a join above, or is beyond the bound
+ * of a top-N above.
  *
  * @param keys available once the join's build side is complete; it gives null if every row is needed
+ * @param bound null for a join
  */
-record RuntimeFilter(int column, Supplier<@Nullable KeySummary> keys) {
+record RuntimeFilter(int column, Supplier<@Nullable KeySummary> keys, @Nullable SortBound bound) {
     /** The result of a mapping for a column that is not a copy of an input column. */
     static final int NO_COLUMN = -1;
 
@@ -28,7 +31,7 @@ record RuntimeFilter(int column, Supplier<@Nullable KeySummary> keys) {
         for (RuntimeFilter filter : filters) {
             int inputColumn = mapping.applyAsInt(filter.column);
             if (inputColumn != NO_COLUMN) {
-                mapped.add(new RuntimeFilter(inputColumn, filter.keys));
+                mapped.add(new RuntimeFilter(inputColumn, filter.keys, filter.bound));
             }
         }
         return mapped;
@@ -50,8 +53,8 @@ record RuntimeFilter(int column, Supplier<@Nullable KeySummary> keys) {
         // The lowest join comes first, because the planner expects it to be the most selective.
         for (RuntimeFilter filter : filters.reversed()) {
             if (filter.keys.get() instanceof KeySummary(var _, KeyFilter keyFilter) && keyFilter != null) {
-                source.addKeyFilter(filter.column, keyFilter);
-            }
+                source.addKeyFilter(filter.column, keyFilter); }
+if (filter.bound != null) { source.setSortBound(filter.column, filter.bound); }
         }
         return source;
     }

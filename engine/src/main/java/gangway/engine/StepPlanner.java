@@ -1,5 +1,6 @@
 package gangway.engine;
 
+import gangway.columnar.SortBound;
 import static java.util.Objects.requireNonNull;
 
 import gangway.columnar.BatchBuilder;
@@ -185,16 +186,16 @@ final class StepPlanner {
             if (buildColumn < 0 && !node.type().emitsUnmatchedBuildRows()) {
                 probeFilters.add(filter);
             } else if (buildColumn >= 0 && !node.type().emitsUnmatchedProbeRows()) {
-                buildFilters.add(new RuntimeFilter(buildColumn, filter.keys()));
+                buildFilters.add(new RuntimeFilter(buildColumn, filter.keys(), filter.bound()));
             }
         }
         for (JoinKey key : node.keys()) {
-            probeFilters.add(new RuntimeFilter(key.probeColumn(), () -> join.getKeySummary(key)));
+            probeFilters.add(new RuntimeFilter(key.probeColumn(), () -> join.getKeySummary(key), null));
         }
         if (builtJoin == null) {
             addNode(node.build(), buildFilters, join::createBuildCollector);
             steps.add(join::startBuild);
-            steps.add(Step.createSerial(_ -> join.finishBuild()));
+            steps.add(Step.createSerial(join::finishBuild));
         }
         addNode(node.probe(), probeFilters, driver -> join.createProbe(consumer, driver));
         steps.add(_ -> join.startRemainingOutput(consumer));
@@ -207,8 +208,9 @@ final class StepPlanner {
 
     private void addAggregate(PlanNode.Aggregate node, List<RuntimeFilter> filters, OperatorFactory consumer) {
         List<Integer> groupColumns = node.groupColumns();
-        List<RuntimeFilter> inputFilters = RuntimeFilter.mapColumns(
-                filters, column -> column < groupColumns.size() ? groupColumns.get(column) : RuntimeFilter.NO_COLUMN);
+        List<RuntimeFilter> inputFilters = RuntimeFilter.mapColumns(filters, column -> column < groupColumns.size() ? groupColumns.get(column) : RuntimeFilter.NO_COLUMN);
+// A top-N has no bound until the groups are complete, and a reversed scan would not be clustered.
+inputFilters.removeIf(filter -> filter.bound() != null);
         AggregationLayout layout = new AggregationLayout(node);
         if (node.step().emitsStates()) {
             addNode(node.input(), inputFilters, driver -> new PartialAggregation(layout, driver, consumer));
@@ -240,7 +242,8 @@ final class StepPlanner {
 
     private void addSort(PlanNode input, List<SortKey> keys, long rowLimit, OperatorFactory consumer) {
         SharedSort sort = new SharedSort(input.getOutputTypes(), keys, rowLimit);
-        addNode(input, List.of(), sort::createCollector);
+        SortBound bound = sort.getBound();
+addNode(input, bound == null ? List.of() : List.of(new RuntimeFilter(keys.getFirst().column(), () -> null, bound)), sort::createCollector);
         steps.add(Step.createSerial(driver -> sort.emitRows(consumer, driver)));
     }
 }

@@ -124,11 +124,7 @@ public final class ScanCursor {
             isFilterUndecided[index] = match == ZoneMatch.UNKNOWN;
         }
         for (KeyFilterEvaluator keyFilter : keyFilters) {
-            if (!keyFilter.mayMatchBlock(rowGroup, blockIndex)) {
-                return false;
-            }
-        }
-        return true;
+            if (!keyFilter.mayMatchBlock(rowGroup, blockIndex)) { return false; } } return scan.isWithinSortBound(rowGroup, blockIndex);
     }
 
     private void selectRows(Morsel current, int blockIndex) {

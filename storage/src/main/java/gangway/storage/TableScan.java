@@ -1,5 +1,6 @@
 package gangway.storage;
 
+import gangway.columnar.SortBound;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -44,6 +45,9 @@ public final class TableScan {
     private final List<Queue<PendingRowGroup>> rounds = new ArrayList<>();
 
     private int roundIndex;
+private @Nullable SortBound sortBound;
+private int sortColumnId;
+private boolean isReversed;
 
     TableScan(List<List<Segment>> segmentsByShard, List<StoredColumn> columns, List<ColumnFilter> filters) {
         this.columns = columns;
@@ -56,9 +60,23 @@ public final class TableScan {
         return new ScanCursor(this, columns, filters);
     }
 
-    synchronized @Nullable Morsel takeMorsel() {
+    /** Permits the cursors, of which none is open yet, to skip blocks by the integer at {@code columnIndex} of the scan. */
+public void setSortBound(int columnIndex, SortBound bound) {
+sortBound = bound;
+sortColumnId = columns.get(columnIndex).columnId();
+// Times and ids tend to grow in write order, so the greatest are found first from the end.
+isReversed = bound.isDescending();
+}
+
+boolean isWithinSortBound(RowGroup rowGroup, int blockIndex) {
+if (sortBound == null || !(rowGroup.findChunk(sortColumnId) instanceof Chunk chunk)) { return true; }
+IntegerBlock block = chunk.blocks().get(blockIndex);
+return sortBound.needsBlock(block.minimum(), block.maximum(), block.hasNulls());
+}
+
+synchronized @Nullable Morsel takeMorsel() {
         while (roundIndex < rounds.size()) {
-            Queue<PendingRowGroup> round = rounds.get(roundIndex);
+            Queue<PendingRowGroup> round = (isReversed ? rounds.reversed() : rounds).get(roundIndex);
             PendingRowGroup pending = round.poll();
             if (pending == null) {
                 roundIndex++;
@@ -67,7 +85,8 @@ public final class TableScan {
                 pending.nextBlockIndex =
                         Math.min(startBlockIndex + BLOCKS_PER_MORSEL, pending.rowGroup.getBlockCount());
                 round.add(pending);
-                return new Morsel(pending, startBlockIndex, pending.nextBlockIndex);
+                int blockCount = pending.rowGroup.getBlockCount();
+return isReversed ? new Morsel(pending, blockCount - pending.nextBlockIndex, blockCount - startBlockIndex) : new Morsel(pending, startBlockIndex, pending.nextBlockIndex);
             }
         }
         return null;

@@ -1,5 +1,8 @@
 package gangway.storage;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.Collections;
+import gangway.columnar.SortBound;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -186,8 +189,26 @@ class SegmentStoreTest {
         assertThat(cursor.getScannedRowCount()).isEqualTo(2L * RowGroup.BLOCK_ROW_COUNT);
     }
 
-    @Test
-    void skipsBlocksThatZoneMapsExclude() throws IOException {
+    @ParameterizedTest
+@CsvSource({"false, false, 4", "false, true, 5", "true, false, 5", "true, true, 6"})
+void skipsBlocksBeyondTheSortBound(boolean isDescending, boolean isNullsFirst, long expectedBlockCount) throws IOException {
+long blockSize = RowGroup.BLOCK_ROW_COUNT;
+List<List<Object>> rows = LongStream.range(0, 8 * blockSize)
+.mapToObj(index -> Collections.<Object>singletonList(index == blockSize || index == 6 * blockSize ? null : index)).toList();
+writeSegment(1, List.of(KEY), rows);
+SortBound bound = new SortBound(isDescending, isNullsFirst);
+bound.tightenTo(isDescending ? 4 * blockSize - 1 : 3 * blockSize);
+TableScan scan = openScan(List.of(KEY), List.of(), 1);
+scan.setSortBound(0, bound);
+
+List<List<Object>> scannedRows = readRows(scan.openCursor(), List.of(KEY));
+
+assertThat(scannedRows).hasSize((int) (expectedBlockCount * blockSize)).contains(List.of(3 * blockSize));
+assertThat(scannedRows.getFirst()).containsExactly(isDescending ? 4 * blockSize : 0L);
+}
+
+@Test
+void skipsBlocksThatZoneMapsExclude() throws IOException {
         writeSegment(
                 1,
                 List.of(KEY),
@@ -339,8 +360,10 @@ class SegmentStoreTest {
     }
 
     private ScanCursor openCursor(List<StoredColumn> columns, List<ColumnFilter> filters, long... writeIds) {
-        return store.openScan(TABLE_ID, List.of(new ShardVersion(SHARD, writeIds)), columns, filters)
-                .openCursor();
+        return openScan(columns, filters, writeIds).openCursor(); }
+
+private TableScan openScan(List<StoredColumn> columns, List<ColumnFilter> filters, long... writeIds) {
+return store.openScan(TABLE_ID, List.of(new ShardVersion(SHARD, writeIds)), columns, filters);
     }
 
     private List<List<Object>> scanRows(List<StoredColumn> columns, List<ColumnFilter> filters, long... writeIds) {

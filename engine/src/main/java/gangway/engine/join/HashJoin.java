@@ -75,9 +75,9 @@ public final class HashJoin {
     }
 
     /** Frees the collected rows. */
-    public void finishBuild() {
+    public void finishBuild(Driver driver) {
         if (table != null) {
-            table.releaseInput();
+            table.finishTable(driver::checkpoint);
             // The buffers reserved more than the table needs, so only rounding can make this an increase.
             var _ = tableMemory.tryResize(table.getRetainedBytes());
         }

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Build rows, indexed by key. A row's position is its index in the order of key ids, so with unique keys the id is the
  * position.
  *
- * <p>Drivers share the table. After {@link #storeRows} only {@link #matchFlags} changes, and only from false to true, so its
+ * <p>Drivers share the table. After {@link #finishTable} only {@link #matchFlags} changes, and only from false to true, so its
  * races are harmless.
  */
 final class JoinTable {
@@ -50,13 +50,14 @@ final class JoinTable {
     /** The input of a null-aware join, from which the two candidate tables are built on demand. */
     private final @Nullable BuildRows nullAwareRows;
 
-    /** What {@link #storeRows} needs, until {@link #releaseInput}. */
+    /** What {@link #storeRows} needs, until {@link #finishTable}. */
     private @Nullable Input input;
 
-    private @Nullable JoinTable allCandidates;
+    private @Nullable RangeIndex rangeIndex;
+private @Nullable JoinTable allCandidates;
     private @Nullable JoinTable nullCandidates;
 
-    /** Indexes the keys of {@code rows}. The table is complete after {@link #storeRows}. */
+    /** Indexes the keys of {@code rows}. The table is complete after {@link #finishTable}. */
     JoinTable(JoinLayout layout, List<JoinKey> keys, BuildRows rows, Runnable checkpoint) {
         this.layout = layout;
         this.keys = keys;
@@ -98,7 +99,7 @@ final class JoinTable {
     static JoinTable buildTable(JoinLayout layout, List<JoinKey> keys, BuildRows rows, Runnable checkpoint) {
         JoinTable table = new JoinTable(layout, keys, rows, checkpoint);
         table.storeRows(checkpoint);
-        table.releaseInput();
+        table.finishTable(checkpoint);
         return table;
     }
 
@@ -118,17 +119,22 @@ final class JoinTable {
                 checkpoint);
     }
 
-    void releaseInput() {
-        input = null;
+    /** Called on one driver, after all have returned from {@link #storeRows}. */
+void finishTable(Runnable checkpoint) { input = null;
+if (keyOffsets != null && !layout.inequalities.isEmpty() && RangeIndex.isSuitable(keyOffsets)) {
+rangeIndex = new RangeIndex(layout.inequalities, payload, keyOffsets, checkpoint);
+}
     }
 
-    KeyFinder createFinder() {
+    RangeIndex.@Nullable Finder createRangeFinder() { return rangeIndex == null ? null : rangeIndex.new Finder(); }
+
+KeyFinder createFinder() {
         return finders.get();
     }
 
     /** For a null-aware join, includes the input rows and a table of candidates. */
     long getRetainedBytes() {
-        long tableBytes = indexBytes + payload.getRetainedBytes();
+        long tableBytes = indexBytes + payload.getRetainedBytes() + (rangeIndex == null ? 0 : (long) RangeIndex.BYTES_PER_ROW * rowCount);
         return nullAwareRows == null ? tableBytes : nullAwareRows.getUnpackedBytes() + 2 * tableBytes;
     }
 

@@ -26,6 +26,7 @@ final class RowMatcher {
     private final @Nullable PairConsumer consumer;
     private final int[] probeKeyColumns;
     private final KeyFinder finder;
+private final RangeIndex.@Nullable Finder rangeFinder;
     private final @Nullable Filter residual;
     private final JoinProjection residualInput;
 
@@ -43,6 +44,7 @@ final class RowMatcher {
         this.consumer = consumer;
         probeKeyColumns = JoinLayout.getColumns(table.keys, JoinKey::probeColumn);
         finder = table.createFinder();
+rangeFinder = table.createRangeFinder();
         residual = layout.residual == null ? null : Filter.compile(layout.residual, driver.context());
         residualInput = new JoinProjection(layout, table, layout.residualColumns);
     }
@@ -90,14 +92,17 @@ final class RowMatcher {
         int[] buildRows = this.buildRows;
         ProbeRows listedRows = new ProbeRows.Listed(probe, probeRows);
         int[] candidateRows = candidates.getRows();
-        boolean needsAllMatches = consumer != null || layout.tracksBuildRows();
+        RangeIndex.Finder ranges = rangeFinder;
+if (ranges != null) { ranges.loadBatch(probe); }
+boolean needsAllMatches = consumer != null || layout.tracksBuildRows();
         int count = 0;
         for (int index = 0; index < candidates.getCount(); index++) {
             int probeRow = candidateRows[index];
             int endOffset = keyOffsets[keyIds[probeRow] + 1];
-            for (int offset = keyOffsets[keyIds[probeRow]]; offset < endOffset; offset++) {
-                probeRows[count] = probeRow;
-                buildRows[count++] = offset;
+            int startOffset = keyOffsets[keyIds[probeRow]];
+for (int offset = ranges == null ? startOffset : ranges.findFirstEntry(probeRow, startOffset, endOffset); offset < endOffset; offset = ranges == null ? offset + 1 : ranges.findEntry(probeRow, offset + 1, endOffset)) {
+probeRows[count] = probeRow;
+buildRows[count++] = ranges == null ? offset : ranges.getPosition(offset);
                 if (count == capacity) {
                     if (!processPairs(listedRows, buildRows, count, probeFlags)) {
                         return;

@@ -1,5 +1,6 @@
 package gangway.engine.sort;
 
+import gangway.columnar.DataType;
 import gangway.columnar.DoubleVector;
 import gangway.columnar.LongVector;
 import gangway.columnar.Values;
@@ -12,14 +13,23 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** Maps non-null values to 64-bit images. If two images differ, their signed order is that of the values. */
-final class KeyImages {
+public final class KeyImages {
     static final int TEXT_BYTE_COUNT = 7;
 
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
     private KeyImages() {}
 
-    /** Returns the mask that turns an ascending image into the image for {@code key}, and back. */
+    /** Returns whether values of the two types have images, except for boxed numerics, with one common order. */
+public static boolean areComparable(DataType left, DataType right) {
+return left.getRepresentation() == right.getRepresentation() && switch (left.getRepresentation()) {
+case LONG, DOUBLE, TEXT -> true;
+case NUMERIC -> left.hasFixedScale() && left.scale() == right.scale();
+case OBJECT -> false;
+};
+}
+
+/** Returns the mask that turns an ascending image into the image for {@code key}, and back. */
     static long getInversion(SortKey key) {
         return key.isDescending() ? -1 : 0;
     }
@@ -30,7 +40,7 @@ final class KeyImages {
      * @param column any but an object vector
      * @param textOffset the number of leading bytes of each string to ignore
      */
-    static void computeImages(
+    public static void computeImages(
             Vector column, int[] rows, int start, int end, int textOffset, long inversion, long[] images) {
         if (column instanceof LongVector longs) {
             for (int index = start; index < end; index++) {

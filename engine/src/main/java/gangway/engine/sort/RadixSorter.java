@@ -5,7 +5,7 @@ import gangway.columnar.Batch;
 import java.math.RoundingMode;
 
 /** A stable most-significant-digit radix sort of signed 64-bit keys, each with a row index. */
-final class RadixSorter {
+public final class RadixSorter {
     private static final int MAX_INSERTION_SORT_LENGTH = 24;
     private static final int MAX_DIGIT_BIT_COUNT = 10;
 
@@ -15,13 +15,13 @@ final class RadixSorter {
     private long[] scatteredKeys = {};
     private int[] scatteredRows = {};
 
-    RadixSorter(long[] keys, int[] rows, Runnable checkpoint) {
+    public RadixSorter(long[] keys, int[] rows, Runnable checkpoint) {
         this.keys = keys;
         this.rows = rows;
         this.checkpoint = checkpoint;
     }
 
-    void sortRange(int start, int end) {
+    public void sortRange(int start, int end) {
         int length = end - start;
         if (length <= MAX_INSERTION_SORT_LENGTH) {
             sortByInsertion(start, end);

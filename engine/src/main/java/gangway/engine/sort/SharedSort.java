@@ -1,5 +1,9 @@
 package gangway.engine.sort;
 
+import gangway.columnar.TypeKind;
+import gangway.columnar.LongVector;
+import gangway.columnar.SortBound;
+import gangway.columnar.Vector;
 import gangway.columnar.Batch;
 import gangway.columnar.Buffers;
 import gangway.columnar.DataType;
@@ -29,13 +33,19 @@ public final class SharedSort {
     private final List<DataType> types;
     private final List<SortKey> keys;
     private final long rowLimit;
+private final @Nullable SortBound bound;
     private final Queue<ExternalSorter> finishedSorters = new ConcurrentLinkedQueue<>();
 
     public SharedSort(List<DataType> types, List<SortKey> keys, long rowLimit) {
         this.types = types;
         this.keys = keys;
         this.rowLimit = rowLimit;
-    }
+bound = rowLimit != NO_LIMIT && !keys.isEmpty() && types.get(keys.getFirst().column()).getRepresentation() == TypeKind.Representation.LONG
+? new SortBound(keys.getFirst().isDescending(), keys.getFirst().isNullsFirst()) : null;
+}
+
+/** Returns the bound that the collectors maintain on the first key, if there is one. */
+public @Nullable SortBound getBound() { return bound; }
 
     public Operator createCollector(Driver driver) {
         return new Collector(driver);
@@ -72,7 +82,11 @@ public final class SharedSort {
         };
     }
 
-    private final class Collector implements Operator {
+    private void tightenBound(Vector firstKey, int rowIndex) {
+if (bound != null && !firstKey.isNull(rowIndex)) { bound.tightenTo(((LongVector) firstKey).values()[rowIndex]); }
+}
+
+private final class Collector implements Operator {
         private final Driver driver;
         private ExternalSorter sorter;
 
@@ -141,6 +155,7 @@ public final class SharedSort {
                 addRows(batch, null, batch.rowCount());
                 if (rowCount == rowLimit && !keys.isEmpty()) {
                     filter = new ThresholdFilter(types, keys, batch, batch.rowCount() - 1);
+tightenBound(batch.getColumn(keys.getFirst().column()), batch.rowCount() - 1);
                 }
             }
             previous.release();

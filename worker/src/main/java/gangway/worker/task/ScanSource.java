@@ -1,5 +1,6 @@
 package gangway.worker.task;
 
+import gangway.columnar.SortBound;
 import com.google.common.collect.Lists;
 import gangway.columnar.KeyFilter;
 import gangway.engine.context.BatchReader;
@@ -47,7 +48,10 @@ final class ScanSource implements BatchSource {
     }
 
     @Override
-    public BatchReader openReader(DriverContext driver) {
+public void setSortBound(int columnIndex, SortBound bound) { scan.setSortBound(columnIndex, bound); }
+
+@Override
+public BatchReader openReader(DriverContext driver) {
         ScanCursor cursor = scan.openCursor();
         keyFilters.forEach(filter -> cursor.addKeyFilter(filter.getKey(), filter.getValue()));
         synchronized (this) {

@@ -1,0 +1,157 @@
+package gangway.engine.join;
+
+import gangway.expression.Expression;
+import com.google.common.collect.Iterables;
+import gangway.columnar.ObjectVector;
+import gangway.expression.ComparisonOperator;
+import gangway.engine.sort.RadixSorter;
+import java.math.RoundingMode;
+import java.util.ArrayList;
+import com.google.common.math.IntMath;
+import gangway.engine.vector.Selections;
+import gangway.engine.sort.KeyImages;
+import java.util.Arrays;
+import gangway.expression.Expressions;
+import gangway.columnar.Batch;
+import java.util.List;
+import gangway.engine.vector.Columns;
+import gangway.columnar.Vector;
+import gangway.expression.Expression.ColumnReference;
+import gangway.expression.Expression.Comparison;
+
+/**
+ * Finds the build rows of one key that can satisfy two inequalities of the residual, such as the periods that contain a
+ * timestamp. The rows are sorted for the first inequality, and a binary tree of maxima skips those that fail the second,
+ * so each candidate costs logarithmic time. The residual still decides each pair. Immutable.
+ */
+final class RangeIndex {
+    static final int BYTES_PER_ROW = Integer.BYTES + 3 * Long.BYTES;
+
+    /** With fewer rows per key, testing all of them costs less than the index. */
+    private static final int MIN_ROWS_PER_KEY = 32;
+
+    /** A pair can match only if the probe value's {@link KeyImages image} does not exceed the build value's. */
+    record Inequality(int probeColumn, int buildColumn, long inversion) {}
+
+    private final Inequality first;
+    private final Inequality second;
+
+    /** The table's positions, sorted within each key by {@link #firstImages}. An entry is an index of both arrays. */
+    private final int[] positions;
+
+    private final long[] firstImages;
+
+    /** Level 0 has the second image of each entry, and each higher level the maximum of two nodes of the level below. */
+    private final long[][] secondMaxima;
+
+    RangeIndex(List<Inequality> inequalities, BuildPayload payload, int[] keyOffsets, Runnable checkpoint) {
+        int rowCount = keyOffsets[keyOffsets.length - 1];
+        first = inequalities.getFirst();
+        second = Iterables.get(inequalities, 1, first);
+        positions = Columns.createRange(0, rowCount);
+        firstImages = readImages(first, payload, checkpoint);
+        RadixSorter sorter = new RadixSorter(firstImages, positions, checkpoint);
+        for (int keyId = 0; keyId + 1 < keyOffsets.length; keyId++) {
+            sorter.sortRange(keyOffsets[keyId], keyOffsets[keyId + 1]);
+        }
+        secondMaxima = new long[IntMath.log2(rowCount, RoundingMode.CEILING) + 1][];
+        secondMaxima[0] = readImages(second, payload, checkpoint);
+        for (int level = 1; level < secondMaxima.length; level++) {
+            long[] children = secondMaxima[level - 1];
+            secondMaxima[level] = new long[Math.ceilDiv(children.length, 2)];
+            Arrays.setAll(secondMaxima[level], node -> Math.max(children[2 * node], children[Math.min(2 * node + 1, children.length - 1)]));
+        }
+    }
+
+    /** Returns the usable conjuncts of {@code residual}, whose columns are the probe columns and then the build columns. */
+    static List<Inequality> findInequalities(Expression residual, int probeColumnCount) {
+        List<Inequality> inequalities = new ArrayList<>();
+        for (Expression conjunct : Expressions.splitConjuncts(residual)) {
+            if (conjunct instanceof Comparison(ComparisonOperator operator, ColumnReference left, ColumnReference right)
+                    && operator.isInequality()
+                    && (left.index() < probeColumnCount) != (right.index() < probeColumnCount)
+                    && KeyImages.areComparable(left.type(), right.type())) {
+                boolean isProbeLess = operator.acceptsOrder(left.index() < probeColumnCount ? -1 : 1);
+                inequalities.add(new Inequality(
+                        Math.min(left.index(), right.index()), Math.max(left.index(), right.index()) - probeColumnCount, isProbeLess ? 0 : -1));
+            }
+        }
+        return inequalities;
+    }
+
+    /** Returns whether a row shares its key with enough others, on average over the rows. */
+    static boolean isSuitable(int[] keyOffsets) {
+        long pairCount = 0;
+        for (int keyId = 0; keyId + 1 < keyOffsets.length; keyId++) {
+            long count = (long) keyOffsets[keyId + 1] - keyOffsets[keyId];
+            pairCount += count * count;
+        }
+        return pairCount >= (long) MIN_ROWS_PER_KEY * keyOffsets[keyOffsets.length - 1];
+    }
+
+    /** Searches for the rows of one probe batch at a time. Confined to one driver. */
+    final class Finder {
+        private final long[] firstBounds = new long[Batch.MAX_ROW_COUNT];
+        private final long[] secondBounds = new long[Batch.MAX_ROW_COUNT];
+
+        void loadBatch(Batch probe) {
+            computeImages(first, probe.getColumn(first.probeColumn), probe.rowCount(), Long.MIN_VALUE, firstBounds);
+            computeImages(second, probe.getColumn(second.probeColumn), probe.rowCount(), Long.MIN_VALUE, secondBounds);
+        }
+
+        /** Returns the first candidate among the entries of one key, or {@code end}. */
+        int findFirstEntry(int probeRow, int start, int end) {
+            long bound = firstBounds[probeRow];
+            int low = start;
+            for (int length = end - start; length > 1; length -= length / 2) {
+                low += firstImages[low + length / 2 - 1] < bound ? length / 2 : 0;
+            }
+            return firstImages[low] < bound ? end : findEntry(probeRow, low, end);
+        }
+
+        /** Returns the first candidate from {@code start}, which is not before the key's first, or {@code end}. */
+        int findEntry(int probeRow, int start, int end) {
+            long bound = secondBounds[probeRow];
+            for (int entry = start, level = 0; entry < end; ) {
+                if (secondMaxima[level][entry >> level] < bound) {
+                    entry += 1 << level;
+                    level = Integer.numberOfTrailingZeros(entry);
+                } else if (level-- == 0) {
+                    return entry;
+                }
+            }
+            return end;
+        }
+
+        int getPosition(int entry) {
+            return positions[entry];
+        }
+    }
+
+    private long[] readImages(Inequality inequality, BuildPayload payload, Runnable checkpoint) {
+        BuildPayload.Reader reader = payload.createReader();
+        long[] images = new long[positions.length];
+        long[] batchImages = new long[Batch.MAX_ROW_COUNT];
+        for (int start = 0; start < positions.length; start += Batch.MAX_ROW_COUNT) {
+            int count = Math.min(Batch.MAX_ROW_COUNT, positions.length - start);
+            reader.loadRows(Arrays.copyOfRange(positions, start, start + count), count);
+            computeImages(inequality, reader.getColumn(inequality.buildColumn), count, Long.MAX_VALUE, batchImages);
+            System.arraycopy(batchImages, 0, images, start, count);
+            checkpoint.run();
+        }
+        return images;
+    }
+
+    /** A boxed numeric gets {@code wildcard}, the image that matches every other, and NULL gets its opposite. */
+    private static void computeImages(Inequality inequality, Vector column, int count, long wildcard, long[] images) {
+        if (column instanceof ObjectVector) {
+            Arrays.fill(images, 0, count, wildcard);
+        } else {
+            KeyImages.computeImages(column, Selections.getIdentity(), 0, count, 0, inequality.inversion, images);
+        }
+        boolean[] nulls = column.nulls();
+        for (int rowIndex = 0; nulls != null && rowIndex < count; rowIndex++) {
+            images[rowIndex] = nulls[rowIndex] ? ~wildcard : images[rowIndex];
+        }
+    }
+}
