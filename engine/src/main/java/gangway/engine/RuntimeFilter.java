@@ -1,7 +1,7 @@
 package gangway.engine;
 
-import gangway.columnar.SortBound;
 import gangway.columnar.KeyFilter;
+import gangway.columnar.SortBound;
 import gangway.engine.context.BatchSource;
 import gangway.engine.context.TaskContext;
 import gangway.engine.join.KeySummary;
@@ -21,7 +21,10 @@ import org.jspecify.annotations.Nullable;
  * @param keys available once the join's build side is complete; it gives null if every row is needed
  * @param bound null for a join
  */
-record RuntimeFilter(int column, Supplier<@Nullable KeySummary> keys, @Nullable SortBound bound) {
+record RuntimeFilter(
+        int column,
+        Supplier<@Nullable KeySummary> keys,
+        @Nullable SortBound bound) {
     /** The result of a mapping for a column that is not a copy of an input column. */
     static final int NO_COLUMN = -1;
 
@@ -53,8 +56,11 @@ record RuntimeFilter(int column, Supplier<@Nullable KeySummary> keys, @Nullable 
         // The lowest join comes first, because the planner expects it to be the most selective.
         for (RuntimeFilter filter : filters.reversed()) {
             if (filter.keys.get() instanceof KeySummary(var _, KeyFilter keyFilter) && keyFilter != null) {
-                source.addKeyFilter(filter.column, keyFilter); }
-if (filter.bound != null) { source.setSortBound(filter.column, filter.bound); }
+                source.addKeyFilter(filter.column, keyFilter);
+            }
+            if (filter.bound != null) {
+                source.setSortBound(filter.column, filter.bound);
+            }
         }
         return source;
     }

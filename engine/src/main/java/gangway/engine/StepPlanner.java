@@ -1,10 +1,10 @@
 package gangway.engine;
 
-import gangway.columnar.SortBound;
 import static java.util.Objects.requireNonNull;
 
 import gangway.columnar.BatchBuilder;
 import gangway.columnar.DataType;
+import gangway.columnar.SortBound;
 import gangway.engine.aggregate.AggregationLayout;
 import gangway.engine.aggregate.PartialAggregation;
 import gangway.engine.aggregate.SharedAggregation;
@@ -208,9 +208,10 @@ final class StepPlanner {
 
     private void addAggregate(PlanNode.Aggregate node, List<RuntimeFilter> filters, OperatorFactory consumer) {
         List<Integer> groupColumns = node.groupColumns();
-        List<RuntimeFilter> inputFilters = RuntimeFilter.mapColumns(filters, column -> column < groupColumns.size() ? groupColumns.get(column) : RuntimeFilter.NO_COLUMN);
-// A top-N has no bound until the groups are complete, and a reversed scan would not be clustered.
-inputFilters.removeIf(filter -> filter.bound() != null);
+        List<RuntimeFilter> inputFilters = RuntimeFilter.mapColumns(
+                filters, column -> column < groupColumns.size() ? groupColumns.get(column) : RuntimeFilter.NO_COLUMN);
+        // A top-N has no bound until the groups are complete, and a reversed scan would not be clustered.
+        inputFilters.removeIf(filter -> filter.bound() != null);
         AggregationLayout layout = new AggregationLayout(node);
         if (node.step().emitsStates()) {
             addNode(node.input(), inputFilters, driver -> new PartialAggregation(layout, driver, consumer));
@@ -243,7 +244,12 @@ inputFilters.removeIf(filter -> filter.bound() != null);
     private void addSort(PlanNode input, List<SortKey> keys, long rowLimit, OperatorFactory consumer) {
         SharedSort sort = new SharedSort(input.getOutputTypes(), keys, rowLimit);
         SortBound bound = sort.getBound();
-addNode(input, bound == null ? List.of() : List.of(new RuntimeFilter(keys.getFirst().column(), () -> null, bound)), sort::createCollector);
+        addNode(
+                input,
+                bound == null
+                        ? List.of()
+                        : List.of(new RuntimeFilter(keys.getFirst().column(), () -> null, bound)),
+                sort::createCollector);
         steps.add(Step.createSerial(driver -> sort.emitRows(consumer, driver)));
     }
 }

@@ -1,8 +1,5 @@
 package gangway.engine;
 
-import java.util.stream.Stream;
-import java.util.function.Function;
-import gangway.expression.Expressions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ImmutableList;
@@ -11,6 +8,7 @@ import gangway.columnar.KeyHash;
 import gangway.columnar.Values;
 import gangway.expression.ComparisonOperator;
 import gangway.expression.Expression;
+import gangway.expression.Expressions;
 import gangway.plan.node.JoinKey;
 import gangway.plan.node.JoinType;
 import gangway.plan.node.PlanNode;
@@ -19,7 +17,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -62,33 +62,42 @@ class JoinTest {
     }
 
     /** A residual under OR hides its inequalities, so that join tests every pair. */
-@ParameterizedTest(name = "seed={0}")
-@MethodSource("generateSeeds")
-void givesTheSameRowsWithAndWithoutTheRangeIndex(int seed) {
-Random random = new Random(KeyHash.hashLong(seed));
-DataType type = TestRows.drawElement(random, TestRows.TYPES);
-List<DataType> types = List.of(DataType.BOOLEAN, type, type);
-TestHost host = new TestHost(TestHost.Mode.ONE_DRIVER);
-JoinType joinType = TestRows.drawElement(random, List.of(JoinType.values()));
-PlanNode.Join join = createJoin(joinType,
-host.addTable(types, TestRows.drawRows(random, types, 12, 60)),
-host.addTable(types, TestRows.drawRows(random, types, 100 + random.nextInt(60), 60)),
-joinType == JoinType.NULL_AWARE_MARK || random.nextBoolean() ? FIRST_COLUMNS : List.of(), false);
-List<Expression> conjuncts = new ArrayList<>();
-for (int remainingCount = 1 + random.nextInt(3); remainingCount > 0; remainingCount--) {
-int leftColumn = 1 + random.nextInt(2) + types.size() * random.nextInt(2);
-conjuncts.add(new Expression.Comparison(
-TestRows.drawElement(random, Stream.of(ComparisonOperator.values()).filter(ComparisonOperator::isInequality).toList()),
-new Expression.ColumnReference(leftColumn, type),
-new Expression.ColumnReference(1 + random.nextInt(2) + (leftColumn < types.size() ? types.size() : 0), type)));
-}
-Function<Expression, List<List<Object>>> runJoin = residual -> host.runPlan(new PlanNode.Join(joinType, join.probe(), join.build(), join.keys(), residual, join.outputColumns()));
-Expression residual = Expressions.combineConjuncts(conjuncts);
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("generateSeeds")
+    void givesTheSameRowsWithAndWithoutTheRangeIndex(int seed) {
+        Random random = new Random(KeyHash.hashLong(seed));
+        DataType type = TestRows.drawElement(random, TestRows.TYPES);
+        List<DataType> types = List.of(DataType.BOOLEAN, type, type);
+        TestHost host = new TestHost(TestHost.Mode.ONE_DRIVER);
+        JoinType joinType = TestRows.drawElement(random, List.of(JoinType.values()));
+        PlanNode.Join join = createJoin(
+                joinType,
+                host.addTable(types, TestRows.drawRows(random, types, 12, 60)),
+                host.addTable(types, TestRows.drawRows(random, types, 100 + random.nextInt(60), 60)),
+                joinType == JoinType.NULL_AWARE_MARK || random.nextBoolean() ? FIRST_COLUMNS : List.of(),
+                false);
+        List<Expression> conjuncts = new ArrayList<>();
+        for (int remainingCount = 1 + random.nextInt(3); remainingCount > 0; remainingCount--) {
+            int leftColumn = 1 + random.nextInt(2) + types.size() * random.nextInt(2);
+            conjuncts.add(new Expression.Comparison(
+                    TestRows.drawElement(
+                            random,
+                            Stream.of(ComparisonOperator.values())
+                                    .filter(ComparisonOperator::isInequality)
+                                    .toList()),
+                    new Expression.ColumnReference(leftColumn, type),
+                    new Expression.ColumnReference(
+                            1 + random.nextInt(2) + (leftColumn < types.size() ? types.size() : 0), type)));
+        }
+        Function<Expression, List<List<Object>>> runJoin = residual -> host.runPlan(
+                new PlanNode.Join(joinType, join.probe(), join.build(), join.keys(), residual, join.outputColumns()));
+        Expression residual = Expressions.combineConjuncts(conjuncts);
 
-TestRows.assertSameRowsInAnyOrder(runJoin.apply(residual), runJoin.apply(new Expression.Or(List.of(residual, residual))));
-}
+        TestRows.assertSameRowsInAnyOrder(
+                runJoin.apply(residual), runJoin.apply(new Expression.Or(List.of(residual, residual))));
+    }
 
-/** Most build rows have one key, so that their partition is joined in several chunks. */
+    /** Most build rows have one key, so that their partition is joined in several chunks. */
     @ParameterizedTest
     @EnumSource
     void givesTheSameRowsWhenASkewedBuildSideSpills(JoinType type) {

@@ -71,10 +71,9 @@ final class OperatorBenchmark extends TestHost {
 
     private static Map<String, PlanNode> createPlans() {
         List<SortKey> order = List.of(new SortKey(SPARSE_KEY, false, false));
+        Expression sparseKey = new Expression.ColumnReference(SPARSE_KEY, DataType.BIGINT);
         Expression isNegative = new Expression.Comparison(
-                ComparisonOperator.LESS,
-                new Expression.ColumnReference(SPARSE_KEY, DataType.BIGINT),
-                new Expression.Constant(0L, DataType.BIGINT));
+                ComparisonOperator.LESS, sparseKey, new Expression.Constant(0L, DataType.BIGINT));
         AggregateCall countDistinct = new AggregateCall(
                 AggregateFunction.COUNT,
                 List.of(DENSE_KEY),
@@ -83,11 +82,8 @@ final class OperatorBenchmark extends TestHost {
                 AggregateCall.NO_FILTER,
                 List.of(),
                 DataType.BIGINT);
-        PlanNode withFraction = new PlanNode.Project(
-                INPUT,
-                List.of(
-                        new Expression.ColumnReference(SPARSE_KEY, DataType.BIGINT),
-                        new Expression.Constant(0.5, DataType.DOUBLE)));
+        PlanNode withFraction =
+                new PlanNode.Project(INPUT, List.of(sparseKey, new Expression.Constant(0.5, DataType.DOUBLE)));
         AggregateCall median = new AggregateCall(
                 AggregateFunction.PERCENTILE_DISC,
                 List.of(0, 1),
@@ -96,10 +92,17 @@ final class OperatorBenchmark extends TestHost {
                 AggregateCall.NO_FILTER,
                 List.of(new SortKey(0, false, false)),
                 DataType.BIGINT);
+        PlanNode withText = new PlanNode.Project(
+                INPUT,
+                List.of(
+                        new Expression.ColumnReference(DENSE_KEY, DataType.INTEGER),
+                        new Expression.Cast(sparseKey, DataType.TEXT, true),
+                        new Expression.ColumnReference(CATEGORY, DataType.INTEGER)));
         WindowCall rank = new WindowCall.Builtin(WindowFunction.RANK, List.of(), WindowFrame.DEFAULT, DataType.BIGINT);
         Map<String, PlanNode> plans = new LinkedHashMap<>();
         plans.put("input only", INPUT);
         plans.put("filter", new PlanNode.Filter(INPUT, isNegative));
+        plans.put("cast to text", withText);
         plans.put("top 100", new PlanNode.TopN(INPUT, order, 100));
         plans.put("aggregate, 1,024 groups", AggregationTest.createSingleStep(INPUT, List.of(CATEGORY), List.of(SUM)));
         plans.put(
@@ -110,9 +113,11 @@ final class OperatorBenchmark extends TestHost {
                 AggregationTest.createSingleStep(INPUT, List.of(SPARSE_KEY), List.of(SUM)));
         plans.put("count distinct", AggregationTest.createSingleStep(INPUT, List.of(CATEGORY), List.of(countDistinct)));
         plans.put("median", AggregationTest.createSingleStep(withFraction, List.of(), List.of(median)));
-        plans.put("self-join, dense key", createSelfJoin(DENSE_KEY));
-        plans.put("self-join, sparse key", createSelfJoin(SPARSE_KEY));
+        plans.put("self-join, dense key", createSelfJoin(INPUT, DENSE_KEY));
+        plans.put("self-join, sparse key", createSelfJoin(INPUT, SPARSE_KEY));
+        plans.put("self-join, text key", createSelfJoin(withText, SPARSE_KEY));
         plans.put("sort", new PlanNode.Sort(INPUT, order));
+        plans.put("sort, text key", new PlanNode.Sort(withText, order));
         plans.put("rank, 1,024 partitions", new PlanNode.Window(INPUT, List.of(CATEGORY), order, List.of(rank)));
         plans.put(
                 "running sum, one partition",
@@ -121,12 +126,12 @@ final class OperatorBenchmark extends TestHost {
         return plans;
     }
 
-    private static PlanNode createSelfJoin(int keyColumn) {
+    private static PlanNode createSelfJoin(PlanNode input, int keyColumn) {
         int buildCategory = INPUT.getOutputTypes().size() + CATEGORY;
         return new PlanNode.Join(
                 JoinType.INNER,
-                INPUT,
-                INPUT,
+                input,
+                input,
                 List.of(new JoinKey(keyColumn, keyColumn, false)),
                 null,
                 List.of(CATEGORY, buildCategory));

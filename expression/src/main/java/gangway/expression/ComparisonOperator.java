@@ -36,9 +36,11 @@ public enum ComparisonOperator {
     }
 
     /** Returns whether this is one of the four operators that order their operands. */
-public boolean isInequality() { return acceptsOrder(-1) != acceptsOrder(1); }
+    public boolean isInequality() {
+        return acceptsOrder(-1) != acceptsOrder(1);
+    }
 
-/** Returns the operator that gives the same result for swapped operands. */
+    /** Returns the operator that gives the same result for swapped operands. */
     public ComparisonOperator swapOperands() {
         return switch (this) {
             case LESS -> GREATER;

@@ -124,7 +124,11 @@ public final class ScanCursor {
             isFilterUndecided[index] = match == ZoneMatch.UNKNOWN;
         }
         for (KeyFilterEvaluator keyFilter : keyFilters) {
-            if (!keyFilter.mayMatchBlock(rowGroup, blockIndex)) { return false; } } return scan.isWithinSortBound(rowGroup, blockIndex);
+            if (!keyFilter.mayMatchBlock(rowGroup, blockIndex)) {
+                return false;
+            }
+        }
+        return scan.isWithinSortBound(rowGroup, blockIndex);
     }
 
     private void selectRows(Morsel current, int blockIndex) {

@@ -45,9 +45,9 @@ public final class TableScan {
     private final List<Queue<PendingRowGroup>> rounds = new ArrayList<>();
 
     private int roundIndex;
-private @Nullable SortBound sortBound;
-private int sortColumnId;
-private boolean isReversed;
+    private @Nullable SortBound sortBound;
+    private int sortColumnId;
+    private boolean isReversed;
 
     TableScan(List<List<Segment>> segmentsByShard, List<StoredColumn> columns, List<ColumnFilter> filters) {
         this.columns = columns;
@@ -61,20 +61,26 @@ private boolean isReversed;
     }
 
     /** Permits the cursors, of which none is open yet, to skip blocks by the integer at {@code columnIndex} of the scan. */
-public void setSortBound(int columnIndex, SortBound bound) {
-sortBound = bound;
-sortColumnId = columns.get(columnIndex).columnId();
-// Times and ids tend to grow in write order, so the greatest are found first from the end.
-isReversed = bound.isDescending();
-}
+    public void setSortBound(int columnIndex, SortBound bound) {
+        sortBound = bound;
+        sortColumnId = columns.get(columnIndex).columnId();
+        // Times and ids tend to grow in write order, so the greatest are found first from the end.
+        isReversed = bound.isDescending();
+    }
 
-boolean isWithinSortBound(RowGroup rowGroup, int blockIndex) {
-if (sortBound == null || !(rowGroup.findChunk(sortColumnId) instanceof Chunk chunk)) { return true; }
-IntegerBlock block = chunk.blocks().get(blockIndex);
-return sortBound.needsBlock(block.minimum(), block.maximum(), block.hasNulls());
-}
+    boolean isWithinSortBound(RowGroup rowGroup, int blockIndex) {
+        if (sortBound == null) {
+            return true;
+        }
+        Chunk chunk = rowGroup.findChunk(sortColumnId);
+        if (chunk == null) {
+            return true;
+        }
+        IntegerBlock block = chunk.blocks().get(blockIndex);
+        return sortBound.needsBlock(block.minimum(), block.maximum(), block.hasNulls());
+    }
 
-synchronized @Nullable Morsel takeMorsel() {
+    synchronized @Nullable Morsel takeMorsel() {
         while (roundIndex < rounds.size()) {
             Queue<PendingRowGroup> round = (isReversed ? rounds.reversed() : rounds).get(roundIndex);
             PendingRowGroup pending = round.poll();
@@ -86,7 +92,9 @@ synchronized @Nullable Morsel takeMorsel() {
                         Math.min(startBlockIndex + BLOCKS_PER_MORSEL, pending.rowGroup.getBlockCount());
                 round.add(pending);
                 int blockCount = pending.rowGroup.getBlockCount();
-return isReversed ? new Morsel(pending, blockCount - pending.nextBlockIndex, blockCount - startBlockIndex) : new Morsel(pending, startBlockIndex, pending.nextBlockIndex);
+                return isReversed
+                        ? new Morsel(pending, blockCount - pending.nextBlockIndex, blockCount - startBlockIndex)
+                        : new Morsel(pending, startBlockIndex, pending.nextBlockIndex);
             }
         }
         return null;

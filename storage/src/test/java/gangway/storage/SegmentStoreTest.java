@@ -1,8 +1,5 @@
 package gangway.storage;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.Collections;
-import gangway.columnar.SortBound;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +8,7 @@ import gangway.columnar.Batch;
 import gangway.columnar.DataType;
 import gangway.columnar.Interval;
 import gangway.columnar.KeyFilter;
+import gangway.columnar.SortBound;
 import gangway.columnar.ValueDomain;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -20,6 +18,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
@@ -33,6 +32,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class SegmentStoreTest {
@@ -190,25 +190,28 @@ class SegmentStoreTest {
     }
 
     @ParameterizedTest
-@CsvSource({"false, false, 4", "false, true, 5", "true, false, 5", "true, true, 6"})
-void skipsBlocksBeyondTheSortBound(boolean isDescending, boolean isNullsFirst, long expectedBlockCount) throws IOException {
-long blockSize = RowGroup.BLOCK_ROW_COUNT;
-List<List<Object>> rows = LongStream.range(0, 8 * blockSize)
-.mapToObj(index -> Collections.<Object>singletonList(index == blockSize || index == 6 * blockSize ? null : index)).toList();
-writeSegment(1, List.of(KEY), rows);
-SortBound bound = new SortBound(isDescending, isNullsFirst);
-bound.tightenTo(isDescending ? 4 * blockSize - 1 : 3 * blockSize);
-TableScan scan = openScan(List.of(KEY), List.of(), 1);
-scan.setSortBound(0, bound);
+    @CsvSource({"false, false, 4", "false, true, 5", "true, false, 5", "true, true, 6"})
+    void skipsBlocksBeyondTheSortBound(boolean isDescending, boolean isNullsFirst, long expectedBlockCount)
+            throws IOException {
+        long blockSize = RowGroup.BLOCK_ROW_COUNT;
+        List<List<Object>> rows = LongStream.range(0, 8 * blockSize)
+                .mapToObj(index ->
+                        Collections.<Object>singletonList(index == blockSize || index == 6 * blockSize ? null : index))
+                .toList();
+        writeSegment(1, List.of(KEY), rows);
+        SortBound bound = new SortBound(isDescending, isNullsFirst);
+        bound.tightenTo(isDescending ? 4 * blockSize - 1 : 3 * blockSize);
+        TableScan scan = openScan(List.of(KEY), List.of(), 1);
+        scan.setSortBound(0, bound);
 
-List<List<Object>> scannedRows = readRows(scan.openCursor(), List.of(KEY));
+        List<List<Object>> scannedRows = readRows(scan.openCursor(), List.of(KEY));
 
-assertThat(scannedRows).hasSize((int) (expectedBlockCount * blockSize)).contains(List.of(3 * blockSize));
-assertThat(scannedRows.getFirst()).containsExactly(isDescending ? 4 * blockSize : 0L);
-}
+        assertThat(scannedRows).hasSize((int) (expectedBlockCount * blockSize)).contains(List.of(3 * blockSize));
+        assertThat(scannedRows.getFirst()).containsExactly(isDescending ? 4 * blockSize : 0L);
+    }
 
-@Test
-void skipsBlocksThatZoneMapsExclude() throws IOException {
+    @Test
+    void skipsBlocksThatZoneMapsExclude() throws IOException {
         writeSegment(
                 1,
                 List.of(KEY),
@@ -360,10 +363,11 @@ void skipsBlocksThatZoneMapsExclude() throws IOException {
     }
 
     private ScanCursor openCursor(List<StoredColumn> columns, List<ColumnFilter> filters, long... writeIds) {
-        return openScan(columns, filters, writeIds).openCursor(); }
+        return openScan(columns, filters, writeIds).openCursor();
+    }
 
-private TableScan openScan(List<StoredColumn> columns, List<ColumnFilter> filters, long... writeIds) {
-return store.openScan(TABLE_ID, List.of(new ShardVersion(SHARD, writeIds)), columns, filters);
+    private TableScan openScan(List<StoredColumn> columns, List<ColumnFilter> filters, long... writeIds) {
+        return store.openScan(TABLE_ID, List.of(new ShardVersion(SHARD, writeIds)), columns, filters);
     }
 
     private List<List<Object>> scanRows(List<StoredColumn> columns, List<ColumnFilter> filters, long... writeIds) {

@@ -1,9 +1,9 @@
 package gangway.engine.context;
 
-import gangway.columnar.SortBound;
 import gangway.columnar.Batch;
 import gangway.columnar.DataType;
 import gangway.columnar.KeyFilter;
+import gangway.columnar.SortBound;
 import gangway.engine.vector.RowBuffer;
 import java.util.List;
 import java.util.Queue;
@@ -34,12 +34,12 @@ public interface BatchSource {
     default void addKeyFilter(int columnIndex, KeyFilter keys) {}
 
     /**
- * Permits the source to drop the rows whose integer at {@code columnIndex} sorts after {@code bound}, and to read in any
- * order. Called at most once, before any reader is opened.
- */
-default void setSortBound(int columnIndex, SortBound bound) {}
+     * Permits the source to drop the rows whose integer at {@code columnIndex} sorts after {@code bound}, and to read in any
+     * order. Called at most once, before any reader is opened.
+     */
+    default void setSortBound(int columnIndex, SortBound bound) {}
 
-/**
+    /**
      * Returns a reader for the calling driver. Each row goes to exactly one reader. Any number of drivers may open one,
      * so a reader ends only when every remaining row belongs to another open reader.
      */

@@ -30,7 +30,7 @@ final class JoinLayout {
     final int[] residualColumns;
 
     final @Nullable Expression residual;
-final List<RangeIndex.Inequality> inequalities;
+    final List<RangeIndex.Inequality> inequalities;
     /** The build columns that the output or the residual reads. */
     final int[] payloadColumns;
 
@@ -46,7 +46,7 @@ final List<RangeIndex.Inequality> inequalities;
                 ? new int[0]
                 : Expressions.getColumnIndexes(condition).stream().toArray();
         residualColumns = columns;
-inequalities = condition == null ? List.of() : RangeIndex.findInequalities(condition, probeTypes.size());
+        inequalities = condition == null ? List.of() : RangeIndex.findInequalities(condition, probeTypes.size());
         residual =
                 condition == null ? null : Expressions.remapColumns(condition, index -> Ints.indexOf(columns, index));
         BitSet usedColumns = new BitSet();

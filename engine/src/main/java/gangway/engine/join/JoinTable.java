@@ -54,7 +54,7 @@ final class JoinTable {
     private @Nullable Input input;
 
     private @Nullable RangeIndex rangeIndex;
-private @Nullable JoinTable allCandidates;
+    private @Nullable JoinTable allCandidates;
     private @Nullable JoinTable nullCandidates;
 
     /** Indexes the keys of {@code rows}. The table is complete after {@link #finishTable}. */
@@ -120,21 +120,26 @@ private @Nullable JoinTable allCandidates;
     }
 
     /** Called on one driver, after all have returned from {@link #storeRows}. */
-void finishTable(Runnable checkpoint) { input = null;
-if (keyOffsets != null && !layout.inequalities.isEmpty() && RangeIndex.isSuitable(keyOffsets)) {
-rangeIndex = new RangeIndex(layout.inequalities, payload, keyOffsets, checkpoint);
-}
+    void finishTable(Runnable checkpoint) {
+        input = null;
+        if (keyOffsets != null && !layout.inequalities.isEmpty() && RangeIndex.isSuitable(keyOffsets)) {
+            rangeIndex = new RangeIndex(layout.inequalities, payload, keyOffsets, checkpoint);
+        }
     }
 
-    RangeIndex.@Nullable Finder createRangeFinder() { return rangeIndex == null ? null : rangeIndex.new Finder(); }
+    RangeIndex.@Nullable Finder createRangeFinder() {
+        return rangeIndex == null ? null : rangeIndex.new Finder();
+    }
 
-KeyFinder createFinder() {
+    KeyFinder createFinder() {
         return finders.get();
     }
 
     /** For a null-aware join, includes the input rows and a table of candidates. */
     long getRetainedBytes() {
-        long tableBytes = indexBytes + payload.getRetainedBytes() + (rangeIndex == null ? 0 : (long) RangeIndex.BYTES_PER_ROW * rowCount);
+        long tableBytes = indexBytes
+                + payload.getRetainedBytes()
+                + (rangeIndex == null ? 0 : (long) RangeIndex.BYTES_PER_ROW * rowCount);
         return nullAwareRows == null ? tableBytes : nullAwareRows.getUnpackedBytes() + 2 * tableBytes;
     }
 

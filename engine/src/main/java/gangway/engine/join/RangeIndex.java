@@ -1,23 +1,23 @@
 package gangway.engine.join;
 
-import gangway.expression.Expression;
 import com.google.common.collect.Iterables;
-import gangway.columnar.ObjectVector;
-import gangway.expression.ComparisonOperator;
-import gangway.engine.sort.RadixSorter;
-import java.math.RoundingMode;
-import java.util.ArrayList;
 import com.google.common.math.IntMath;
-import gangway.engine.vector.Selections;
-import gangway.engine.sort.KeyImages;
-import java.util.Arrays;
-import gangway.expression.Expressions;
 import gangway.columnar.Batch;
-import java.util.List;
-import gangway.engine.vector.Columns;
+import gangway.columnar.ObjectVector;
 import gangway.columnar.Vector;
+import gangway.engine.sort.KeyImages;
+import gangway.engine.sort.RadixSorter;
+import gangway.engine.vector.Columns;
+import gangway.engine.vector.Selections;
+import gangway.expression.ComparisonOperator;
+import gangway.expression.Expression;
 import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expression.Comparison;
+import gangway.expression.Expressions;
+import java.math.RoundingMode;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 
 /**
  * Finds the build rows of one key that can satisfy two inequalities of the residual, such as the periods that contain a
@@ -59,7 +59,9 @@ final class RangeIndex {
         for (int level = 1; level < secondMaxima.length; level++) {
             long[] children = secondMaxima[level - 1];
             secondMaxima[level] = new long[Math.ceilDiv(children.length, 2)];
-            Arrays.setAll(secondMaxima[level], node -> Math.max(children[2 * node], children[Math.min(2 * node + 1, children.length - 1)]));
+            Arrays.setAll(
+                    secondMaxima[level],
+                    node -> Math.max(children[2 * node], children[Math.min(2 * node + 1, children.length - 1)]));
         }
     }
 
@@ -73,7 +75,9 @@ final class RangeIndex {
                     && KeyImages.areComparable(left.type(), right.type())) {
                 boolean isProbeLess = operator.acceptsOrder(left.index() < probeColumnCount ? -1 : 1);
                 inequalities.add(new Inequality(
-                        Math.min(left.index(), right.index()), Math.max(left.index(), right.index()) - probeColumnCount, isProbeLess ? 0 : -1));
+                        Math.min(left.index(), right.index()),
+                        Math.max(left.index(), right.index()) - probeColumnCount,
+                        isProbeLess ? 0 : -1));
             }
         }
         return inequalities;

@@ -26,7 +26,7 @@ final class RowMatcher {
     private final @Nullable PairConsumer consumer;
     private final int[] probeKeyColumns;
     private final KeyFinder finder;
-private final RangeIndex.@Nullable Finder rangeFinder;
+    private final RangeIndex.@Nullable Finder rangeFinder;
     private final @Nullable Filter residual;
     private final JoinProjection residualInput;
 
@@ -44,7 +44,7 @@ private final RangeIndex.@Nullable Finder rangeFinder;
         this.consumer = consumer;
         probeKeyColumns = JoinLayout.getColumns(table.keys, JoinKey::probeColumn);
         finder = table.createFinder();
-rangeFinder = table.createRangeFinder();
+        rangeFinder = table.createRangeFinder();
         residual = layout.residual == null ? null : Filter.compile(layout.residual, driver.context());
         residualInput = new JoinProjection(layout, table, layout.residualColumns);
     }
@@ -93,16 +93,20 @@ rangeFinder = table.createRangeFinder();
         ProbeRows listedRows = new ProbeRows.Listed(probe, probeRows);
         int[] candidateRows = candidates.getRows();
         RangeIndex.Finder ranges = rangeFinder;
-if (ranges != null) { ranges.loadBatch(probe); }
-boolean needsAllMatches = consumer != null || layout.tracksBuildRows();
+        if (ranges != null) {
+            ranges.loadBatch(probe);
+        }
+        boolean needsAllMatches = consumer != null || layout.tracksBuildRows();
         int count = 0;
         for (int index = 0; index < candidates.getCount(); index++) {
             int probeRow = candidateRows[index];
             int endOffset = keyOffsets[keyIds[probeRow] + 1];
             int startOffset = keyOffsets[keyIds[probeRow]];
-for (int offset = ranges == null ? startOffset : ranges.findFirstEntry(probeRow, startOffset, endOffset); offset < endOffset; offset = ranges == null ? offset + 1 : ranges.findEntry(probeRow, offset + 1, endOffset)) {
-probeRows[count] = probeRow;
-buildRows[count++] = ranges == null ? offset : ranges.getPosition(offset);
+            for (int offset = ranges == null ? startOffset : ranges.findFirstEntry(probeRow, startOffset, endOffset);
+                    offset < endOffset;
+                    offset = ranges == null ? offset + 1 : ranges.findEntry(probeRow, offset + 1, endOffset)) {
+                probeRows[count] = probeRow;
+                buildRows[count++] = ranges == null ? offset : ranges.getPosition(offset);
                 if (count == capacity) {
                     if (!processPairs(listedRows, buildRows, count, probeFlags)) {
                         return;

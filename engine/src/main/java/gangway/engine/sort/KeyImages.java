@@ -21,15 +21,16 @@ public final class KeyImages {
     private KeyImages() {}
 
     /** Returns whether values of the two types have images, except for boxed numerics, with one common order. */
-public static boolean areComparable(DataType left, DataType right) {
-return left.getRepresentation() == right.getRepresentation() && switch (left.getRepresentation()) {
-case LONG, DOUBLE, TEXT -> true;
-case NUMERIC -> left.hasFixedScale() && left.scale() == right.scale();
-case OBJECT -> false;
-};
-}
+    public static boolean areComparable(DataType left, DataType right) {
+        return left.getRepresentation() == right.getRepresentation()
+                && switch (left.getRepresentation()) {
+                    case LONG, DOUBLE, TEXT -> true;
+                    case NUMERIC -> left.hasFixedScale() && left.scale() == right.scale();
+                    case OBJECT -> false;
+                };
+    }
 
-/** Returns the mask that turns an ascending image into the image for {@code key}, and back. */
+    /** Returns the mask that turns an ascending image into the image for {@code key}, and back. */
     static long getInversion(SortKey key) {
         return key.isDescending() ? -1 : 0;
     }

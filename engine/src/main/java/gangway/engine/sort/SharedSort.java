@@ -1,12 +1,12 @@
 package gangway.engine.sort;
 
-import gangway.columnar.TypeKind;
-import gangway.columnar.LongVector;
-import gangway.columnar.SortBound;
-import gangway.columnar.Vector;
 import gangway.columnar.Batch;
 import gangway.columnar.Buffers;
 import gangway.columnar.DataType;
+import gangway.columnar.LongVector;
+import gangway.columnar.SortBound;
+import gangway.columnar.TypeKind;
+import gangway.columnar.Vector;
 import gangway.engine.context.BatchReader;
 import gangway.engine.pipeline.Driver;
 import gangway.engine.pipeline.Operator;
@@ -33,19 +33,24 @@ public final class SharedSort {
     private final List<DataType> types;
     private final List<SortKey> keys;
     private final long rowLimit;
-private final @Nullable SortBound bound;
+    private final @Nullable SortBound bound;
     private final Queue<ExternalSorter> finishedSorters = new ConcurrentLinkedQueue<>();
 
     public SharedSort(List<DataType> types, List<SortKey> keys, long rowLimit) {
         this.types = types;
         this.keys = keys;
         this.rowLimit = rowLimit;
-bound = rowLimit != NO_LIMIT && !keys.isEmpty() && types.get(keys.getFirst().column()).getRepresentation() == TypeKind.Representation.LONG
-? new SortBound(keys.getFirst().isDescending(), keys.getFirst().isNullsFirst()) : null;
-}
+        bound = rowLimit != NO_LIMIT
+                        && !keys.isEmpty()
+                        && types.get(keys.getFirst().column()).getRepresentation() == TypeKind.Representation.LONG
+                ? new SortBound(keys.getFirst().isDescending(), keys.getFirst().isNullsFirst())
+                : null;
+    }
 
-/** Returns the bound that the collectors maintain on the first key, if there is one. */
-public @Nullable SortBound getBound() { return bound; }
+    /** Returns the bound that the collectors maintain on the first key, if there is one. */
+    public @Nullable SortBound getBound() {
+        return bound;
+    }
 
     public Operator createCollector(Driver driver) {
         return new Collector(driver);
@@ -83,10 +88,12 @@ public @Nullable SortBound getBound() { return bound; }
     }
 
     private void tightenBound(Vector firstKey, int rowIndex) {
-if (bound != null && !firstKey.isNull(rowIndex)) { bound.tightenTo(((LongVector) firstKey).values()[rowIndex]); }
-}
+        if (bound != null && !firstKey.isNull(rowIndex)) {
+            bound.tightenTo(((LongVector) firstKey).values()[rowIndex]);
+        }
+    }
 
-private final class Collector implements Operator {
+    private final class Collector implements Operator {
         private final Driver driver;
         private ExternalSorter sorter;
 
@@ -155,7 +162,7 @@ private final class Collector implements Operator {
                 addRows(batch, null, batch.rowCount());
                 if (rowCount == rowLimit && !keys.isEmpty()) {
                     filter = new ThresholdFilter(types, keys, batch, batch.rowCount() - 1);
-tightenBound(batch.getColumn(keys.getFirst().column()), batch.rowCount() - 1);
+                    tightenBound(batch.getColumn(keys.getFirst().column()), batch.rowCount() - 1);
                 }
             }
             previous.release();

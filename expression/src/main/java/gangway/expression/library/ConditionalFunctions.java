@@ -1,9 +1,9 @@
 package gangway.expression.library;
 
-import gangway.expression.kernel.LongKernels;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.expression.Volatility;
+import gangway.expression.kernel.LongKernels;
 import gangway.expression.kernel.Row;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
@@ -14,12 +14,18 @@ final class ConditionalFunctions {
     private ConditionalFunctions() {}
 
     static void defineFunctions(FunctionLibrary library) {
-        library.define("greatest(anyelement...) anyelement", row -> findExtreme(row, 1)).acceptNulls().setKernel((call, _, boxed) -> LongKernels.guardLongs(call, LongKernels.createExtreme(true), boxed));
-        library.define("least(anyelement...) anyelement", row -> findExtreme(row, -1)).acceptNulls().setKernel((call, _, boxed) -> LongKernels.guardLongs(call, LongKernels.createExtreme(false), boxed));
+        library.define("greatest(anyelement...) anyelement", row -> findExtreme(row, 1))
+                .acceptNulls()
+                .setKernel((call, _, boxed) -> LongKernels.guardLongs(call, LongKernels.createExtreme(true), boxed));
+        library.define("least(anyelement...) anyelement", row -> findExtreme(row, -1))
+                .acceptNulls()
+                .setKernel((call, _, boxed) -> LongKernels.guardLongs(call, LongKernels.createExtreme(false), boxed));
         // SpecialForms coerces the operands and gives the call the type of the first.
         library.define(
                         "nullif(any,any) any",
-                        row -> row.compareValues(row.getValue(0), row.getValue(1)) == 0 ? null : row.getValue(0)).acceptNulls().setKernel((call, _, boxed) -> LongKernels.guardLongs(call, LongKernels.createNullIf(), boxed));
+                        row -> row.compareValues(row.getValue(0), row.getValue(1)) == 0 ? null : row.getValue(0))
+                .acceptNulls()
+                .setKernel((call, _, boxed) -> LongKernels.guardLongs(call, LongKernels.createNullIf(), boxed));
         library.define("num_nulls(any...) int4", ConditionalFunctions::countNulls)
                 .acceptNulls();
         library.define("num_nonnulls(any...) int4", row -> row.getCount() - countNulls(row))

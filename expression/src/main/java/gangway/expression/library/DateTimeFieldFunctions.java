@@ -2,11 +2,11 @@ package gangway.expression.library;
 
 import static gangway.expression.value.DateTimes.MICROS_PER_DAY;
 
-import gangway.columnar.Vector;
 import gangway.columnar.Interval;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.columnar.TypeKind;
+import gangway.columnar.Vector;
 import gangway.expression.EvaluationContext;
 import gangway.expression.Expression.Call;
 import gangway.expression.Volatility;
@@ -51,7 +51,8 @@ final class DateTimeFieldFunctions {
                             .map(field -> ArithmeticFunctions.withResultScale(
                                     call, FieldExtraction.getResultScale(field, kind)))
                             .orElse(call))
-                    .setKernel((call, context, boxed) -> createExtractionKernel(call, context, kind).orElse(boxed));
+                    .setKernel((call, context, boxed) ->
+                            createExtractionKernel(call, context, kind).orElse(boxed));
             // Unlike extract, date_part treats a date as a timestamp at midnight.
             library.define(
                             ArithmeticFunctions.declareFor(kind, "date_part(text,T) float8"),
@@ -60,7 +61,11 @@ final class DateTimeFieldFunctions {
                                                     getField(row), DateTimes.createTimestamp(row.getLong(1), 0), null)
                                             .doubleValue()
                                     : extractField(row, kind).doubleValue())
-                    .setInfinityRule(DateTimeFieldFunctions::extractFromInfinity).setVolatility(getVolatility(kind)).setKernel((call, context, boxed) -> createExtractionKernel(call, context, kind).map(LongKernels::convertToDoubles).orElse(boxed));
+                    .setInfinityRule(DateTimeFieldFunctions::extractFromInfinity)
+                    .setVolatility(getVolatility(kind))
+                    .setKernel((call, context, boxed) -> createExtractionKernel(call, context, kind)
+                            .map(LongKernels::convertToDoubles)
+                            .orElse(boxed));
         }
         for (TypeKind kind : List.of(TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ)) {
             library.define(
@@ -112,22 +117,30 @@ final class DateTimeFieldFunctions {
     }
 
     /** Returns a kernel if the field is a constant that gives integers. */
-private static Optional<Kernel> createExtractionKernel(Call call, EvaluationContext context, TypeKind kind) {
-if (kind == TypeKind.TIMESTAMPTZ) {
-ZoneId zone = TimeZones.parseSetting(context.getSession().timeZone());
-Kernel toLocal = LongKernels.createUnary(1, timestamp -> TimeZones.convertToLocal(timestamp, zone));
-return createExtractionKernel(call, context, TypeKind.TIMESTAMP).map(local -> (arguments, rowCount, nulls) ->
-local.apply(new Vector[] {arguments[0], toLocal.apply(arguments, rowCount, nulls)}, rowCount, nulls));
-}
-return findField(call).filter(_ -> kind == TypeKind.DATE || kind == TypeKind.TIMESTAMP).flatMap(field -> {
-if (CALENDAR_FIELDS.contains(field)) {
-return Optional.of(new DateFunctionKernel(kind, date -> FieldExtraction.extractFromDate(field, date)));
-}
-return kind == TypeKind.TIMESTAMP && (field == DateTimeField.HOUR || field == DateTimeField.MINUTE)
-? Optional.of(LongKernels.createUnary(1, timestamp -> FieldExtraction.extractFromTime(field, DateTimes.getTimeOfDay(timestamp)).longValue()))
-: Optional.empty();
-});
-}
+    private static Optional<Kernel> createExtractionKernel(Call call, EvaluationContext context, TypeKind kind) {
+        if (kind == TypeKind.TIMESTAMPTZ) {
+            ZoneId zone = TimeZones.parseSetting(context.getSession().timeZone());
+            Kernel toLocal = LongKernels.createUnary(1, timestamp -> TimeZones.convertToLocal(timestamp, zone));
+            return createExtractionKernel(call, context, TypeKind.TIMESTAMP)
+                    .map(local -> (arguments, rowCount, nulls) -> local.apply(
+                            new Vector[] {arguments[0], toLocal.apply(arguments, rowCount, nulls)}, rowCount, nulls));
+        }
+        return findField(call)
+                .filter(_ -> kind == TypeKind.DATE || kind == TypeKind.TIMESTAMP)
+                .flatMap(field -> {
+                    if (CALENDAR_FIELDS.contains(field)) {
+                        return Optional.of(
+                                new DateFunctionKernel(kind, date -> FieldExtraction.extractFromDate(field, date)));
+                    }
+                    return kind == TypeKind.TIMESTAMP && (field == DateTimeField.HOUR || field == DateTimeField.MINUTE)
+                            ? Optional.of(LongKernels.createUnary(
+                                    1,
+                                    timestamp -> FieldExtraction.extractFromTime(
+                                                    field, DateTimes.getTimeOfDay(timestamp))
+                                            .longValue()))
+                            : Optional.empty();
+                });
+    }
 
     private static Kernel createTruncationKernel(Call call, EvaluationContext context, Kernel boxed) {
         DateTimeField field = findField(call).orElse(null);

@@ -1,8 +1,8 @@
 package gangway.planner.physical;
 
-import gangway.expression.ComparisonOperator;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import gangway.expression.ComparisonOperator;
 import gangway.expression.Expression;
 import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expression.IsNull;
@@ -78,19 +78,19 @@ final class JoinAssembler {
                 .toList();
 
         List<Expression> conjuncts = new ArrayList<>(condition.residual());
-Subplan probe = extendedProbe.plan(); Subplan build = extendedBuild.plan();
-if (keys.isEmpty()) {
-probe = precomputeBounds(probe, conjuncts);
-build = precomputeBounds(build, conjuncts);
-}
+        Subplan probe = extendedProbe.plan();
+        Subplan build = extendedBuild.plan();
+        if (keys.isEmpty()) {
+            probe = precomputeBounds(probe, conjuncts);
+            build = precomputeBounds(build, conjuncts);
+        }
         List<ColumnReference> layout = concatenate(probe.columns(), build.columns());
         if (condition.mark() != null) {
             layout.add(condition.mark());
         }
         List<ColumnReference> columns = selectColumns(layout, consumers);
-        Expression residual = conjuncts.isEmpty()
-                ? null
-                : Subplan.toPositional(Expressions.combineConjuncts(conjuncts), layout);
+        Expression residual =
+                conjuncts.isEmpty() ? null : Subplan.toPositional(Expressions.combineConjuncts(conjuncts), layout);
         Join node = new Join(
                 condition.type(),
                 probe.node(),
@@ -110,34 +110,41 @@ build = precomputeBounds(build, conjuncts);
     }
 
     /**
- * Moves the operands of inequalities that depend only on {@code input}, such as {@code starts_at - interval '1 hour'}, into
- * columns, by which the engine can search. Replaces them in {@code conjuncts}.
- */
-private static Subplan precomputeBounds(Subplan input, List<Expression> conjuncts) {
-List<Expression> bounds = conjuncts.stream()
-.filter(conjunct -> conjunct instanceof Expression.Comparison comparison && comparison.operator().isInequality())
-.flatMap(conjunct -> Expressions.getChildren(conjunct).stream())
-.filter(operand -> isSum(operand) && !Predicates.isInvariant(operand) && input.columns().containsAll(Predicates.findColumns(List.of(operand))))
-.toList();
-Subplan.Extension extension = input.addColumns(bounds);
-UnaryOperator<Expression> replacement = operand -> bounds.contains(operand) ? extension.plan().columns().get(extension.positions().get(bounds.indexOf(operand))) : operand;
-conjuncts.replaceAll(conjunct -> conjunct instanceof Expression.Comparison(ComparisonOperator operator, Expression left, Expression right)
-? new Expression.Comparison(operator, replacement.apply(left), replacement.apply(right)) : conjunct);
-return extension.plan();
-}
+     * Moves the operands of inequalities that depend only on {@code input}, such as {@code starts_at - interval '1 hour'}, into
+     * columns, by which the engine can search. Replaces them in {@code conjuncts}.
+     */
+    private static Subplan precomputeBounds(Subplan input, List<Expression> conjuncts) {
+        List<Expression> bounds = conjuncts.stream()
+                .filter(conjunct -> conjunct instanceof Expression.Comparison comparison
+                        && comparison.operator().isInequality())
+                .flatMap(conjunct -> Expressions.getChildren(conjunct).stream())
+                .filter(operand -> isSum(operand)
+                        && !Predicates.isInvariant(operand)
+                        && input.columns().containsAll(Predicates.findColumns(List.of(operand))))
+                .toList();
+        Subplan.Extension extension = input.addColumns(bounds);
+        UnaryOperator<Expression> replacement = operand -> bounds.contains(operand)
+                ? extension.plan().columns().get(extension.positions().get(bounds.indexOf(operand)))
+                : operand;
+        conjuncts.replaceAll(conjunct -> conjunct
+                        instanceof Expression.Comparison(ComparisonOperator operator, Expression left, Expression right)
+                ? new Expression.Comparison(operator, replacement.apply(left), replacement.apply(right))
+                : conjunct);
+        return extension.plan();
+    }
 
-/** Returns whether {@code expression} only adds, subtracts and widens, so that no other conjunct is meant to guard it. */
-private static boolean isSum(Expression expression) {
-List<Expression> children = Expressions.getChildren(expression);
-boolean isNodeAllowed = switch (expression) {
-case Expression.Call call -> Set.of("+", "-").contains(call.getName());
-case Expression.Cast cast -> !cast.isExplicit() || Predicates.isInvariant(cast);
-default -> children.isEmpty();
-};
-return isNodeAllowed && children.stream().allMatch(JoinAssembler::isSum);
-}
+    /** Returns whether {@code expression} only adds, subtracts and widens, so that no other conjunct is meant to guard it. */
+    private static boolean isSum(Expression expression) {
+        List<Expression> children = Expressions.getChildren(expression);
+        boolean isNodeAllowed = switch (expression) {
+            case Expression.Call call -> Set.of("+", "-").contains(call.getName());
+            case Expression.Cast cast -> !cast.isExplicit() || Predicates.isInvariant(cast);
+            default -> children.isEmpty();
+        };
+        return isNodeAllowed && children.stream().allMatch(JoinAssembler::isSum);
+    }
 
-/** A side whose unmatched rows are dropped keeps at most as many key values as the other side has. */
+    /** A side whose unmatched rows are dropped keeps at most as many key values as the other side has. */
     private static void restrictKeyEstimates(PlanContext context, JoinCondition condition) {
         for (KeyPair key : condition.keys()) {
             double valueCount = Math.min(

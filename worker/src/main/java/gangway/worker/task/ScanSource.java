@@ -1,8 +1,8 @@
 package gangway.worker.task;
 
-import gangway.columnar.SortBound;
 import com.google.common.collect.Lists;
 import gangway.columnar.KeyFilter;
+import gangway.columnar.SortBound;
 import gangway.engine.context.BatchReader;
 import gangway.engine.context.BatchSource;
 import gangway.engine.context.DriverContext;
@@ -48,10 +48,12 @@ final class ScanSource implements BatchSource {
     }
 
     @Override
-public void setSortBound(int columnIndex, SortBound bound) { scan.setSortBound(columnIndex, bound); }
+    public void setSortBound(int columnIndex, SortBound bound) {
+        scan.setSortBound(columnIndex, bound);
+    }
 
-@Override
-public BatchReader openReader(DriverContext driver) {
+    @Override
+    public BatchReader openReader(DriverContext driver) {
         ScanCursor cursor = scan.openCursor();
         keyFilters.forEach(filter -> cursor.addKeyFilter(filter.getKey(), filter.getValue()));
         synchronized (this) {
