@@ -10,6 +10,7 @@ author. It also followed the deployment guide on three machines, from the archiv
 | Views of team `admin` skip the privilege check. An ordinary member of that team could create one, and did read another team's table through it. | Only administrators act for that team. A check at `CREATE VIEW` would have missed later revocations. | `ClientSecurityTest` |
 | Passwords could be guessed at any rate, and failures were not logged. | `LoginLimiter` | `LoginLimiterTest`, `ClientSecurityTest` |
 | SCRAM had no channel binding, and libpq's default `sslmode` does not verify the server. | `SCRAM-SHA-256-PLUS`, and refusal of a downgrade | `ScramExchangeTest`, `ClientSecurityTest` |
+| Connections ended without TLS's `close_notify`. This seemed harmless, but psycopg's `cancel_safe` raised "unexpected eof" after a successful cancellation. | It is sent. | `ClientSecurityTest` |
 | The salt of an unknown user was random per process, so two coordinators' answers showed who exists. | It derives from the node key. Deriving it from `admin-password` would allow offline guesses of that password. | None |
 | The connection limit counted only sessions, and the JDK's HTTP server has none by default. | Limits on both ports | `PostgresServerTest`; none for HTTP |
 | `SO_KEEPALIVE` alone sends its first probe after two hours on Linux. | A lost client's session ends after five minutes. | `ClientSocketTest` checks the options |
@@ -28,7 +29,6 @@ is refused.
 - The login limit is per coordinator, user and address. It does not slow one guess for each of many users, or guesses
   from many addresses. Behind a proxy, all clients have one address.
 - `sslnegotiation=direct` is not supported. The `FunctionCall` message, which large objects use, ends the connection.
-- A coordinator closes a TLS connection without `close_notify`.
 - A backup is neither encrypted nor incremental, and copies one segment at a time.
 - Like `pg_class`, the console shows every table's name and row count to every user.
 - The container image was never built, and the systemd unit never started; `systemd-analyze verify` accepts the unit.

@@ -20,4 +20,18 @@ Not built:
 
 - Requesting all pages at once would queue up to 200 MB ahead of the grants on the same connection.
 - A copy of the history on each coordinator would cost as much heap, and would not help the first scan.
-- Omitting `sql` when the query does not read it would save an estimated 85% of the bytes. It is the next step.
+
+## Omitting the texts
+
+The managers now compress the SQL and error messages apart from the other fields, and a scan asks for them only if the
+query reads one of those columns. The three queries below alternated on one local cluster with 100,000 tickets of 550
+characters. It ran at low priority on the shared machine, whose load average was about 150.
+
+| Query | Idle (s) | 1,300 queries per second (s) | First scan of an unused coordinator (s) |
+|---|---|---|---|
+| Count by state, without texts | 0.83 / 0.85 / 0.63 | 0.87 / 0.81 / 0.83 / 0.65 / 0.54 | 1.11 |
+| `max(length(sql))` | 0.84 / 0.69 / 0.69 | 0.86 / 1.03 / 0.93 / 0.71 / 0.70 | |
+| All rows and columns to psql | 1.29 / 1.23 / 1.17 | 1.89 / 1.84 / 1.38 / 1.43 / 1.51 | |
+
+The guess that the texts dominate, because they are about 85% of the bytes, was wrong on loopback. Omitting them saved 12%
+under load and nothing when idle. The rest was not profiled. Sending the whole table to a client still misses the target.

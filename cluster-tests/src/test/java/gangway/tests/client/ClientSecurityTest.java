@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatNoException;
 import gangway.rpc.node.Credentials;
 import gangway.tests.fixture.GangwayCommand;
 import gangway.tests.fixture.PortRange;
+import gangway.tests.fixture.PostgresServer;
 import gangway.tests.fixture.TestCluster;
 import java.io.IOException;
 import java.net.URI;
@@ -91,6 +92,18 @@ class ClientSecurityTest {
         try (SqlClient client = connect("ana", PASSWORD, "require&channelBinding=" + mode)) {
             client.assertRows("SELECT session_user", "ana");
         }
+    }
+
+    @Test
+    void completesAnEncryptedCancelRequestOfLibpq() {
+        ProcessBuilder python = new ProcessBuilder(
+                PostgresServer.findProgramDirectory().resolve("python").toString(),
+                "-c",
+                "import psycopg, sys; psycopg.connect(sys.argv[1]).cancel_safe()",
+                "postgresql://admin@127.0.0.1:%s/gangway?channel_binding=require".formatted(ports.getBasePort()));
+        python.environment().put("PGPASSWORD", credentials.readInitialAdminPassword());
+
+        GangwayCommand.runProcess(python).requireSuccess();
     }
 
     @Test

@@ -47,6 +47,7 @@ final class ClientConnection implements SessionClient {
             }
             sendFatalError(error);
         }
+        socket.closeOutput();
     }
 
     void sendFatalError(SqlError error) {

@@ -1,6 +1,7 @@
 package gangway.coordinator.pgwire;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import java.io.EOFException;
 import java.io.IOException;
@@ -152,6 +153,15 @@ final class ClientSocket {
     void writeBytes(byte[] source, int length) {
         try {
             output.write(source, 0, length);
+        } catch (IOException exception) {
+            throw new ClientDisconnectedException(exception);
+        }
+    }
+
+    /** Sends TLS's {@code close_notify}, without which libpq reports a cancel request as failed. It may block. */
+    void closeOutput() {
+        try {
+            requireNonNullElse(tlsSocket, tcpSocket).shutdownOutput();
         } catch (IOException exception) {
             throw new ClientDisconnectedException(exception);
         }
