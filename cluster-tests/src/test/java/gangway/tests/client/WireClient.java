@@ -24,6 +24,7 @@ final class WireClient implements AutoCloseable {
     private final Socket socket;
     private final DataInputStream input;
     private byte[] backendKey;
+    private byte[] lastRow = {};
 
     WireClient(int port) throws IOException {
         socket = new Socket(InetAddress.getLoopbackAddress(), port);
@@ -90,6 +91,9 @@ final class WireClient implements AutoCloseable {
             if (type == 'K') {
                 backendKey = body;
             }
+            if (type == 'D') {
+                lastRow = body;
+            }
             replies.add((char) type
                     + switch (type) {
                         case 'E' ->
@@ -108,6 +112,12 @@ final class WireClient implements AutoCloseable {
             }
         }
         return replies;
+    }
+
+    /** Returns the text of the latest row, which has one column. */
+    String getLastValue() {
+        int offset = Short.BYTES + Integer.BYTES;
+        return new String(lastRow, offset, lastRow.length - offset, UTF_8);
     }
 
     List<String> runQuery(String sql) throws IOException {

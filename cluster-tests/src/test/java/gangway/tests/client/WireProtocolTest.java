@@ -55,6 +55,33 @@ class WireProtocolTest extends ClientTestBase {
     }
 
     @Test
+    void continuesAPortalWhateverHappensBetweenItsFetches() throws IOException {
+        wire.runQuery("BEGIN; CREATE TABLE prefetched AS SELECT generate_series(1, 20000) AS n");
+        wire.sendMessage('P', "", "SELECT to_timestamp(n) FROM prefetched ORDER BY n", NONE);
+        wire.sendMessage('B', "a", "", NONE, NONE, NONE);
+        wire.sendMessage('B', "b", "", NONE, NONE, NONE);
+
+        assertThat(fetchLastValue("a", 3600)).endsWith("01:00:00+00");
+        assertThat(fetchLastValue("a", 3600)).endsWith("02:00:00+00");
+        assertThat(fetchLastValue("a", 1)).endsWith("02:00:01+00");
+        assertThat(fetchLastValue("a", 59)).endsWith("02:01:00+00");
+        assertThat(fetchLastValue("b", 60)).endsWith("00:01:00+00");
+        assertThat(wire.runQuery("FETCH 60 FROM b")).contains("C:FETCH 60");
+        assertThat(fetchLastValue("b", 60)).endsWith("00:03:00+00");
+        wire.sendMessage('P', "", "SET TIME ZONE 'Asia/Tokyo'", NONE);
+        wire.sendMessage('B', "", "", NONE, NONE, NONE);
+        wire.sendMessage('E', "", 0);
+        assertThat(fetchLastValue("b", 60)).endsWith("09:04:00+09");
+    }
+
+    private String fetchLastValue(String portal, int rowCount) throws IOException {
+        wire.sendMessage('E', portal, rowCount);
+        wire.sendMessage('S');
+        assertThat(wire.readReplies()).containsSubsequence("D", "s", "Z:T").filteredOn("D"::equals).hasSize(rowCount);
+        return wire.getLastValue();
+    }
+
+    @Test
     void discardsMessagesBetweenAnErrorAndSync() throws IOException {
         wire.sendMessage('P', "", "SELECT $1::int", NONE);
         wire.sendMessage('B', "", "", NONE, NONE, NONE);

@@ -1,4 +1,6 @@
 package gangway.coordinator.execution;
+import gangway.engine.context.BatchReader;
+import java.util.concurrent.atomic.AtomicInteger;
 
 import static java.util.Objects.requireNonNull;
 
@@ -43,6 +45,7 @@ public final class QueryHandle implements AutoCloseable {
 
     // Confined to the reading thread.
     private final BatchDecoder decoder = new BatchDecoder();
+    private final BatchDecoder previewDecoder = new BatchDecoder();
     private int nextPageIndex;
 
     QueryHandle(ControlPlane controlPlane, boolean isDetached, Consumer<SqlError> canceller) {
@@ -72,6 +75,16 @@ public final class QueryHandle implements AutoCloseable {
         }
         nextPageIndex++;
         return decoder.decodeBatch(page);
+    }
+
+    /** Returns a reader of the next batches that have arrived, which {@link #readBatch} will still return. */
+    public BatchReader openPreview() {
+        ResultSpool result = requireNonNull(spool);
+        AtomicInteger pageIndex = new AtomicInteger(nextPageIndex);
+        return () -> {
+            byte[] page = result.peekPage(pageIndex.getAndIncrement());
+            return page == null ? null : previewDecoder.decodeBatch(page);
+        };
     }
 
     /** Waits until a write has succeeded, and transfers it to the caller. Calls {@code onQueued} on this thread. */

@@ -77,6 +77,18 @@ final class ResultSpool implements AutoCloseable {
         return bytes;
     }
 
+    /** Returns a page that has not been read yet, or null if it has not arrived. */
+    byte @Nullable [] peekPage(int pageIndex) {
+        PageStore.StoredPage page;
+        synchronized (this) {
+            if (failure != null || pageIndex >= pages.size()) {
+                return null;
+            }
+            page = pages.get(pageIndex);
+        }
+        return store.readPage(page);
+    }
+
     /** Adds an owner, who must also call {@link #close}. */
     synchronized void addReference() {
         referenceCount++;

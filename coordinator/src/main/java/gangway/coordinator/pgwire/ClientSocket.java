@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A disconnect is visible only to a read, and the connection's thread does not read while a statement runs. Another
  * thread therefore {@linkplain #startReadAhead reads ahead}, and keeps what it receives for the connection's thread.
  */
-final class ClientSocket {
+final class ClientSocket implements MessageWriter.Output {
     private static final int MIN_READ_AHEAD_BYTES = 512;
     private static final int MAX_READ_AHEAD_BYTES = 16 << 20;
 
@@ -150,7 +150,8 @@ final class ClientSocket {
         return length;
     }
 
-    void writeBytes(byte[] source, int length) {
+    @Override
+    public void writeBytes(byte[] source, int length) {
         try {
             output.write(source, 0, length);
         } catch (IOException exception) {

@@ -33,6 +33,7 @@ final class ExtendedQueryHandler {
     private final MessageWriter writer;
     private final Session session;
     private final ResultSender resultSender;
+    private @Nullable SuspendedFetch suspendedFetch;
 
     ExtendedQueryHandler(MessageWriter writer, Session session, ResultSender resultSender) {
         this.writer = writer;
@@ -143,9 +144,34 @@ final class ExtendedQueryHandler {
         int rowLimit = message.readInt();
         message.requireEnd();
         Portal portal = session.getPortals().getPortal(name);
+        long maxRowCount = rowLimit > 0 ? rowLimit : RowStream.ALL_ROWS;
+        SuspendedFetch previousFetch = suspendedFetch;
+        discardPrefetchedRows();
         StatementResult result = session.executePortal(portal);
-        resultSender.writeCompletion(
-                resultSender.transferData(result, portal.getFormats(), rowLimit > 0 ? rowLimit : RowStream.ALL_ROWS));
+        if (!(result instanceof StatementResult.Rows rows)) {
+            resultSender.writeCompletion(resultSender.transferData(result));
+            return;
+        }
+        long sentRowCount = previousFetch == null ? 0 : previousFetch.sendPrefetchedRows(portal, maxRowCount, writer);
+        long rowCount = sentRowCount + resultSender.sendRows(rows, portal.getFormats(), maxRowCount - sentRowCount);
+        if (rowCount == maxRowCount) {
+            suspendedFetch = new SuspendedFetch(portal, rows, maxRowCount);
+            writer.writeSignal(Signal.PORTAL_SUSPENDED);
+        } else {
+            resultSender.writeCompletion(rows.formatTag(rowCount));
+        }
+    }
+
+    /** Uses the time until the client's next request, which probably continues a suspended portal. */
+    void prefetchRows() {
+        if (suspendedFetch != null) {
+            suspendedFetch.prefetchRows(session.getValues());
+        }
+    }
+
+    /** Must precede every statement. */
+    void discardPrefetchedRows() {
+        suspendedFetch = null;
     }
 
     void handleClose(ClientMessage message) {

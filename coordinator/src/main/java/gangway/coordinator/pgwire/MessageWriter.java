@@ -31,16 +31,27 @@ final class MessageWriter {
         }
     }
 
+    /** Receives whole messages in the first {@code length} bytes of a borrowed array. */
+    interface Output {
+        void writeBytes(byte[] source, int length);
+    }
+
     private static final int SEND_THRESHOLD_BYTES = 60 << 10;
     private static final int MAX_IDLE_BUFFER_BYTES = 8 << 10;
 
-    private final ClientSocket socket;
+    private final Output output;
     private OutputBuffer buffer = new OutputBuffer();
     /** The end of the last complete message. An error may have interrupted the message after it. */
     private int completeLength;
 
-    MessageWriter(ClientSocket socket) {
-        this.socket = socket;
+    private long sentBytes;
+
+    MessageWriter(Output output) {
+        this.output = output;
+    }
+
+    long getSentBytes() {
+        return sentBytes;
     }
 
     /** Starts a message and returns the buffer for its body. {@link #endMessage} completes it. */
@@ -73,9 +84,20 @@ final class MessageWriter {
         }
     }
 
+    /** Sends the buffered messages, and then {@code encodedMessages}. */
+    void sendMessages(byte[] encodedMessages) {
+        flush();
+        sendBytes(encodedMessages, encodedMessages.length);
+    }
+
     private void sendBuffer() {
-        socket.writeBytes(buffer.getBytes(), completeLength);
+        sendBytes(buffer.getBytes(), completeLength);
         completeLength = 0;
+    }
+
+    private void sendBytes(byte[] bytes, int length) {
+        output.writeBytes(bytes, length);
+        sentBytes += length;
     }
 
     void writeSignal(Signal signal) {

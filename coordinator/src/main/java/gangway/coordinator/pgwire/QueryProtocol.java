@@ -92,6 +92,7 @@ final class QueryProtocol {
     }
 
     private void handleQuery(ClientMessage message) {
+        extendedQueries.discardPrefetchedRows();
         String sql = message.readString();
         message.requireEnd();
         Iterator<Supplier<StatementResult>> statements =
@@ -102,7 +103,7 @@ final class QueryProtocol {
                 if (result instanceof StatementResult.Rows rows) {
                     writer.writeRowDescription(rows.columns(), ValueFormats.TEXT);
                 }
-                tag = resultSender.transferData(result, ValueFormats.TEXT, RowStream.ALL_ROWS);
+                tag = resultSender.transferData(result);
             }
             if (!statements.hasNext()) {
                 // The last tag confirms the commit, so it must follow it.
@@ -117,9 +118,11 @@ final class QueryProtocol {
         writer.writeReadyForQuery(session.getTransactionStatus());
         writer.flush();
         reader.shrinkBuffer();
-        // Inside a transaction, the next fetch from a cursor needs the buffer again.
-        if (session.getTransactionStatus() == TransactionStatus.IDLE) {
+        if (session.getTransactionStatus() != TransactionStatus.IN_BLOCK) {
             writer.shrinkBuffer();
+            extendedQueries.discardPrefetchedRows();
+        } else if (!reader.hasBufferedBytes()) {
+            extendedQueries.prefetchRows();
         }
     }
 }

@@ -23,26 +23,23 @@ final class ResultSender {
         this.session = session;
     }
 
-    /** Transfers the data of {@code result}. Returns its command tag, or null if it stopped at {@code maxRowCount}. */
-    @Nullable
-    String transferData(StatementResult result, ValueFormats formats, long maxRowCount) {
+    /** Transfers all data of {@code result}, with rows as text, and returns its command tag. */
+    String transferData(StatementResult result) {
         return switch (result) {
             case StatementResult.Command(String tag) -> tag;
-            case StatementResult.Rows rows -> {
-                long rowCount = rows.stream()
-                        .readRows(maxRowCount, new RowEncoder(writer, rows.columns(), formats, session.getValues()));
-                yield rowCount == maxRowCount ? null : rows.formatTag(rowCount);
-            }
+            case StatementResult.Rows rows -> rows.formatTag(sendRows(rows, ValueFormats.TEXT, RowStream.ALL_ROWS));
             case StatementResult.CopyIn copy -> "COPY " + receiveCopyData(copy);
             case StatementResult.CopyOut copy -> "COPY " + sendCopyData(copy);
         };
     }
 
-    /** Writes the message that ends an execution, given the value that {@link #transferData} returned. */
-    void writeCompletion(@Nullable String tag) {
-        if (tag == null) {
-            writer.writeSignal(MessageWriter.Signal.PORTAL_SUSPENDED);
-        } else if (tag.isEmpty()) {
+    /** Sends the next rows and returns their number. */
+    long sendRows(StatementResult.Rows rows, ValueFormats formats, long maxRowCount) {
+        return rows.stream().readRows(maxRowCount, new RowEncoder(writer, rows.columns(), formats, session.getValues()));
+    }
+
+    void writeCompletion(String tag) {
+        if (tag.isEmpty()) {
             writer.writeSignal(MessageWriter.Signal.EMPTY_QUERY);
         } else {
             writer.writeCommandComplete(tag);

@@ -1,4 +1,5 @@
 package gangway.coordinator.query;
+import java.util.function.Supplier;
 
 import gangway.columnar.Batch;
 import gangway.columnar.SqlException;
@@ -8,8 +9,10 @@ import gangway.engine.context.BatchReader;
 /** A row stream over a sequence of batches. */
 final class BatchRowStream implements RowStream {
     private static final Batch NO_ROWS = new Batch(0);
+    private static final BatchReader NO_BATCHES = () -> null;
 
     private final BatchReader reader;
+    private final Supplier<BatchReader> previews;
     private final Runnable onClose;
     private Batch batch;
     private int nextRowIndex;
@@ -17,11 +20,13 @@ final class BatchRowStream implements RowStream {
     private boolean isClosed;
 
     BatchRowStream(Batch rows) {
-        this(() -> null, () -> {});
+        this(NO_BATCHES, () -> NO_BATCHES, () -> {});
         batch = rows;
     }
 
-    BatchRowStream(BatchReader reader, Runnable onClose) {
+    /** {@code previews} supplies readers of the batches that {@code reader} could return next without waiting. */
+    BatchRowStream(BatchReader reader, Supplier<BatchReader> previews, Runnable onClose) {
+        this.previews = previews;
         this.reader = reader;
         this.onClose = onClose;
         batch = NO_ROWS;
@@ -47,6 +52,14 @@ final class BatchRowStream implements RowStream {
             }
         }
         return rowCount;
+    }
+
+    @Override
+    public RowStream openPreview() {
+        BatchRowStream preview = new BatchRowStream(isClosed ? NO_BATCHES : previews.get(), () -> NO_BATCHES, () -> {});
+        preview.batch = batch;
+        preview.nextRowIndex = isClosed ? 0 : nextRowIndex;
+        return preview;
     }
 
     private void advanceBatch() {

@@ -15,6 +15,11 @@ public interface RowStream extends AutoCloseable {
     /** Passes on the next rows and returns their number, which is below {@code maxRowCount} only at the end. Blocks. */
     long readRows(long maxRowCount, RowConsumer consumer);
 
+    /** Returns some of the next rows without consuming them. The preview never waits, and is valid until the next read. */
+    default RowStream openPreview() {
+        return new BatchRowStream(new Batch(0));
+    }
+
     /** Cancels the query if it is still running, and frees the rows. */
     @Override
     void close();

@@ -100,6 +100,7 @@ final class TicketClient {
                     cancellation.throwIfCanceled();
                     return handle.readBatch();
                 },
+                handle::openPreview,
                 handle::close);
     }
 

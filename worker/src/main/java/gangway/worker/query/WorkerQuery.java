@@ -212,7 +212,7 @@ final class WorkerQuery implements QueryContext, StreamLink {
                 failOnLocalDisk(SqlState.IO_ERROR, exception);
             }
             default -> {
-                LOG.error("ticket_id={} failed", grant.ticketId(), exception);
+                LOG.atError().addKeyValue("ticket_id", grant.ticketId()).setCause(exception).log("Internal error");
                 fail(QueryFailure.fromThrowable(exception));
             }
         }
