@@ -77,7 +77,10 @@ class WireProtocolTest extends ClientTestBase {
     private String fetchLastValue(String portal, int rowCount) throws IOException {
         wire.sendMessage('E', portal, rowCount);
         wire.sendMessage('S');
-        assertThat(wire.readReplies()).containsSubsequence("D", "s", "Z:T").filteredOn("D"::equals).hasSize(rowCount);
+        assertThat(wire.readReplies())
+                .containsSubsequence("D", "s", "Z:T")
+                .filteredOn("D"::equals)
+                .hasSize(rowCount);
         return wire.getLastValue();
     }
 

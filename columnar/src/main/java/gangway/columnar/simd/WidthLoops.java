@@ -28,10 +28,9 @@ public final class WidthLoops {
     public static int widenBytes(byte[] source, int offset, int count, int[] target) {
         int bound = Lanes.getLoopBound(count);
         for (int index = 0; index < bound; index += INTS.length()) {
-            ByteVector.fromArray(QUARTER, source, offset + index)
-                    .convertShape(VectorOperators.ZERO_EXTEND_B2I, INTS, 0)
-                    .reinterpretAsInts()
-                    .intoArray(target, index);
+            IntVector converted = (IntVector) ByteVector.fromArray(QUARTER, source, offset + index)
+                    .convertShape(VectorOperators.ZERO_EXTEND_B2I, INTS, 0);
+            converted.intoArray(target, index);
         }
         return bound;
     }
@@ -39,11 +38,9 @@ public final class WidthLoops {
     public static int widenBytes(byte[] source, int offset, int count, long base, long[] target) {
         int bound = Lanes.getLoopBound(count - EIGHTH_OVERRUN);
         for (int index = 0; index < bound; index += LONGS.length()) {
-            ByteVector.fromArray(EIGHTH, source, offset + index)
-                    .convertShape(VectorOperators.ZERO_EXTEND_B2L, LONGS, 0)
-                    .reinterpretAsLongs()
-                    .add(base)
-                    .intoArray(target, index);
+            LongVector converted = (LongVector) ByteVector.fromArray(EIGHTH, source, offset + index)
+                    .convertShape(VectorOperators.ZERO_EXTEND_B2L, LONGS, 0);
+            converted.add(base).intoArray(target, index);
         }
         return bound;
     }
@@ -51,11 +48,9 @@ public final class WidthLoops {
     public static int narrowToBytes(long[] source, int count, long base, byte[] target, int offset) {
         int bound = Lanes.getLoopBound(count - EIGHTH_OVERRUN);
         for (int index = 0; index < bound; index += LONGS.length()) {
-            LongVector.fromArray(LONGS, source, index)
-                    .sub(base)
-                    .convertShape(VectorOperators.L2B, EIGHTH, 0)
-                    .reinterpretAsBytes()
-                    .intoArray(target, offset + index);
+            ByteVector converted = (ByteVector)
+                    LongVector.fromArray(LONGS, source, index).sub(base).convertShape(VectorOperators.L2B, EIGHTH, 0);
+            converted.intoArray(target, offset + index);
         }
         return bound;
     }
@@ -63,11 +58,10 @@ public final class WidthLoops {
     public static int widenShorts(byte[] source, int offset, int count, int[] target) {
         int bound = Lanes.getLoopBound(count);
         for (int index = 0; index < bound; index += INTS.length()) {
-            ByteVector.fromArray(HALF, source, offset + index * 2)
+            IntVector converted = (IntVector) ByteVector.fromArray(HALF, source, offset + index * 2)
                     .reinterpretAsShorts()
-                    .convertShape(VectorOperators.ZERO_EXTEND_S2I, INTS, 0)
-                    .reinterpretAsInts()
-                    .intoArray(target, index);
+                    .convertShape(VectorOperators.ZERO_EXTEND_S2I, INTS, 0);
+            converted.intoArray(target, index);
         }
         return bound;
     }
@@ -75,12 +69,10 @@ public final class WidthLoops {
     public static int widenShorts(byte[] source, int offset, int count, long base, long[] target) {
         int bound = Lanes.getLoopBound(count);
         for (int index = 0; index < bound; index += LONGS.length()) {
-            ByteVector.fromArray(QUARTER, source, offset + index * 2)
+            LongVector converted = (LongVector) ByteVector.fromArray(QUARTER, source, offset + index * 2)
                     .reinterpretAsShorts()
-                    .convertShape(VectorOperators.ZERO_EXTEND_S2L, LONGS, 0)
-                    .reinterpretAsLongs()
-                    .add(base)
-                    .intoArray(target, index);
+                    .convertShape(VectorOperators.ZERO_EXTEND_S2L, LONGS, 0);
+            converted.add(base).intoArray(target, index);
         }
         return bound;
     }
@@ -110,12 +102,10 @@ public final class WidthLoops {
     public static int widenInts(byte[] source, int offset, int count, long base, long[] target) {
         int bound = Lanes.getLoopBound(count);
         for (int index = 0; index < bound; index += LONGS.length()) {
-            ByteVector.fromArray(HALF, source, offset + index * 4)
+            LongVector converted = (LongVector) ByteVector.fromArray(HALF, source, offset + index * 4)
                     .reinterpretAsInts()
-                    .convertShape(VectorOperators.ZERO_EXTEND_I2L, LONGS, 0)
-                    .reinterpretAsLongs()
-                    .add(base)
-                    .intoArray(target, index);
+                    .convertShape(VectorOperators.ZERO_EXTEND_I2L, LONGS, 0);
+            converted.add(base).intoArray(target, index);
         }
         return bound;
     }
@@ -124,12 +114,9 @@ public final class WidthLoops {
     public static int scaleInts(int[] source, int count, long base, long step, long[] target) {
         int bound = Lanes.getLoopBound(count);
         for (int index = 0; index < bound; index += LONGS.length()) {
-            IntVector.fromArray(HALF_INTS, source, index)
-                    .convertShape(VectorOperators.I2L, LONGS, 0)
-                    .reinterpretAsLongs()
-                    .mul(step)
-                    .add(base)
-                    .intoArray(target, index);
+            LongVector converted = (LongVector)
+                    IntVector.fromArray(HALF_INTS, source, index).convertShape(VectorOperators.I2L, LONGS, 0);
+            converted.mul(step).add(base).intoArray(target, index);
         }
         return bound;
     }

@@ -2,7 +2,6 @@ package gangway.coordinator.pgwire;
 
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlState;
-import gangway.coordinator.query.RowStream;
 import gangway.coordinator.query.StatementResult;
 import gangway.coordinator.session.Session;
 import gangway.coordinator.session.ValueFormats;

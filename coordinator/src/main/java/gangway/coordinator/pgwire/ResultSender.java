@@ -9,7 +9,6 @@ import gangway.coordinator.session.ValueFormats;
 import gangway.expression.text.OutputBuffer;
 import gangway.formats.CopyWriter;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Completes a statement on the wire: its rows, its {@code COPY} data in either direction, and its command tag. */
 final class ResultSender {
@@ -35,7 +34,8 @@ final class ResultSender {
 
     /** Sends the next rows and returns their number. */
     long sendRows(StatementResult.Rows rows, ValueFormats formats, long maxRowCount) {
-        return rows.stream().readRows(maxRowCount, new RowEncoder(writer, rows.columns(), formats, session.getValues()));
+        return rows.stream()
+                .readRows(maxRowCount, new RowEncoder(writer, rows.columns(), formats, session.getValues()));
     }
 
     void writeCompletion(String tag) {

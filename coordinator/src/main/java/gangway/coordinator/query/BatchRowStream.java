@@ -1,10 +1,10 @@
 package gangway.coordinator.query;
-import java.util.function.Supplier;
 
 import gangway.columnar.Batch;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.engine.context.BatchReader;
+import java.util.function.Supplier;
 
 /** A row stream over a sequence of batches. */
 final class BatchRowStream implements RowStream {

@@ -212,7 +212,10 @@ final class WorkerQuery implements QueryContext, StreamLink {
                 failOnLocalDisk(SqlState.IO_ERROR, exception);
             }
             default -> {
-                LOG.atError().addKeyValue("ticket_id", grant.ticketId()).setCause(exception).log("Internal error");
+                LOG.atError()
+                        .addKeyValue("ticket_id", grant.ticketId())
+                        .setCause(exception)
+                        .log("Internal error");
                 fail(QueryFailure.fromThrowable(exception));
             }
         }
