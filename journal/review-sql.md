@@ -23,7 +23,8 @@ RE2/J takes a group's first alternative, and PostgreSQL the longest. Refusing ev
 ambiguity test as large as a matcher, so we wrote the matcher: a lazy DFA finds the match, and forward and backward
 automata divide it. Random patterns from a grammar (about 11,000) and from random syntax characters (about 4,000), each on
 four texts, gave no difference other than 0A000 for back references and collating elements. The cost is that lookaround
-and repeated searches can take quadratic time. Speed was not compared with RE2/J.
+and repeated searches can take quadratic time. On 4 million URLs, in single runs on a noisy machine, `~` took 1.8 CPU
+seconds against 20.8 with RE2/J, and `regexp_replace` with a group 8.9 against 23.3.
 
 ## `jsonb` equality
 

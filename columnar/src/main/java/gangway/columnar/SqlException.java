@@ -1,21 +1,25 @@
 package gangway.columnar;
 
+import com.google.common.base.Ascii;
 import org.jspecify.annotations.Nullable;
 
 /** An error that ends a statement. The throw site chooses the SQLSTATE that the client receives. */
 public final class SqlException extends RuntimeException {
+    /** A message can quote a value of any size, and is logged and stored with its ticket. */
+    private static final int MAX_MESSAGE_LENGTH = 8192;
+
     private final SqlError error;
 
     public SqlException(SqlState state, String message) {
-        this(new SqlError(state, message));
+        this(createError(state, message));
     }
 
     public SqlException(SqlState state, String message, String hint) {
-        this(new SqlError(state, message).withHint(hint));
+        this(createError(state, message).withHint(hint));
     }
 
     public SqlException(SqlState state, String message, Throwable cause) {
-        this(new SqlError(state, message), cause);
+        this(createError(state, message), cause);
     }
 
     public SqlException(SqlError error) {
@@ -38,5 +42,9 @@ public final class SqlException extends RuntimeException {
 
     public SqlState getState() {
         return error.state();
+    }
+
+    private static SqlError createError(SqlState state, String message) {
+        return new SqlError(state, Ascii.truncate(message, MAX_MESSAGE_LENGTH, "..."));
     }
 }

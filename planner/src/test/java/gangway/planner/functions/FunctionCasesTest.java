@@ -43,6 +43,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -135,6 +136,14 @@ class FunctionCasesTest {
 
         assertThatThrownBy(() -> Evaluator.evaluateConstant(analyzeExpression(sql), canceledContext))
                 .isSameAs(cancellation);
+    }
+
+    @Test
+    void truncatesLongValueInErrorMessage() {
+        assertThatThrownBy(() -> Evaluator.evaluateConstant(analyzeExpression("repeat('x', 100000)::integer"), CONTEXT))
+                .message()
+                .startsWith("invalid input syntax")
+                .hasSize(8192);
     }
 
     private static String computeOutcome(String sql, boolean usesColumns) {
