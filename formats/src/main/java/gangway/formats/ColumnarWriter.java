@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * numbers = value:i64* | value:f64*   as in a vector of the table column's type
  * text    = endOffset:i32* byte*      if typeOid is 0: the input text of any type
  * </pre>
+ *
+ * <p>A page without columns is one row.
  */
 public final class ColumnarWriter {
     static final int COLUMN_HEADER_LENGTH = 3 * Integer.BYTES;
@@ -55,7 +57,7 @@ public final class ColumnarWriter {
     /** Writes one page of the rows from {@code startRow} on, and returns its row count. */
     public int writePage(Batch batch, int startRow, OutputBuffer output) {
         int pageStart = output.getLength();
-        int rowCount = Math.min(pageRowCount, batch.rowCount() - startRow);
+        int rowCount = batchTypes.isEmpty() ? 1 : Math.min(pageRowCount, batch.rowCount() - startRow);
         output.writeShort(batchTypes.size());
         for (int index = 0; index < batchTypes.size(); index++) {
             output.writeInt(0);

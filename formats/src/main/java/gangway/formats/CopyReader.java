@@ -198,7 +198,7 @@ public final class CopyReader {
                             : "missing data for column \"%s\""
                                     .formatted(columns.get(fieldCount).name()));
         }
-        if (options.format == CopyOptions.Format.COLUMNAR) {
+        if (options.format == CopyOptions.Format.COLUMNAR && fieldCount > 0) {
             readPage();
             return;
         }

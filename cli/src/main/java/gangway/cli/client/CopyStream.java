@@ -24,10 +24,11 @@ public final class CopyStream {
             throws SQLException {
         String columnList =
                 String.join(", ", Lists.transform(columns, column -> SqlQuoting.quoteIdentifier(column.name())));
+        String target = columns.isEmpty() ? tableName : tableName + " (" + columnList + ")";
         copy = connection
                 .unwrap(PGConnection.class)
                 .getCopyAPI()
-                .copyIn("COPY %s (%s) FROM STDIN (FORMAT columnar)".formatted(tableName, columnList));
+                .copyIn("COPY %s FROM STDIN (FORMAT columnar)".formatted(target));
         writer = new ColumnarWriter(batchTypes, Lists.transform(columns, CopyColumn::type));
         writer.writeHeader(output);
         sendOutput();

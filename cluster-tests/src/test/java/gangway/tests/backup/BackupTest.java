@@ -23,6 +23,8 @@ class BackupTest {
     void restoresOneVersionOfEverythingIntoASmallerClusterOrNothing() throws Exception {
         try (TestCluster source = TestCluster.start("--managers", 1, "--coordinators", 1, "--workers", 3)) {
             SampleDatabase.createObjects(source);
+            source.executeSql(
+                    "CREATE TABLE no_columns AS SELECT generate_series(1, 3) AS n", "ALTER TABLE no_columns DROP n");
             assertFailure(runCommand("backup", source, "ana", directory), "must be an administrator");
             backUpDuringWrites(source);
             assertFailure(runCommand("backup", source, "admin", directory), "is not empty");
@@ -40,6 +42,7 @@ class BackupTest {
 
             assertFailure(runCommand("restore", target, "admin", directory), "already exists");
             SampleDatabase.assertComplete(target);
+            assertThat(target.queryRows("SELECT count(*) FROM no_columns")).containsExactly("3");
             assertThat(target.queryRows("SELECT n FROM debits ORDER BY n"))
                     .isNotEmpty()
                     .isEqualTo(target.queryRows("SELECT n FROM credits ORDER BY n"));
