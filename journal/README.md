@@ -29,6 +29,7 @@ One file per decision, with its options, measurements and wrong guesses. Unlike 
 - [Parse and analyze SQL ourselves, and use Calcite only for relational algebra](sql-parser-and-analyzer.md)
 - [Keep the vector as small as the work](stage-scheduling.md)
 - [Remove subqueries without multiplying scans](subquery-removal.md)
+- [Review of the client interfaces](review-clients.md)
 - [Scanning the ticket history](ticket-history-scan.md)
 - [Shrink a task's threads while its team has many statements in flight](vectors-under-load.md)
 - [Start hundreds of worker JVMs on one machine](worker-start-up.md)
