@@ -42,12 +42,9 @@ final class IntegerBlockReader {
     long[] readValues(SegmentFile file, IntegerBlock block, RowSelection selection) {
         int count = selection.getCount();
         if (block.isWide() || (selection.isWholeBatch() && block.step() == 1)) {
-            loadBlock(file, block);
-            values = Buffers.ensureCapacity(values, selection.getBatchRowCount());
-            PackedIntegers.unpackValues(
-                    packed, 0, block.width(), block.minimum(), selection.getBatchRowCount(), values);
+            long[] blockValues = readBlockValues(file, block, selection.getBatchRowCount());
             if (!selection.isWholeBatch()) {
-                selection.gatherLongs(values, values);
+                selection.gatherLongs(blockValues, blockValues);
             }
         } else {
             values = Buffers.ensureCapacity(values, count);
@@ -56,7 +53,14 @@ final class IntegerBlockReader {
         return values;
     }
 
-    /** Returns the NULL flags of the {@code count} rows that {@link #readValues} returned last. */
+    /** Like {@link #readValues}, for all {@code rowCount} rows of the block. */
+long[] readBlockValues(SegmentFile file, IntegerBlock block, int rowCount) {
+loadBlock(file, block);
+values = Buffers.ensureCapacity(values, rowCount);
+PackedIntegers.unpackValues(packed, 0, block.width(), block.minimum(), rowCount, values);
+return values; }
+
+/** Returns the NULL flags of the {@code count} rows that {@link #readValues} returned last. */
     boolean @Nullable [] findNullValues(IntegerBlock block, int count) {
         if (!block.hasNulls()) {
             return null;

@@ -73,9 +73,9 @@ final class IntegerFilter {
         if (block.isWide()) {
             long nullMarker = block.nullMarker();
             boolean spansNullMarker = block.hasNulls() && first <= nullMarker && nullMarker <= last;
-            long[] values = reader.readValues(file, block, selection);
-            selection.retainIf(index -> Long.compareUnsigned(values[index] - first, last - first) <= 0
-                    && !(spansNullMarker && values[index] == nullMarker));
+            long[] values = reader.readBlockValues(file, block, selection.getBatchRowCount());
+selection.retainBetween(values, first, last);
+if (spansNullMarker) { int[] rows = selection.getRows(); selection.retainIf(index -> values[rows[index]] != nullMarker); }
         } else {
             markRange(
                     reader.readBlockDistances(file, block, selection.getBatchRowCount()),

@@ -38,9 +38,11 @@ public final class ArithmeticKernels {
             double[] left = ((DoubleVector) arguments[0]).values();
             double[] right = ((DoubleVector) arguments[1]).values();
             double[] results = buffers.getDoubles(rowCount);
-            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-                if (nulls == null || !nulls[rowIndex]) {
-                    results[rowIndex] = operator.applyToFloats(left[rowIndex], right[rowIndex], kind);
+            applyUnchecked(operator, left, right, results, rowCount);
+for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+double magnitude = Math.abs(results[rowIndex]);
+boolean isFinal = kind == TypeKind.DOUBLE && magnitude > 0 && magnitude <= Double.MAX_VALUE;
+if (!isFinal && (nulls == null || !nulls[rowIndex])) { results[rowIndex] = operator.applyToFloats(left[rowIndex], right[rowIndex], kind);
                 }
             }
             return new DoubleVector(results, nulls);
@@ -82,4 +84,10 @@ public final class ArithmeticKernels {
             return false;
         }
     }
+
+    private static void applyUnchecked(ArithmeticOperator operator, double[] left, double[] right, double[] results, int rowCount) { switch (operator) {case ADD -> { for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) { results[rowIndex] = left[rowIndex] + right[rowIndex]; } }
+    case SUBTRACT -> { for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) { results[rowIndex] = left[rowIndex] - right[rowIndex]; } }
+    case MULTIPLY -> { for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) { results[rowIndex] = left[rowIndex] * right[rowIndex]; } }
+    case DIVIDE -> { for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) { results[rowIndex] = left[rowIndex] / right[rowIndex]; } }
+    } }
 }
