@@ -1,7 +1,6 @@
 package gangway.columnar;
 
 import com.google.common.math.IntMath;
-import com.google.common.primitives.UnsignedLongs;
 
 /**
  * A superset of some integers: a bitmap, indexed by the distance from the least integer modulo the bitmap's size. It is
@@ -14,16 +13,24 @@ public final class KeyFilter {
 
     private static final int MAX_BITS_PER_KEY = 512;
 
+    /** A filter that cannot be exact exceeds {@link #CACHED_BIT_COUNT} only to keep this many bits per key. */
+    private static final int INEXACT_BITS_PER_KEY = 8;
+
+    private static final int CACHED_BIT_COUNT = 1 << 21;
+
     /** A range is searched for keys only if that costs far less than testing the rows of a batch. */
     private static final int MAX_SEARCHED_SPAN = 32 * Batch.MAX_ROW_COUNT;
 
     private final long minimum;
     private final int[] words;
 
-    /** Creates an empty filter for up to {@code keyCount} keys between two inclusive bounds. */
+    /** Creates an empty filter for a positive {@code keyCount} of keys between two inclusive bounds. */
     public KeyFilter(long minimum, long maximum, int keyCount) {
         this.minimum = minimum;
-        long bitCount = UnsignedLongs.min(maximum - minimum, (long) MAX_BITS_PER_KEY * keyCount, MAX_BIT_COUNT - 1) + 1;
+        long maxBitCount = Math.min(MAX_BIT_COUNT, (long) MAX_BITS_PER_KEY * keyCount);
+        long bitCount = Long.compareUnsigned(maximum - minimum, maxBitCount) < 0
+                ? maximum - minimum + 1
+                : Math.min(maxBitCount, Math.max(CACHED_BIT_COUNT, (long) INEXACT_BITS_PER_KEY * keyCount));
         words = new int[IntMath.ceilingPowerOfTwo((int) Math.ceilDiv(bitCount, Integer.SIZE))];
     }
 

@@ -195,6 +195,7 @@ final class StepPlanner {
         if (builtJoin == null) {
             addNode(node.build(), buildFilters, join::createBuildCollector);
             steps.add(join::startBuild);
+            steps.add(_ -> join.continueBuild());
             steps.add(Step.createSerial(join::finishBuild));
         }
         addNode(node.probe(), probeFilters, driver -> join.createProbe(consumer, driver));

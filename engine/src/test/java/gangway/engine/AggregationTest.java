@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class AggregationTest {
-    private static final AggregateCall COUNT_ROWS =
+    static final AggregateCall COUNT_ROWS =
             new AggregateCall(AggregateFunction.COUNT, List.of(), List.of(), DataType.BIGINT);
 
     static IntStream generateSeeds() {

@@ -159,6 +159,38 @@ class JoinTest {
         TestRows.assertSameRowsInAnyOrder(host.runPlan(join), rows);
     }
 
+    /** The build side is a cross product of 2 * 363 * 363 rows with two hashed keys. A spilled join is the reference. */
+    @ParameterizedTest
+    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NULL_AWARE_MARK")
+    void givesTheSameRowsWithPartitionedTables(JoinType type) {
+        List<List<List<Object>>> results = new ArrayList<>();
+        for (TestHost.Mode mode : List.of(TestHost.Mode.THREE_DRIVERS, TestHost.Mode.THREE_DRIVERS_SPILLING)) {
+            TestHost host = new TestHost(mode);
+            PlanNode left =
+                    host.addTable(List.of(DataType.BIGINT), TestRows.createRows(726, index -> List.of(index / 2)));
+            PlanNode right = host.addTable(
+                    List.of(DataType.BIGINT),
+                    TestRows.createRows(363, index -> TestRows.createRow(index == 0 ? null : index)));
+            PlanNode probe = host.addTable(
+                    PAIR_TYPES,
+                    TestRows.createRows(
+                            5000, index -> TestRows.createRow(index % 400, index % 37 == 0 ? null : index % 371)));
+            PlanNode join = createJoin(
+                    type,
+                    probe,
+                    createJoin(JoinType.INNER, left, right, List.of(), false),
+                    List.of(new JoinKey(0, 0, false), new JoinKey(1, 1, true)),
+                    false);
+            int lastColumn = join.getOutputTypes().size() - 1;
+            results.add(host.runPlan(
+                    AggregationTest.createSingleStep(join, List.of(lastColumn), List.of(AggregationTest.COUNT_ROWS))));
+            host.assertSpilledOnlyWithoutMemory();
+        }
+
+        assertThat(results.getFirst()).isNotEmpty();
+        TestRows.assertSameRowsInAnyOrder(results.getFirst(), results.getLast());
+    }
+
     @Test
     void findsRareMatchesInALargeTableOfSparseKeys() {
         TestHost host = new TestHost(TestHost.Mode.THREE_DRIVERS);

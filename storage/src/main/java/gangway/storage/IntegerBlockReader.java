@@ -54,13 +54,14 @@ final class IntegerBlockReader {
     }
 
     /** Like {@link #readValues}, for all {@code rowCount} rows of the block. */
-long[] readBlockValues(SegmentFile file, IntegerBlock block, int rowCount) {
-loadBlock(file, block);
-values = Buffers.ensureCapacity(values, rowCount);
-PackedIntegers.unpackValues(packed, 0, block.width(), block.minimum(), rowCount, values);
-return values; }
+    long[] readBlockValues(SegmentFile file, IntegerBlock block, int rowCount) {
+        loadBlock(file, block);
+        values = Buffers.ensureCapacity(values, rowCount);
+        PackedIntegers.unpackValues(packed, 0, block.width(), block.minimum(), rowCount, values);
+        return values;
+    }
 
-/** Returns the NULL flags of the {@code count} rows that {@link #readValues} returned last. */
+    /** Returns the NULL flags of the {@code count} rows that {@link #readValues} returned last. */
     boolean @Nullable [] findNullValues(IntegerBlock block, int count) {
         if (!block.hasNulls()) {
             return null;

@@ -74,8 +74,11 @@ final class IntegerFilter {
             long nullMarker = block.nullMarker();
             boolean spansNullMarker = block.hasNulls() && first <= nullMarker && nullMarker <= last;
             long[] values = reader.readBlockValues(file, block, selection.getBatchRowCount());
-selection.retainBetween(values, first, last);
-if (spansNullMarker) { int[] rows = selection.getRows(); selection.retainIf(index -> values[rows[index]] != nullMarker); }
+            selection.retainBetween(values, first, last);
+            if (spansNullMarker) {
+                int[] rows = selection.getRows();
+                selection.retainIf(index -> values[rows[index]] != nullMarker);
+            }
         } else {
             markRange(
                     reader.readBlockDistances(file, block, selection.getBatchRowCount()),

@@ -5,7 +5,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
 import gangway.columnar.DataType;
-import gangway.columnar.TypeKind;
 import gangway.engine.vector.Columns;
 import gangway.plan.node.AggregateCall;
 import gangway.plan.node.PlanNode;
@@ -57,14 +56,6 @@ public final class AggregationLayout {
 
     /** Returns whether the memory of a table follows from its group count. */
     boolean hasFixedSizeStates() {
-        return isMergeable && haveFixedSize(stateRowTypes);
-    }
-
-    static boolean haveFixedSize(List<DataType> types) {
-        return Iterables.all(
-                types,
-                type -> type.hasFixedScale()
-                        || type.getRepresentation() == TypeKind.Representation.LONG
-                        || type.getRepresentation() == TypeKind.Representation.DOUBLE);
+        return isMergeable && Columns.haveFixedSize(stateRowTypes);
     }
 }

@@ -13,6 +13,7 @@ import gangway.engine.pipeline.Operator;
 import gangway.engine.pipeline.OperatorFactory;
 import gangway.engine.pipeline.Pipeline;
 import gangway.engine.pipeline.StreamingOperator;
+import gangway.engine.vector.Columns;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -54,7 +55,7 @@ final class ClusteredInput {
     ClusteredInput(AggregationLayout layout, TaskResources resources) {
         // Text would lose its dictionary in a page.
         isAbandoned = layout.keyTypes.isEmpty()
-                || !AggregationLayout.haveFixedSize(layout.inputTypes)
+                || !Columns.haveFixedSize(layout.inputTypes)
                 || layout.keyTypes.getFirst().getRepresentation() != TypeKind.Representation.LONG;
         keyColumn = isAbandoned ? 0 : layout.inputKeyColumns[0];
         memory = resources.createReservation();

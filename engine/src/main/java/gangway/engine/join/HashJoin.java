@@ -1,7 +1,9 @@
 package gangway.engine.join;
 
 import gangway.columnar.Batch;
+import gangway.columnar.DataType;
 import gangway.columnar.RowSelection;
+import gangway.engine.key.BitmapKeyIndex;
 import gangway.engine.memory.MemoryReservation;
 import gangway.engine.memory.TaskResources;
 import gangway.engine.partition.PartitionedRows;
@@ -14,15 +16,15 @@ import gangway.engine.vector.BatchGatherer;
 import gangway.plan.node.JoinKey;
 import gangway.plan.node.PlanNode;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The state of one join that all drivers share. Its steps are: collect the build rows, {@link #startBuild},
- * {@link #finishBuild}, probe, and {@link #startRemainingOutput}. Thread-safe.
+ * {@link #continueBuild}, {@link #finishBuild}, probe, and {@link #startRemainingOutput}. Thread-safe.
  *
  * <p>If the build rows do not fit in memory, both sides are partitioned to disk, and all output comes from the last
  * step.
@@ -36,7 +38,10 @@ public final class HashJoin {
     private final Queue<BuildBuffer> finishedBuffers = new ConcurrentLinkedQueue<>();
     private volatile @Nullable SpilledSides spilled;
     private final Map<JoinKey, @Nullable KeySummary> keySummaries = new HashMap<>();
-    private @Nullable JoinTable table;
+    private @Nullable PartitionedTable partitionedTable;
+
+    /** One table, those of {@link #partitionedTable}, or none if the join has spilled. */
+    private List<JoinTable> tables = List.of();
 
     public HashJoin(PlanNode.Join node, TaskResources resources) {
         layout = new JoinLayout(node);
@@ -60,27 +65,36 @@ public final class HashJoin {
         }
         BuildRows rows = new BuildRows(layout.buildTypes);
         finishedBuffers.forEach(buffer -> rows.absorbRows(buffer.removeRows()));
-        JoinTable newTable = new JoinTable(layout, layout.keys, rows, driver::checkpoint);
-        table = newTable;
-        for (JoinKey key : layout.keys) {
-            if (!key.nullsEqual() && !layout.type.emitsUnmatchedProbeRows()) {
-                keySummaries.put(
-                        key,
-                        KeySummary.summarizeColumn(
-                                layout.buildTypes.get(key.buildColumn()), rows, key.buildColumn(), newTable.bitmap));
-            }
-        }
         finishedBuffers.forEach(buffer -> tableMemory.absorbReservation(buffer.memory));
-        return participant -> newTable.storeRows(participant::checkpoint);
+        if (PartitionedTable.isSuitable(layout, rows)) {
+            PartitionedTable partitions = new PartitionedTable(layout, rows.getRowCount());
+            partitionedTable = partitions;
+            summarizeKeys(rows, null);
+            return participant -> partitions.partitionRows(rows, participant);
+        }
+        JoinTable table = new JoinTable(layout, layout.keys, rows, driver::checkpoint);
+        tables = List.of(table);
+        summarizeKeys(rows, table.bitmap);
+        return participant -> table.storeRows(participant::checkpoint);
+    }
+
+    /** Starts the second {@link Step} of a partitioned build. */
+    public Step.@Nullable SharedWork continueBuild() {
+        return partitionedTable == null ? null : partitionedTable::buildTables;
     }
 
     /** Frees the collected rows. */
     public void finishBuild(Driver driver) {
-        if (table != null) {
-            table.finishTable(driver::checkpoint);
-            // The buffers reserved more than the table needs, so only rounding can make this an increase.
-            var _ = tableMemory.tryResize(table.getRetainedBytes());
+        if (partitionedTable != null) {
+            tables = partitionedTable.getTables();
+        } else {
+            tables.forEach(table -> table.finishTable(driver::checkpoint));
         }
+        long retainedBytes = 0;
+        for (JoinTable table : tables) {
+            retainedBytes += table.getRetainedBytes();
+        }
+        tableMemory.shrink(retainedBytes);
     }
 
     /**
@@ -92,15 +106,17 @@ public final class HashJoin {
     }
 
     public Operator createProbe(OperatorFactory consumer, Driver driver) {
-        return table == null
+        if (partitionedTable != null) {
+            return partitionedTable.createProbe(driver, consumer.createOperator(driver));
+        }
+        return tables.isEmpty()
                 ? getSpilledSides().probe().createWriter()
-                : new ProbeOperator(layout, table, driver, consumer.createOperator(driver));
+                : new ProbeOperator(layout, tables.getFirst(), driver, consumer.createOperator(driver));
     }
 
     /** Starts the {@link Step} that emits the output that depends on all probe rows. */
     public Step.@Nullable SharedWork startRemainingOutput(OperatorFactory consumer) {
-        JoinTable builtTable = table;
-        if (builtTable == null) {
+        if (tables.isEmpty()) {
             SpilledSides sides = getSpilledSides();
             sides.probe().finishWriting();
             return driver -> {
@@ -112,23 +128,32 @@ public final class HashJoin {
         if (!layout.tracksBuildRows()) {
             return null;
         }
-        AtomicInteger nextBuildRow = new AtomicInteger();
         return driver -> {
-            ProbeOperator operator = new ProbeOperator(layout, builtTable, driver, new Pipeline(consumer, driver));
-            operator.emitBuildRows(nextBuildRow);
-            operator.finish();
+            Pipeline output = new Pipeline(consumer, driver);
+            tables.forEach(table -> new ProbeOperator(layout, table, driver, output).emitBuildRows());
+            output.finish();
         };
     }
 
     /** Returns whether the probe steps may run again, with other rows. Valid after {@link #finishBuild}. */
     public boolean isReusable() {
-        return table != null && !layout.tracksBuildRows();
+        return !tables.isEmpty() && !layout.tracksBuildRows();
     }
 
     public void releaseTable() {
-        table = null;
+        tables = List.of();
+        partitionedTable = null;
         keySummaries.clear();
         tableMemory.release();
+    }
+
+    private void summarizeKeys(BuildRows rows, @Nullable BitmapKeyIndex bitmap) {
+        for (JoinKey key : layout.keys) {
+            if (!key.nullsEqual() && !layout.type.emitsUnmatchedProbeRows()) {
+                DataType type = layout.buildTypes.get(key.buildColumn());
+                keySummaries.put(key, KeySummary.summarizeColumn(type, rows, key.buildColumn(), bitmap));
+            }
+        }
     }
 
     private Pipeline createSpillWriter(Driver driver) {

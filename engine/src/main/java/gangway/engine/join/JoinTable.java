@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import gangway.columnar.Batch;
 import gangway.columnar.RowSelection;
 import gangway.columnar.TypeKind;
+import gangway.engine.context.BatchReader;
 import gangway.engine.key.BitmapKeyIndex;
 import gangway.engine.key.CodeRange;
 import gangway.engine.key.KeyFinder;
@@ -15,6 +16,7 @@ import gangway.plan.node.JoinKey;
 import gangway.plan.node.JoinType;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,9 @@ final class JoinTable {
     /** With the second copy of a row, this covers the sparsest index and the arrays that build it. */
     static final int INDEX_BYTES_PER_ROW = 56;
 
+    /** The index is sized for unique keys, but only so far that duplicates waste little. */
+    private static final int MAX_EXPECTED_KEY_COUNT = 1 << 15;
+
     /** {@code positions} is null if each row's position is its key's id. */
     private record Input(BuildRows rows, int @Nullable [] positions) {}
 
@@ -42,6 +47,9 @@ final class JoinTable {
     final int @Nullable [] keyOffsets;
     /** If the join tracks build rows: a flag for each position, or for each key id if pairs are not needed. */
     final boolean[] matchFlags;
+
+    /** The first position that no driver has claimed for the output that depends on {@link #matchFlags}. */
+    final AtomicInteger nextEmittedRow = new AtomicInteger();
 
     private final JoinLayout layout;
     private final Supplier<KeyFinder> finders;
@@ -63,7 +71,7 @@ final class JoinTable {
         this.keys = keys;
         rowCount = rows.getRowCount();
         nullAwareRows = layout.type == JoinType.NULL_AWARE_MARK ? rows : null;
-        bitmap = tryCreateBitmap(rows, checkpoint);
+        bitmap = hasDenseKey(layout, keys, rows) ? createBitmap(rows, checkpoint) : null;
         int[] idByRow = null;
         int keyCount;
         long keyBytes;
@@ -73,6 +81,7 @@ final class JoinTable {
             finders = bitmap::createFinder;
         } else {
             KeyTable table = new KeyTable(Columns.selectTypes(layout.buildTypes, getKeyColumns()));
+            table.expectKeys(Math.min(rowCount, MAX_EXPECTED_KEY_COUNT));
             idByRow = computeIds(table::insertKeys, rows, checkpoint);
             keyCount = table.getKeyCount();
             keyBytes = table.getRetainedBytes();
@@ -177,27 +186,27 @@ final class JoinTable {
     /** For use under the table's lock: a driver that yielded there would leave the waiting drivers holding every core. */
     private static void skipCheckpoint() {}
 
-    private @Nullable BitmapKeyIndex tryCreateBitmap(BuildRows rows, Runnable checkpoint) {
+    /** Returns whether a table of {@code rows} would rank its keys in a bitmap. */
+    static boolean hasDenseKey(JoinLayout layout, List<JoinKey> keys, BuildRows rows) {
         if (keys.size() != 1 || keys.getFirst().nullsEqual()) {
-            return null;
+            return false;
         }
         int keyColumn = keys.getFirst().buildColumn();
-        if (layout.buildTypes.get(keyColumn).getRepresentation() != TypeKind.Representation.LONG) {
-            return null;
-        }
-        CodeRange range = requireNonNull(rows.getRange(keyColumn));
-        if (range.isNullable() || !BitmapKeyIndex.isSuitable(range.getSpan(), rowCount)) {
-            return null;
-        }
-        Iterator<Batch> batches = rows.selectColumns(keyColumn).iterator();
-        return new BitmapKeyIndex(
-                () -> {
-                    checkpoint.run();
-                    return batches.hasNext() ? batches.next() : null;
-                },
-                0,
-                range.getMinimum(),
-                range.getMaximum());
+        CodeRange range = rows.getRange(keyColumn);
+        return layout.buildTypes.get(keyColumn).getRepresentation() == TypeKind.Representation.LONG
+                && range != null
+                && !range.isNullable()
+                && BitmapKeyIndex.isSuitable(range.getSpan(), rows.getRowCount());
+    }
+
+    private BitmapKeyIndex createBitmap(BuildRows rows, Runnable checkpoint) {
+        CodeRange range = requireNonNull(rows.getRange(keys.getFirst().buildColumn()));
+        Iterator<Batch> batches = rows.selectColumns(getKeyColumns()).iterator();
+        BatchReader reader = () -> {
+            checkpoint.run();
+            return batches.hasNext() ? batches.next() : null;
+        };
+        return new BitmapKeyIndex(reader, 0, range.getMinimum(), range.getMaximum());
     }
 
     private int[] getKeyColumns() {

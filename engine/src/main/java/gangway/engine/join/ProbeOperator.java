@@ -11,7 +11,6 @@ import gangway.engine.pipeline.Operator;
 import gangway.engine.pipeline.StreamingOperator;
 import gangway.plan.node.JoinType;
 import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** Joins probe batches with one {@link JoinTable}. */
@@ -102,10 +101,10 @@ final class ProbeOperator extends StreamingOperator {
     }
 
     /** Emits the output that depends on the matches of build rows, after all probe rows have been matched. */
-    void emitBuildRows(AtomicInteger nextBuildRow) {
+    void emitBuildRows() {
         boolean emitsMatched = layout.type == JoinType.RIGHT_SEMI;
         while (layout.tracksBuildRows() && downstream.needsInput()) {
-            int startRow = nextBuildRow.getAndAdd(Batch.MAX_ROW_COUNT);
+            int startRow = table.nextEmittedRow.getAndAdd(Batch.MAX_ROW_COUNT);
             int endRow = Math.min(table.rowCount, startRow + Batch.MAX_ROW_COUNT);
             if (startRow >= endRow) {
                 return;

@@ -2,6 +2,7 @@ package gangway.engine.join;
 
 import gangway.columnar.Batch;
 import gangway.columnar.Buffers;
+import gangway.columnar.Gatherer;
 import gangway.columnar.RowSelection;
 import gangway.columnar.Vector;
 import gangway.engine.key.KeyFinder;
@@ -34,6 +35,7 @@ final class RowMatcher {
     private final RowSelection candidates = new RowSelection();
 
     private int[] keyIds = {};
+    private int[] startOffsets = {};
     private int[] probeRows = {};
     private int[] buildRows = {};
 
@@ -92,6 +94,10 @@ final class RowMatcher {
         int[] buildRows = this.buildRows;
         ProbeRows listedRows = new ProbeRows.Listed(probe, probeRows);
         int[] candidateRows = candidates.getRows();
+        // A loop without a branch overlaps the cache misses of the offsets.
+        candidates.gatherInts(keyIds, keyIds);
+        startOffsets = Buffers.ensureCapacity(startOffsets, candidates.getCount());
+        Gatherer.gatherInts(keyOffsets, keyIds, 0, candidates.getCount(), startOffsets, 0);
         RangeIndex.Finder ranges = rangeFinder;
         if (ranges != null) {
             ranges.loadBatch(probe);
@@ -100,8 +106,8 @@ final class RowMatcher {
         int count = 0;
         for (int index = 0; index < candidates.getCount(); index++) {
             int probeRow = candidateRows[index];
-            int endOffset = keyOffsets[keyIds[probeRow] + 1];
-            int startOffset = keyOffsets[keyIds[probeRow]];
+            int endOffset = keyOffsets[keyIds[index] + 1];
+            int startOffset = startOffsets[index];
             for (int offset = ranges == null ? startOffset : ranges.findFirstEntry(probeRow, startOffset, endOffset);
                     offset < endOffset;
                     offset = ranges == null ? offset + 1 : ranges.findEntry(probeRow, offset + 1, endOffset)) {

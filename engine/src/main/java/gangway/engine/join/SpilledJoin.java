@@ -9,7 +9,6 @@ import gangway.engine.pipeline.Driver;
 import gangway.engine.pipeline.Operator;
 import gangway.engine.pipeline.Pipeline;
 import gangway.plan.node.JoinKey;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -116,7 +115,7 @@ final class SpilledJoin {
                 laterFlags.addFlags(flags, batch.rowCount());
             }
         }
-        operator.emitBuildRows(new AtomicInteger());
+        operator.emitBuildRows();
         chunk.memory.release();
     }
 }

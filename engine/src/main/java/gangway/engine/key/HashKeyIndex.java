@@ -1,9 +1,12 @@
 package gangway.engine.key;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.ObjectArrays;
 import com.google.common.math.IntMath;
 import com.google.common.primitives.Longs;
+import gangway.columnar.Batch;
 import gangway.columnar.Buffers;
+import gangway.engine.vector.Prefetcher;
 import gangway.engine.vector.Selections;
 import java.util.Arrays;
 import java.util.function.Supplier;
@@ -21,6 +24,8 @@ final class HashKeyIndex extends PackedKeyIndex {
 
     /** From this many slots, which is 1 MiB, lookups that mostly miss go through {@link #hashFilter}. */
     private static final int MIN_FILTERED_SLOT_COUNT = 1 << 17;
+
+    private static final int MIN_PREFETCHING_ROW_COUNT = Batch.MAX_ROW_COUNT / 2;
 
     /** A bit for each value of the upper hash bits that occurs. With four bits per slot it stays in cache longer. */
     private final Supplier<long[]> hashFilter = Suppliers.memoize(this::createHashFilter);
@@ -68,6 +73,10 @@ final class HashKeyIndex extends PackedKeyIndex {
     @Override
     void findKeys(Workspace workspace, int rowCount, int[] ids) {
         hashRows(workspace, rowCount);
+        if (workspace.prefetcher == null && rowCount >= MIN_PREFETCHING_ROW_COUNT) {
+
+            prefetchTable(workspace);
+        }
         if (workspace.expectsMisses && slots.length >= MIN_FILTERED_SLOT_COUNT) {
             redirectAbsentHashes(workspace.hashes, rowCount);
         }
@@ -96,6 +105,14 @@ final class HashKeyIndex extends PackedKeyIndex {
     @Override
     long getSlotBytes() {
         return (long) Long.BYTES * slots.length;
+    }
+
+    /** Loads a table of up to about the L2 cache's size in address order, for a finder that will access most of it. */
+    private void prefetchTable(Workspace workspace) {
+        for (long[] array : ObjectArrays.concat(slots, keyWords)) {
+            workspace.prefetcher = new Prefetcher();
+            workspace.prefetcher.prefetchRange(array, 0, array.length, 2 * Batch.MAX_ROW_COUNT);
+        }
     }
 
     private void hashRows(Workspace workspace, int rowCount) {

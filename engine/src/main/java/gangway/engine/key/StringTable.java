@@ -1,19 +1,19 @@
 package gangway.engine.key;
 
 import gangway.columnar.ByteWords;
-import gangway.engine.vector.Prefetcher;
 import gangway.columnar.DataType;
 import gangway.columnar.Dictionary;
 import gangway.columnar.KeyHash;
 import gangway.columnar.TextVector;
 import gangway.columnar.VectorBuilder;
+import gangway.engine.vector.Prefetcher;
 
 /** Numbers distinct strings from 0. Several threads may find strings while none inserts. */
 final class StringTable {
     /** More rows would evict each other's pages from the TLB. */
-private static final int PREFETCHED_ROW_COUNT = 64;
+    private static final int PREFETCHED_ROW_COUNT = 64;
 
-private final VectorBuilder builder = new VectorBuilder(DataType.TEXT);
+    private final VectorBuilder builder = new VectorBuilder(DataType.TEXT);
     private TextVector strings = (TextVector) builder.build();
     private long[] slots = new long[16];
 
@@ -28,24 +28,38 @@ private final VectorBuilder builder = new VectorBuilder(DataType.TEXT);
             hashes[index] = (int) KeyHash.hashText(source, rowIndexes[index]);
         }
         for (int start = 0; start < count; start += PREFETCHED_ROW_COUNT) {
-int end = Math.min(count, start + PREFETCHED_ROW_COUNT);
-if (Prefetcher.exceedsCache(getRetainedBytes())) { prefetchStrings(hashes, start, end, ids); }
-for (int index = start; index < end; index++) {
-ids[index] = insertsAbsent ? insertString(source, rowIndexes[index], hashes[index]) : HashSlots.getId(slots[findSlot(source, rowIndexes[index], hashes[index])]); } } }
+            int end = Math.min(count, start + PREFETCHED_ROW_COUNT);
+            if (Prefetcher.exceedsCache(getRetainedBytes())) {
+                prefetchStrings(hashes, start, end, ids);
+            }
+            for (int index = start; index < end; index++) {
+                ids[index] = insertsAbsent
+                        ? insertString(source, rowIndexes[index], hashes[index])
+                        : HashSlots.getId(slots[findSlot(source, rowIndexes[index], hashes[index])]);
+            }
+        }
+    }
 
-/** A lookup is three dependent loads. Each has its own loop without a branch here, so that the rows' misses overlap. */
-private void prefetchStrings(int[] hashes, int start, int end, long[] scratch) {
-int shift = HashSlots.getShift(slots);
-int[] offsets = strings.offsets();
-byte[] bytes = strings.bytes();
-for (int index = start; index < end; index++) { scratch[index] = slots[hashes[index] >>> shift]; } for (int index = start; index < end; index++) {
-// Most strings that are not in their first slot are in the next.
-int difference = HashSlots.getHash(scratch[index]) ^ hashes[index];
-long slot = slots[((hashes[index] >>> shift) + ((difference | -difference) >>> 31)) & (slots.length - 1)];
-difference = HashSlots.getHash(slot) ^ hashes[index];
-int id = HashSlots.getId(slot);
-scratch[index] = offsets[id & ~((difference | -difference | id) >> 31)]; }
-for (int index = start; index < end; index++) { scratch[index] = ByteWords.readWord(bytes, (int) scratch[index]); } }
+    /** A lookup is three dependent loads. Each has its own loop without a branch here, so that the rows' misses overlap. */
+    private void prefetchStrings(int[] hashes, int start, int end, long[] scratch) {
+        int shift = HashSlots.getShift(slots);
+        int[] offsets = strings.offsets();
+        byte[] bytes = strings.bytes();
+        for (int index = start; index < end; index++) {
+            scratch[index] = slots[hashes[index] >>> shift];
+        }
+        for (int index = start; index < end; index++) {
+            // Most strings that are not in their first slot are in the next.
+            int difference = HashSlots.getHash(scratch[index]) ^ hashes[index];
+            long slot = slots[((hashes[index] >>> shift) + ((difference | -difference) >>> 31)) & (slots.length - 1)];
+            difference = HashSlots.getHash(slot) ^ hashes[index];
+            int id = HashSlots.getId(slot);
+            scratch[index] = offsets[id & ~((difference | -difference | id) >> 31)];
+        }
+        for (int index = start; index < end; index++) {
+            scratch[index] = ByteWords.readWord(bytes, (int) scratch[index]);
+        }
+    }
 
     private int insertString(TextVector source, int rowIndex, int hash) {
         int slotIndex = findSlot(source, rowIndex, hash);

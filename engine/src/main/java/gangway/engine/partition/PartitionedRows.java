@@ -5,7 +5,6 @@ import gangway.columnar.BatchDecoder;
 import gangway.columnar.BatchEncoder;
 import gangway.columnar.Buffers;
 import gangway.columnar.DataType;
-import gangway.columnar.KeyHash;
 import gangway.columnar.LongVector;
 import gangway.columnar.TypeKind;
 import gangway.engine.memory.MemoryReservation;
@@ -266,13 +265,8 @@ public final class PartitionedRows {
             if (quotient != null) {
                 quotient.computePartitions(
                         (LongVector) batch.getColumn(keyColumns[0]), batch.rowCount(), partitionIndexes);
-                return router.groupRows(partitionIndexes, batch.rowCount());
-            }
-            long[] hashes = hasher.hashKeys(batch);
-            for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
-                // Hashing again makes the result independent of the exchange's partitioning and of other levels.
-                partitionIndexes[rowIndex] =
-                        KeyHash.getPartition(KeyHash.hashLong(hashes[rowIndex] + level), buffers.length);
+            } else {
+                hasher.computePartitions(batch, level, buffers.length, partitionIndexes);
             }
             return router.groupRows(partitionIndexes, batch.rowCount());
         }

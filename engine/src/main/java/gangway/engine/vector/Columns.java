@@ -1,7 +1,9 @@
 package gangway.engine.vector;
 
+import com.google.common.collect.Iterables;
 import gangway.columnar.Batch;
 import gangway.columnar.DataType;
+import gangway.columnar.TypeKind;
 import gangway.columnar.Vector;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -37,6 +39,15 @@ public final class Columns {
         List<DataType> types = new ArrayList<>(first);
         types.addAll(second);
         return types;
+    }
+
+    /** Returns whether the values of all {@code types} normally take 64 bits. */
+    public static boolean haveFixedSize(List<DataType> types) {
+        return Iterables.all(
+                types,
+                type -> type.hasFixedScale()
+                        || type.getRepresentation() == TypeKind.Representation.LONG
+                        || type.getRepresentation() == TypeKind.Representation.DOUBLE);
     }
 
     public static int countRows(List<Batch> batches) {

@@ -33,4 +33,12 @@ public final class KeyHasher {
         }
         return hashes;
     }
+
+    /** Writes each row's partition to {@code partitions}. It is independent of the exchange's, and of other levels. */
+    public void computePartitions(Batch batch, int level, int partitionCount, int[] partitions) {
+        long[] keyHashes = hashKeys(batch);
+        for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
+            partitions[rowIndex] = KeyHash.getPartition(KeyHash.hashLong(keyHashes[rowIndex] + level), partitionCount);
+        }
+    }
 }

@@ -39,10 +39,11 @@ public final class ArithmeticKernels {
             double[] right = ((DoubleVector) arguments[1]).values();
             double[] results = buffers.getDoubles(rowCount);
             applyUnchecked(operator, left, right, results, rowCount);
-for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-double magnitude = Math.abs(results[rowIndex]);
-boolean isFinal = kind == TypeKind.DOUBLE && magnitude > 0 && magnitude <= Double.MAX_VALUE;
-if (!isFinal && (nulls == null || !nulls[rowIndex])) { results[rowIndex] = operator.applyToFloats(left[rowIndex], right[rowIndex], kind);
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                double magnitude = Math.abs(results[rowIndex]);
+                boolean isFinal = kind == TypeKind.DOUBLE && magnitude > 0 && magnitude <= Double.MAX_VALUE;
+                if (!isFinal && (nulls == null || !nulls[rowIndex])) {
+                    results[rowIndex] = operator.applyToFloats(left[rowIndex], right[rowIndex], kind);
                 }
             }
             return new DoubleVector(results, nulls);
@@ -85,9 +86,29 @@ if (!isFinal && (nulls == null || !nulls[rowIndex])) { results[rowIndex] = opera
         }
     }
 
-    private static void applyUnchecked(ArithmeticOperator operator, double[] left, double[] right, double[] results, int rowCount) { switch (operator) {case ADD -> { for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) { results[rowIndex] = left[rowIndex] + right[rowIndex]; } }
-    case SUBTRACT -> { for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) { results[rowIndex] = left[rowIndex] - right[rowIndex]; } }
-    case MULTIPLY -> { for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) { results[rowIndex] = left[rowIndex] * right[rowIndex]; } }
-    case DIVIDE -> { for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) { results[rowIndex] = left[rowIndex] / right[rowIndex]; } }
-    } }
+    private static void applyUnchecked(
+            ArithmeticOperator operator, double[] left, double[] right, double[] results, int rowCount) {
+        switch (operator) {
+            case ADD -> {
+                for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                    results[rowIndex] = left[rowIndex] + right[rowIndex];
+                }
+            }
+            case SUBTRACT -> {
+                for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                    results[rowIndex] = left[rowIndex] - right[rowIndex];
+                }
+            }
+            case MULTIPLY -> {
+                for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                    results[rowIndex] = left[rowIndex] * right[rowIndex];
+                }
+            }
+            case DIVIDE -> {
+                for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                    results[rowIndex] = left[rowIndex] / right[rowIndex];
+                }
+            }
+        }
+    }
 }
