@@ -1,5 +1,6 @@
 package gangway.expression.evaluation;
 
+import com.google.common.collect.Lists;
 import gangway.columnar.Batch;
 import gangway.columnar.Values;
 import gangway.columnar.Vector;
@@ -40,9 +41,8 @@ public final class Evaluator {
     public static Iterator<@Nullable Object> generateRows(
             Call call, List<@Nullable Object> arguments, EvaluationContext context) {
         Row row = new Row(call.arguments(), context);
-        for (int index = 0; index < arguments.size(); index++) {
-            row.setValue(index, arguments.get(index));
-        }
+        row.setVectors(Batch.fromRows(Lists.transform(call.arguments(), Expression::type), List.of(arguments)).columns());
+row.moveToRow(0);
         return FunctionCatalog.getDefinition(call.signature()).generateRows(row);
     }
 

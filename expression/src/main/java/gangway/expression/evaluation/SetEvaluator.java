@@ -26,6 +26,7 @@ public final class SetEvaluator {
                 .map(argument -> Evaluator.compile(argument, context))
                 .toArray(Evaluator[]::new);
         vectors = new Vector[arguments.length];
+row.setVectors(vectors);
     }
 
     public void evaluateArguments(Batch batch) {
@@ -34,9 +35,7 @@ public final class SetEvaluator {
 
     /** Returns the boxed rows for one row of the last batch, lazily. They are valid until the next call. */
     public Iterator<@Nullable Object> generateRows(int rowIndex) {
-        for (int index = 0; index < vectors.length; index++) {
-            row.setValue(index, Values.getValue(row.getType(index), vectors[index], rowIndex));
-        }
+        row.moveToRow(rowIndex);
         return definition.generateRows(row);
     }
 }

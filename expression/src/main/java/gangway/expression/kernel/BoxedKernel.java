@@ -12,16 +12,14 @@ import gangway.expression.Expression.Constant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Applies a {@link RowFunction} row by row. Constant arguments are boxed once. */
+/** Applies a {@link RowFunction} row by row. */
 public final class BoxedKernel implements Kernel {
     private static final long MAX_BATCH_TEXT_LENGTH = 256 << 20;
-    /** One call can take milliseconds, and later grants on the worker may be waiting for a canceled query to exit. */
-    static final int CHECKPOINT_ROW_COUNT = 16;
+    
 
     private final RowFunction function;
     private final Row row;
-    private final boolean[] isConstant;
-    private final DataType[] types;
+    
     private final VectorBuilder results;
 
     public BoxedKernel(
@@ -29,33 +27,22 @@ public final class BoxedKernel implements Kernel {
         this.function = function;
         row = new Row(arguments, context);
         results = new VectorBuilder(resultType);
-        types = arguments.stream().map(Expression::type).toArray(DataType[]::new);
-        isConstant = new boolean[arguments.size()];
-        for (int index = 0; index < isConstant.length; index++) {
-            isConstant[index] = arguments.get(index) instanceof Constant;
-        }
+        
     }
 
     @Override
     public Vector apply(Vector[] arguments, int rowCount, boolean @Nullable [] nulls) {
         results.clear();
         results.reserveRows(rowCount);
-        boolean hasConstants = false;
+        row.setVectors(arguments);
         long textLength = 0;
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            if ((rowIndex + 1) % CHECKPOINT_ROW_COUNT == 0) {
-                row.getContext().checkpoint();
-            }
+            
             if (nulls != null && nulls[rowIndex]) {
                 results.appendNull();
                 continue;
             }
-            for (int index = 0; index < arguments.length; index++) {
-                if (!hasConstants || !isConstant[index]) {
-                    row.setValue(index, Values.getValue(types[index], arguments[index], rowIndex));
-                }
-            }
-            hasConstants = true;
+            row.moveToRow(rowIndex);
             Object result = function.apply(row);
             if (result instanceof String text) {
                 textLength += text.length();

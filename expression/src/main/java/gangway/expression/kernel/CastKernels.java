@@ -92,12 +92,12 @@ public final class CastKernels {
         }
         if (from.getRepresentation() == Representation.DOUBLE && Integers.isInteger(to)) {
             return UnboxedKernels.createLongKernel(
-                    new UnboxedRow(List.of(cast.operand()), context),
+                    new Row(List.of(cast.operand()), context),
                     row -> Integers.roundDouble(row.getDouble(0), to));
         }
         if (from != TypeKind.BOOLEAN && (to == TypeKind.TEXT || cast.type().equals(DataType.of(TypeKind.VARCHAR)))) {
             return UnboxedKernels.createTextKernel(
-                    new UnboxedRow(List.of(cast.operand()), context), (row, output) -> row.formatValue(0, output));
+                    new Row(List.of(cast.operand()), context), (row, output) -> row.formatValue(0, output));
         }
         return null;
     }

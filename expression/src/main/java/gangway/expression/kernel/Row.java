@@ -1,7 +1,13 @@
 package gangway.expression.kernel;
 
+import gangway.columnar.DoubleVector;
+import gangway.columnar.LongVector;
+import gangway.expression.text.TextRows;
+import gangway.expression.text.OutputBuffer;
+import gangway.expression.text.Utf8Slice;
 import static java.util.Objects.requireNonNull;
 
+import gangway.columnar.Vector;
 import gangway.columnar.DataType;
 import gangway.columnar.Interval;
 import gangway.columnar.Values;
@@ -19,50 +25,86 @@ import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The boxed arguments of one call of a {@link RowFunction}. One instance serves all rows of a call site. */
+/**
+ * The arguments of one call of a function. They are read in place from their vectors, and boxed only on request. One
+ * instance serves all rows of a call site.
+ */
 public final class Row {
+/** One call can take milliseconds, and later grants on the worker may be waiting for a canceled query to exit. */
+private static final int CHECKPOINT_ROW_COUNT = 16;
+
     private final List<Expression> arguments;
     private final EvaluationContext context;
-    private final @Nullable Object[] values;
+    private final DataType[] types;
+private final Utf8Slice[] texts;
+private final @Nullable Object[] values;
+
+/** For each element of {@link #values}, the last {@link #callCount} at which it is valid. */
+private final long[] lastValidCalls;
+
     private final @Nullable TextCodec[] codecs;
-    private @Nullable ZoneId zone;
+    private Vector[] vectors = {};
+private int rowIndex;
+private long callCount;
+private boolean isResultNull;
+private @Nullable ZoneId zone;
     private @Nullable Object cacheKey;
     private @Nullable Object cacheValue;
 
     public Row(List<Expression> arguments, EvaluationContext context) {
         this.arguments = arguments;
         this.context = context;
-        values = new Object[arguments.size()];
+        types = new DataType[arguments.size()];
+Arrays.setAll(types, index -> arguments.get(index).type());
+texts = new Utf8Slice[arguments.size()];
+Arrays.setAll(texts, _ -> new Utf8Slice());
+values = new Object[arguments.size()];
+lastValidCalls = new long[arguments.size()];
         codecs = new TextCodec[arguments.size()];
     }
 
-    public void setValue(int index, @Nullable Object value) {
-        values[index] = value;
-    }
+    public void setVectors(Vector[] newVectors) { vectors = newVectors; }
+
+public void moveToRow(int newRowIndex) {
+if (++callCount % CHECKPOINT_ROW_COUNT == 0) { context.checkpoint(); }
+rowIndex = newRowIndex;
+isResultNull = false;
+}
+
+/** Makes the result of a {@link UnboxedKernels.TextFunction} NULL. */
+public void setResultNull() { isResultNull = true; }
+
+boolean isResultNull() { return isResultNull; }
 
     public int getCount() {
         return values.length;
     }
 
     public DataType getType(int index) {
-        return arguments.get(index).type();
+        return types[index];
     }
 
     public boolean isNull(int index) {
-        return values[index] == null;
+        return vectors[index].isNull(rowIndex);
     }
 
     public @Nullable Object getValue(int index) {
-        return values[index];
+        if (lastValidCalls[index] < callCount) {
+values[index] = Values.getValue(types[index], vectors[index], rowIndex);
+lastValidCalls[index] = arguments.get(index) instanceof Expression.Constant ? Long.MAX_VALUE : callCount;
+}
+return values[index];
     }
 
     /** Returns a copy of all values. */
     public List<@Nullable Object> getValues() {
-        return new ArrayList<@Nullable Object>(Arrays.<@Nullable Object>asList(values));
+        List<@Nullable Object> copy = new ArrayList<>();
+for (int index = 0; index < getCount(); index++) { copy.add(getValue(index)); }
+return copy;
     }
 
     public boolean getBoolean(int index) {
-        return (Boolean) requireNonNull(values[index]);
+        return getLong(index) != 0;
     }
 
     public int getInt(int index) {
@@ -75,19 +117,19 @@ public final class Row {
     }
 
     public long getLong(int index) {
-        return (Long) requireNonNull(values[index]);
+        return ((LongVector) vectors[index]).values()[rowIndex];
     }
 
     public double getDouble(int index) {
-        return (Double) requireNonNull(values[index]);
+        return ((DoubleVector) vectors[index]).values()[rowIndex];
     }
 
     public BigDecimal getNumeric(int index) {
-        return (BigDecimal) requireNonNull(values[index]);
+        return (BigDecimal) requireNonNull(getValue(index));
     }
 
     public String getText(int index) {
-        return (String) requireNonNull(values[index]);
+        return (String) requireNonNull(getValue(index));
     }
 
     /** Returns an optional argument, or {@code defaultValue} if the call omits it. */
@@ -95,23 +137,33 @@ public final class Row {
         return index < values.length ? getText(index) : defaultValue;
     }
 
-    public Interval getInterval(int index) {
-        return (Interval) requireNonNull(values[index]);
+    /** Returns a view of a string's bytes, which is valid until the next call with the same {@code index}. */
+public Utf8Slice getUtf8(int index) {
+TextRows rows = TextRows.of(vectors[index]);
+return texts[index].setRange(rows.bytes(), rows.getStart(rowIndex), rows.getEnd(rowIndex));
+}
+
+public Interval getInterval(int index) {
+        return (Interval) requireNonNull(getValue(index));
     }
 
     @SuppressWarnings("unchecked") // Values defines an array as a list of boxed values.
     public List<@Nullable Object> getArray(int index) {
-        return (List<@Nullable Object>) requireNonNull(values[index]);
+        return (List<@Nullable Object>) requireNonNull(getValue(index));
     }
 
     /** Returns the output text of a non-null argument of any type. */
-    public String formatValue(int index) {
+    public String formatValue(int index) { return getCodec(index).formatValue(requireNonNull(getValue(index))); }
+
+public void formatValue(int index, OutputBuffer output) { getCodec(index).formatRow(vectors[index], rowIndex, output); }
+
+private TextCodec getCodec(int index) {
         TextCodec codec = codecs[index];
         if (codec == null) {
             codec = TextCodec.forType(getType(index), getSession());
             codecs[index] = codec;
         }
-        return codec.formatValue(requireNonNull(values[index]));
+        return codec;
     }
 
     /** Compares two values that have the type of the first argument, or of its elements, with NULL last. */

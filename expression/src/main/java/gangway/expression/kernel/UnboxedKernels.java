@@ -12,12 +12,12 @@ public final class UnboxedKernels {
     /** A function that appends its UTF-8 result to {@code output}. */
     @FunctionalInterface
     public interface TextFunction {
-        void writeResult(UnboxedRow row, OutputBuffer output);
+        void writeResult(Row row, OutputBuffer output);
     }
 
     private UnboxedKernels() {}
 
-    public static Kernel createLongKernel(UnboxedRow row, ToLongFunction<UnboxedRow> function) {
+    public static Kernel createLongKernel(Row row, ToLongFunction<Row> function) {
         Buffers buffers = new Buffers();
         return (arguments, rowCount, nulls) -> {
             row.setVectors(arguments);
@@ -32,7 +32,7 @@ public final class UnboxedKernels {
         };
     }
 
-    public static Kernel createDoubleKernel(UnboxedRow row, ToDoubleFunction<UnboxedRow> function) {
+    public static Kernel createDoubleKernel(Row row, ToDoubleFunction<Row> function) {
         Buffers buffers = new Buffers();
         return (arguments, rowCount, nulls) -> {
             row.setVectors(arguments);
@@ -47,7 +47,7 @@ public final class UnboxedKernels {
         };
     }
 
-    public static Kernel createTextKernel(UnboxedRow row, TextFunction function) {
+    public static Kernel createTextKernel(Row row, TextFunction function) {
         Buffers buffers = new Buffers();
         OutputBuffer output = new OutputBuffer();
         return (arguments, rowCount, nulls) -> {
@@ -62,8 +62,8 @@ public final class UnboxedKernels {
                     row.moveToRow(rowIndex);
                     function.writeResult(row, output);
                     BoxedKernel.checkBatchTextLength(output.getLength());
-                    resultNulls[rowIndex] = row.isResultNull;
-                    hasNewNulls |= row.isResultNull;
+                    resultNulls[rowIndex] = row.isResultNull();
+                    hasNewNulls |= row.isResultNull();
                 }
                 offsets[rowIndex + 1] = output.getLength();
             }

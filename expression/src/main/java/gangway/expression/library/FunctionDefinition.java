@@ -15,7 +15,6 @@ import gangway.expression.kernel.Kernel;
 import gangway.expression.kernel.LongKernels;
 import gangway.expression.kernel.Row;
 import gangway.expression.kernel.RowFunction;
-import gangway.expression.kernel.UnboxedRow;
 import gangway.expression.value.DateTimes;
 import java.util.Collections;
 import java.util.Iterator;
@@ -43,7 +42,7 @@ public final class FunctionDefinition {
     private final int[] dateIndexes;
 
     private @Nullable KernelFactory kernelFactory;
-    private @Nullable Function<UnboxedRow, Kernel> unboxedKernelFactory;
+    private @Nullable Function<Row, Kernel> unboxedKernelFactory;
     private @Nullable Function<Call, Expression> rewriter;
     private @Nullable RowFunction infinityRule;
     private Volatility volatility = Volatility.IMMUTABLE;
@@ -88,7 +87,7 @@ public final class FunctionDefinition {
                     "set-returning function %s in this context".formatted(signature.name()));
         }
         if (unboxedKernelFactory != null) {
-            return unboxedKernelFactory.apply(new UnboxedRow(call.arguments(), context));
+            return unboxedKernelFactory.apply(new Row(call.arguments(), context));
         }
         RowFunction finite = requireNonNull(function, signature.id());
         Kernel boxed = new BoxedKernel(
@@ -151,7 +150,7 @@ public final class FunctionDefinition {
     }
 
     @CanIgnoreReturnValue
-    FunctionDefinition setUnboxedKernel(Function<UnboxedRow, Kernel> factory) {
+    FunctionDefinition setUnboxedKernel(Function<Row, Kernel> factory) {
         unboxedKernelFactory = factory;
         return this;
     }

@@ -9,7 +9,7 @@ import gangway.expression.Expression.Constant;
 import gangway.expression.kernel.LongKernels;
 import gangway.expression.kernel.RowFunction;
 import gangway.expression.kernel.UnboxedKernels;
-import gangway.expression.kernel.UnboxedRow;
+import gangway.expression.kernel.Row;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,11 +43,11 @@ final class FunctionLibrary {
     }
 
     /** Defines a function that reads its arguments in place, and whose result is held in a long. */
-    void defineUnboxedLong(String declaration, ToLongFunction<UnboxedRow> function) {
+    void defineUnboxedLong(String declaration, ToLongFunction<Row> function) {
         declareFunction(declaration).setUnboxedKernel(row -> UnboxedKernels.createLongKernel(row, function));
     }
 
-    void defineUnboxedDouble(String declaration, ToDoubleFunction<UnboxedRow> function) {
+    void defineUnboxedDouble(String declaration, ToDoubleFunction<Row> function) {
         declareFunction(declaration).setUnboxedKernel(row -> UnboxedKernels.createDoubleKernel(row, function));
     }
 

@@ -13,7 +13,6 @@ import gangway.expression.SessionValues;
 import gangway.expression.Volatility;
 import gangway.expression.kernel.Row;
 import gangway.expression.kernel.RowFunction;
-import gangway.expression.kernel.UnboxedRow;
 import gangway.expression.text.JsonText;
 import gangway.expression.text.OutputBuffer;
 import gangway.expression.text.TextCodec;
@@ -148,10 +147,10 @@ final class JsonFunctions {
         return JsonText.getMembers(row.getText(0));
     }
 
-    private static void writeField(UnboxedRow row, boolean convertsToText, OutputBuffer output) {
-        Utf8Slice json = row.getText(0);
+    private static void writeField(Row row, boolean convertsToText, OutputBuffer output) {
+        Utf8Slice json = row.getUtf8(0);
         Utf8Slice result = null;
-        if (JsonText.selectField(json, row.getText(1))) {
+        if (JsonText.selectField(json, row.getUtf8(1))) {
             result = convertsToText ? JsonText.convertToText(json) : json;
         }
         if (result == null) {

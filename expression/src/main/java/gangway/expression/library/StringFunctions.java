@@ -11,7 +11,6 @@ import gangway.expression.Expression.Call;
 import gangway.expression.Expression.Cast;
 import gangway.expression.Volatility;
 import gangway.expression.kernel.Row;
-import gangway.expression.kernel.UnboxedRow;
 import gangway.expression.text.OutputBuffer;
 import gangway.expression.text.Utf8Slice;
 import gangway.expression.text.Utf8Text;
@@ -45,8 +44,8 @@ final class StringFunctions {
 
     private static void defineConcatenation(FunctionLibrary library) {
         library.defineUnboxedText("||(text,text) text", (row, output) -> {
-            row.getText(0).writeTo(output);
-            row.getText(1).writeTo(output);
+            row.getUtf8(0).writeTo(output);
+            row.getUtf8(1).writeTo(output);
         });
         Function<Call, Expression> castOperands = call -> new Call(
                 "||(text,text)",
@@ -65,7 +64,7 @@ final class StringFunctions {
                     if (row.isNull(0)) {
                         row.setResultNull();
                     } else {
-                        joinArguments(row, 1, row.getText(0), output);
+                        joinArguments(row, 1, row.getUtf8(0), output);
                     }
                 })
                 .acceptNulls()
@@ -80,14 +79,14 @@ final class StringFunctions {
     }
 
     private static void defineMeasures(FunctionLibrary library) {
-        library.defineUnboxedLong("length(text) int4", row -> row.getText(0).countCodePoints());
+        library.defineUnboxedLong("length(text) int4", row -> row.getUtf8(0).countCodePoints());
         library.defineAlias("char_length", "length");
         library.defineAlias("character_length", "length");
         library.defineUnboxedLong(
-                "octet_length(text) int4", row -> row.getText(0).getByteCount());
+                "octet_length(text) int4", row -> row.getUtf8(0).getByteCount());
         library.define("octet_length(bpchar) int4", row -> (long) Utf8.encodedLength(row.formatValue(0)));
         library.defineUnboxedLong(
-                "bit_length(text) int4", row -> 8L * row.getText(0).getByteCount());
+                "bit_length(text) int4", row -> 8L * row.getUtf8(0).getByteCount());
 
         library.define(
                 "ascii(text) int4",
@@ -96,9 +95,9 @@ final class StringFunctions {
 
     private static void defineTransformations(FunctionLibrary library) {
         library.defineUnboxedText(
-                "lower(text) text", (row, output) -> convertCase(row.getText(0), 'A', Character::toLowerCase, output));
+                "lower(text) text", (row, output) -> convertCase(row.getUtf8(0), 'A', Character::toLowerCase, output));
         library.defineUnboxedText(
-                "upper(text) text", (row, output) -> convertCase(row.getText(0), 'a', Character::toUpperCase, output));
+                "upper(text) text", (row, output) -> convertCase(row.getUtf8(0), 'a', Character::toUpperCase, output));
         library.define("initcap(text) text", row -> capitalizeWords(row.getText(0)));
         library.define(
                 "reverse(text) text",
@@ -114,7 +113,7 @@ final class StringFunctions {
         library.define("chr(int4) text", row -> convertCodePoint(row.getInt(0)));
     }
 
-    private static void joinArguments(UnboxedRow row, int firstIndex, Utf8Slice separator, OutputBuffer output) {
+    private static void joinArguments(Row row, int firstIndex, Utf8Slice separator, OutputBuffer output) {
         int start = output.getLength();
         Utf8Slice prefix = EMPTY;
         for (int index = firstIndex; index < row.getCount(); index++) {

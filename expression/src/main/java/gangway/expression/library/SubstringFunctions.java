@@ -3,7 +3,7 @@ package gangway.expression.library;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.expression.Checkpoints;
-import gangway.expression.kernel.UnboxedRow;
+import gangway.expression.kernel.Row;
 import gangway.expression.text.OutputBuffer;
 import gangway.expression.text.Utf8Slice;
 import gangway.expression.text.Utf8Text;
@@ -20,51 +20,51 @@ final class SubstringFunctions {
 
     static void defineFunctions(FunctionLibrary library) {
         library.defineUnboxedLong("strpos(text,text) int4", row -> {
-            Utf8Slice text = row.getText(0);
-            int offset = text.findText(row.getText(1), text.getStart());
+            Utf8Slice text = row.getUtf8(0);
+            int offset = text.findText(row.getUtf8(1), text.getStart());
             return offset < 0 ? 0 : text.countCodePointsBefore(offset) + 1L;
         });
         library.defineAlias("position", "strpos");
         library.defineUnboxedLong("starts_with(text,text) bool", row -> {
-            Utf8Slice text = row.getText(0);
-            return text.hasTextAt(row.getText(1), text.getStart()) ? 1 : 0;
+            Utf8Slice text = row.getUtf8(0);
+            return text.hasTextAt(row.getUtf8(1), text.getStart()) ? 1 : 0;
         });
         library.defineAlias("^@", "starts_with");
         library.defineUnboxedText("substring(text,int4,int4?) text", (row, output) -> {
             long start = row.getLong(1) - 1;
             long end = row.getCount() == 2 ? Long.MAX_VALUE : start + checkLength(row.getLong(2));
-            row.getText(0).writeCodePoints(start, end, output);
+            row.getUtf8(0).writeCodePoints(start, end, output);
         });
         library.defineAlias("substr", "substring");
         library.defineUnboxedText("left(text,int4) text", (row, output) -> {
-            Utf8Slice text = row.getText(0);
+            Utf8Slice text = row.getUtf8(0);
             long count = row.getLong(1);
             text.writeCodePoints(0, count < 0 ? text.countCodePoints() + count : count, output);
         });
         library.defineUnboxedText("right(text,int4) text", (row, output) -> {
-            Utf8Slice text = row.getText(0);
+            Utf8Slice text = row.getUtf8(0);
             long count = row.getLong(1);
             text.writeCodePoints(count < 0 ? -count : text.countCodePoints() - count, Long.MAX_VALUE, output);
         });
         library.defineUnboxedText("overlay(text,text,int4,int4?) text", (row, output) -> {
             long start = checkLength(row.getLong(2) - 1);
-            long count = row.getCount() == 3 ? row.getText(1).countCodePoints() : row.getLong(3);
-            row.getText(0).writeCodePoints(0, start, output);
-            row.getText(1).writeTo(output);
-            row.getText(0).writeCodePoints(start + count, Long.MAX_VALUE, output);
+            long count = row.getCount() == 3 ? row.getUtf8(1).countCodePoints() : row.getLong(3);
+            row.getUtf8(0).writeCodePoints(0, start, output);
+            row.getUtf8(1).writeTo(output);
+            row.getUtf8(0).writeCodePoints(start + count, Long.MAX_VALUE, output);
         });
         library.defineUnboxedText("split_part(text,text,int4) text", SubstringFunctions::writePart);
         library.defineUnboxedText("replace(text,text,text) text", SubstringFunctions::replaceText);
         library.defineUnboxedText("ltrim(text,text?) text", (row, output) -> {
-            Utf8Slice text = row.getText(0);
+            Utf8Slice text = row.getUtf8(0);
             text.writeRange(trimStart(text, row), text.getEnd(), output);
         });
         library.defineUnboxedText("rtrim(text,text?) text", (row, output) -> {
-            Utf8Slice text = row.getText(0);
+            Utf8Slice text = row.getUtf8(0);
             text.writeRange(text.getStart(), trimEnd(text, row), output);
         });
         library.defineUnboxedText("btrim(text,text?) text", (row, output) -> {
-            Utf8Slice text = row.getText(0);
+            Utf8Slice text = row.getUtf8(0);
             int start = trimStart(text, row);
             text.writeRange(start, Math.max(start, trimEnd(text, row)), output);
         });
@@ -91,9 +91,9 @@ final class SubstringFunctions {
         return length;
     }
 
-    private static void writePart(UnboxedRow row, OutputBuffer output) {
-        Utf8Slice text = row.getText(0);
-        Utf8Slice delimiter = row.getText(1);
+    private static void writePart(Row row, OutputBuffer output) {
+        Utf8Slice text = row.getUtf8(0);
+        Utf8Slice delimiter = row.getUtf8(1);
         long position = row.getLong(2);
         if (position == 0) {
             throw ValueErrors.createInvalidParameter("field position must not be zero");
@@ -110,10 +110,10 @@ final class SubstringFunctions {
         }
     }
 
-    private static void replaceText(UnboxedRow row, OutputBuffer output) {
-        Utf8Slice text = row.getText(0);
-        Utf8Slice target = row.getText(1);
-        Utf8Slice replacement = row.getText(2);
+    private static void replaceText(Row row, OutputBuffer output) {
+        Utf8Slice text = row.getUtf8(0);
+        Utf8Slice target = row.getUtf8(1);
+        Utf8Slice replacement = row.getUtf8(2);
         long growth = (long) replacement.countCodePoints() - target.countCodePoints();
         if (growth > 0) {
             Texts.checkResultLength(text.countCodePoints() + growth * (countParts(text, target) - 1));
@@ -142,7 +142,7 @@ final class SubstringFunctions {
     }
 
     /** Returns the offset of the first code point that the call keeps. */
-    private static int trimStart(Utf8Slice text, UnboxedRow row) {
+    private static int trimStart(Utf8Slice text, Row row) {
         Utf8Slice characters = getTrimmedCharacters(row);
         int start = text.getStart();
         int stepCount = 0;
@@ -154,7 +154,7 @@ final class SubstringFunctions {
     }
 
     /** Returns the offset after the last code point that the call keeps. */
-    private static int trimEnd(Utf8Slice text, UnboxedRow row) {
+    private static int trimEnd(Utf8Slice text, Row row) {
         Utf8Slice characters = getTrimmedCharacters(row);
         int end = text.getEnd();
         int stepCount = 0;
@@ -170,7 +170,7 @@ final class SubstringFunctions {
         return end;
     }
 
-    private static Utf8Slice getTrimmedCharacters(UnboxedRow row) {
-        return row.getCount() == 1 ? SPACE : row.getText(1);
+    private static Utf8Slice getTrimmedCharacters(Row row) {
+        return row.getCount() == 1 ? SPACE : row.getUtf8(1);
     }
 }
