@@ -41,8 +41,9 @@ public final class Evaluator {
     public static Iterator<@Nullable Object> generateRows(
             Call call, List<@Nullable Object> arguments, EvaluationContext context) {
         Row row = new Row(call.arguments(), context);
-        row.setVectors(Batch.fromRows(Lists.transform(call.arguments(), Expression::type), List.of(arguments)).columns());
-row.moveToRow(0);
+        row.setVectors(Batch.fromRows(Lists.transform(call.arguments(), Expression::type), List.of(arguments))
+                .columns());
+        row.moveToRow(0);
         return FunctionCatalog.getDefinition(call.signature()).generateRows(row);
     }
 

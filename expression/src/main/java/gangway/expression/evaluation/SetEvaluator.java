@@ -1,7 +1,6 @@
 package gangway.expression.evaluation;
 
 import gangway.columnar.Batch;
-import gangway.columnar.Values;
 import gangway.columnar.Vector;
 import gangway.expression.EvaluationContext;
 import gangway.expression.Expression.Call;
@@ -26,7 +25,7 @@ public final class SetEvaluator {
                 .map(argument -> Evaluator.compile(argument, context))
                 .toArray(Evaluator[]::new);
         vectors = new Vector[arguments.length];
-row.setVectors(vectors);
+        row.setVectors(vectors);
     }
 
     public void evaluateArguments(Batch batch) {

@@ -3,23 +3,20 @@ package gangway.expression.kernel;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
-import gangway.columnar.Values;
 import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
 import gangway.expression.EvaluationContext;
 import gangway.expression.Expression;
-import gangway.expression.Expression.Constant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Applies a {@link RowFunction} row by row. */
 public final class BoxedKernel implements Kernel {
     private static final long MAX_BATCH_TEXT_LENGTH = 256 << 20;
-    
 
     private final RowFunction function;
     private final Row row;
-    
+
     private final VectorBuilder results;
 
     public BoxedKernel(
@@ -27,7 +24,6 @@ public final class BoxedKernel implements Kernel {
         this.function = function;
         row = new Row(arguments, context);
         results = new VectorBuilder(resultType);
-        
     }
 
     @Override
@@ -37,7 +33,7 @@ public final class BoxedKernel implements Kernel {
         row.setVectors(arguments);
         long textLength = 0;
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            
+
             if (nulls != null && nulls[rowIndex]) {
                 results.appendNull();
                 continue;

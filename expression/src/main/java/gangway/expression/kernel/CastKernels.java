@@ -92,8 +92,7 @@ public final class CastKernels {
         }
         if (from.getRepresentation() == Representation.DOUBLE && Integers.isInteger(to)) {
             return UnboxedKernels.createLongKernel(
-                    new Row(List.of(cast.operand()), context),
-                    row -> Integers.roundDouble(row.getDouble(0), to));
+                    new Row(List.of(cast.operand()), context), row -> Integers.roundDouble(row.getDouble(0), to));
         }
         if (from != TypeKind.BOOLEAN && (to == TypeKind.TEXT || cast.type().equals(DataType.of(TypeKind.VARCHAR)))) {
             return UnboxedKernels.createTextKernel(

@@ -1,21 +1,21 @@
 package gangway.expression.kernel;
 
-import gangway.columnar.DoubleVector;
-import gangway.columnar.LongVector;
-import gangway.expression.text.TextRows;
-import gangway.expression.text.OutputBuffer;
-import gangway.expression.text.Utf8Slice;
 import static java.util.Objects.requireNonNull;
 
-import gangway.columnar.Vector;
 import gangway.columnar.DataType;
+import gangway.columnar.DoubleVector;
 import gangway.columnar.Interval;
+import gangway.columnar.LongVector;
 import gangway.columnar.Values;
+import gangway.columnar.Vector;
 import gangway.expression.EvaluationContext;
 import gangway.expression.Expression;
 import gangway.expression.SessionValues;
 import gangway.expression.text.JsonbSortKeys;
+import gangway.expression.text.OutputBuffer;
 import gangway.expression.text.TextCodec;
+import gangway.expression.text.TextRows;
+import gangway.expression.text.Utf8Slice;
 import gangway.expression.value.TimeZones;
 import java.math.BigDecimal;
 import java.time.ZoneId;
@@ -30,24 +30,24 @@ import org.jspecify.annotations.Nullable;
  * instance serves all rows of a call site.
  */
 public final class Row {
-/** One call can take milliseconds, and later grants on the worker may be waiting for a canceled query to exit. */
-private static final int CHECKPOINT_ROW_COUNT = 16;
+    /** One call can take milliseconds, and later grants on the worker may be waiting for a canceled query to exit. */
+    private static final int CHECKPOINT_ROW_COUNT = 16;
 
     private final List<Expression> arguments;
     private final EvaluationContext context;
     private final DataType[] types;
-private final Utf8Slice[] texts;
-private final @Nullable Object[] values;
+    private final Utf8Slice[] texts;
+    private final @Nullable Object[] values;
 
-/** For each element of {@link #values}, the last {@link #callCount} at which it is valid. */
-private final long[] lastValidCalls;
+    /** For each element of {@link #values}, the last {@link #callCount} at which it is valid. */
+    private final long[] lastValidCalls;
 
     private final @Nullable TextCodec[] codecs;
     private Vector[] vectors = {};
-private int rowIndex;
-private long callCount;
-private boolean isResultNull;
-private @Nullable ZoneId zone;
+    private int rowIndex;
+    private long callCount;
+    private boolean isResultNull;
+    private @Nullable ZoneId zone;
     private @Nullable Object cacheKey;
     private @Nullable Object cacheValue;
 
@@ -55,26 +55,34 @@ private @Nullable ZoneId zone;
         this.arguments = arguments;
         this.context = context;
         types = new DataType[arguments.size()];
-Arrays.setAll(types, index -> arguments.get(index).type());
-texts = new Utf8Slice[arguments.size()];
-Arrays.setAll(texts, _ -> new Utf8Slice());
-values = new Object[arguments.size()];
-lastValidCalls = new long[arguments.size()];
+        Arrays.setAll(types, index -> arguments.get(index).type());
+        texts = new Utf8Slice[arguments.size()];
+        Arrays.setAll(texts, _ -> new Utf8Slice());
+        values = new Object[arguments.size()];
+        lastValidCalls = new long[arguments.size()];
         codecs = new TextCodec[arguments.size()];
     }
 
-    public void setVectors(Vector[] newVectors) { vectors = newVectors; }
+    public void setVectors(Vector[] newVectors) {
+        vectors = newVectors;
+    }
 
-public void moveToRow(int newRowIndex) {
-if (++callCount % CHECKPOINT_ROW_COUNT == 0) { context.checkpoint(); }
-rowIndex = newRowIndex;
-isResultNull = false;
-}
+    public void moveToRow(int newRowIndex) {
+        if (++callCount % CHECKPOINT_ROW_COUNT == 0) {
+            context.checkpoint();
+        }
+        rowIndex = newRowIndex;
+        isResultNull = false;
+    }
 
-/** Makes the result of a {@link UnboxedKernels.TextFunction} NULL. */
-public void setResultNull() { isResultNull = true; }
+    /** Makes the result of a {@link UnboxedKernels.TextFunction} NULL. */
+    public void setResultNull() {
+        isResultNull = true;
+    }
 
-boolean isResultNull() { return isResultNull; }
+    boolean isResultNull() {
+        return isResultNull;
+    }
 
     public int getCount() {
         return values.length;
@@ -90,17 +98,19 @@ boolean isResultNull() { return isResultNull; }
 
     public @Nullable Object getValue(int index) {
         if (lastValidCalls[index] < callCount) {
-values[index] = Values.getValue(types[index], vectors[index], rowIndex);
-lastValidCalls[index] = arguments.get(index) instanceof Expression.Constant ? Long.MAX_VALUE : callCount;
-}
-return values[index];
+            values[index] = Values.getValue(types[index], vectors[index], rowIndex);
+            lastValidCalls[index] = arguments.get(index) instanceof Expression.Constant ? Long.MAX_VALUE : callCount;
+        }
+        return values[index];
     }
 
     /** Returns a copy of all values. */
     public List<@Nullable Object> getValues() {
         List<@Nullable Object> copy = new ArrayList<>();
-for (int index = 0; index < getCount(); index++) { copy.add(getValue(index)); }
-return copy;
+        for (int index = 0; index < getCount(); index++) {
+            copy.add(getValue(index));
+        }
+        return copy;
     }
 
     public boolean getBoolean(int index) {
@@ -138,12 +148,12 @@ return copy;
     }
 
     /** Returns a view of a string's bytes, which is valid until the next call with the same {@code index}. */
-public Utf8Slice getUtf8(int index) {
-TextRows rows = TextRows.of(vectors[index]);
-return texts[index].setRange(rows.bytes(), rows.getStart(rowIndex), rows.getEnd(rowIndex));
-}
+    public Utf8Slice getUtf8(int index) {
+        TextRows rows = TextRows.of(vectors[index]);
+        return texts[index].setRange(rows.bytes(), rows.getStart(rowIndex), rows.getEnd(rowIndex));
+    }
 
-public Interval getInterval(int index) {
+    public Interval getInterval(int index) {
         return (Interval) requireNonNull(getValue(index));
     }
 
@@ -153,11 +163,15 @@ public Interval getInterval(int index) {
     }
 
     /** Returns the output text of a non-null argument of any type. */
-    public String formatValue(int index) { return getCodec(index).formatValue(requireNonNull(getValue(index))); }
+    public String formatValue(int index) {
+        return getCodec(index).formatValue(requireNonNull(getValue(index)));
+    }
 
-public void formatValue(int index, OutputBuffer output) { getCodec(index).formatRow(vectors[index], rowIndex, output); }
+    public void formatValue(int index, OutputBuffer output) {
+        getCodec(index).formatRow(vectors[index], rowIndex, output);
+    }
 
-private TextCodec getCodec(int index) {
+    private TextCodec getCodec(int index) {
         TextCodec codec = codecs[index];
         if (codec == null) {
             codec = TextCodec.forType(getType(index), getSession());
