@@ -19,6 +19,7 @@ public final class SilenceDetector {
     private static final long TIMEOUT_TICKS = TIMEOUT.dividedBy(TICK_INTERVAL);
     private static final int NODES_PER_TIMEOUT = 5;
     private static final int MAX_TIMEOUT_FACTOR = 10;
+    public static final Duration MAX_TIMEOUT = TIMEOUT.multipliedBy(MAX_TIMEOUT_FACTOR);
 
     private final Map<Integer, Integer> lastKeepAliveTicks = new HashMap<>();
     private final int timeoutFactor;

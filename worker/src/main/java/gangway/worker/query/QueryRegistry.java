@@ -17,7 +17,6 @@ import gangway.rpc.query.QueryMessage.CancelQuery;
 import gangway.rpc.query.QueryMessage.StartQuery;
 import gangway.rpc.query.QueryProgress;
 import gangway.rpc.query.QueryReport;
-import gangway.rpc.query.SilenceDetector;
 import gangway.rpc.query.StreamMessage;
 import gangway.rpc.query.WorkerStatus;
 import gangway.transport.NodeAddress;
@@ -44,16 +43,13 @@ public final class QueryRegistry {
         void onRefused(String reason);
     }
 
-    /** The stream messages that have overtaken a start message. The streams' initial credit bounds their size. */
-    private record EarlyMessages(List<StreamMessage> messages, long expiryNanos) {}
-
     private final RpcEndpoint endpoint;
     private final WorkerController controller;
     private final TaskServices services;
     private final ThreadAccounting threads;
     private final MembershipListener membershipListener;
     private final Map<Long, WorkerQuery> queriesByGrantIndex = new ConcurrentHashMap<>();
-    private final Map<Long, EarlyMessages> earlyMessagesByGrantIndex = new HashMap<>();
+    private final EarlyMessages earlyMessages = new EarlyMessages();
 
     /** Registers the message handlers with {@code endpoint}. */
     public QueryRegistry(
@@ -117,10 +113,7 @@ public final class QueryRegistry {
         WorkerQuery query = new WorkerQuery(start, coordinator, endpoint, services, threads, () -> releaseGrant(grant));
         runStep(() -> {
             // The early messages precede the registration, after which newer ones are delivered without this lock.
-            EarlyMessages early = earlyMessagesByGrantIndex.remove(grant.grantIndex());
-            if (early != null) {
-                early.messages().forEach(query::onStreamMessage);
-            }
+            earlyMessages.removeMessages(grant.grantIndex()).forEach(query::onStreamMessage);
             queriesByGrantIndex.putIfAbsent(grant.grantIndex(), query);
             return controller.requestStart(grant, NodeTimer.readClockMillis());
         });
@@ -130,7 +123,7 @@ public final class QueryRegistry {
         AtomicBoolean isKnown = new AtomicBoolean();
         runStep(() -> {
             isKnown.set(queriesByGrantIndex.containsKey(cancel.grantIndex()));
-            earlyMessagesByGrantIndex.remove(cancel.grantIndex());
+            earlyMessages.removeMessages(cancel.grantIndex());
             return controller.cancelGrant(cancel.grantIndex());
         });
         if (!isKnown.get()) {
@@ -161,13 +154,7 @@ public final class QueryRegistry {
         long grantIndex = message.streamId().grantIndex();
         WorkerQuery query = queriesByGrantIndex.get(grantIndex);
         if (query == null && !controller.isFinished(grantIndex)) {
-            earlyMessagesByGrantIndex
-                    .computeIfAbsent(
-                            grantIndex,
-                            _ -> new EarlyMessages(
-                                    new ArrayList<>(), System.nanoTime() + SilenceDetector.TIMEOUT.toNanos()))
-                    .messages()
-                    .add(message);
+            earlyMessages.addMessage(message, NodeTimer.readClockMillis());
         }
         return query;
     }
@@ -175,12 +162,9 @@ public final class QueryRegistry {
     /** A grant whose early messages are dropped gets a tombstone, so that a late start fails at once. */
     private List<WorkerEffect> dropExpiredMessages() {
         List<WorkerEffect> effects = new ArrayList<>();
-        Map.copyOf(earlyMessagesByGrantIndex).forEach((grantIndex, early) -> {
-            if (System.nanoTime() - early.expiryNanos() > 0) {
-                earlyMessagesByGrantIndex.remove(grantIndex);
-                effects.addAll(controller.cancelGrant(grantIndex));
-            }
-        });
+        for (long grantIndex : earlyMessages.removeExpiredGrants(controller::isFinished, NodeTimer.readClockMillis())) {
+            effects.addAll(controller.cancelGrant(grantIndex));
+        }
         return effects;
     }
 

@@ -34,6 +34,7 @@ import gangway.worker.task.MemoryPool;
 import gangway.worker.task.QueryContext;
 import gangway.worker.task.TaskRunner;
 import gangway.worker.task.TaskServices;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -194,6 +195,11 @@ final class WorkerQuery implements QueryContext, StreamLink {
     @Override
     public Quota getMemoryQuota() {
         return memory;
+    }
+
+    @Override
+    public Duration getSilenceTimeout() {
+        return silenceDetector.getTimeout();
     }
 
     @Override

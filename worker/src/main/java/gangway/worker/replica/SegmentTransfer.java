@@ -7,7 +7,6 @@ import gangway.control.catalog.FileId;
 import gangway.rpc.RpcEndpoint;
 import gangway.rpc.query.ReadChunk;
 import gangway.rpc.query.ReadChunk.Chunk;
-import gangway.rpc.query.SilenceDetector;
 import gangway.rpc.query.WorkerStatus;
 import gangway.storage.PendingSegment;
 import gangway.storage.SegmentId;
@@ -91,10 +90,11 @@ public final class SegmentTransfer implements AutoCloseable {
     }
 
     /** Copies local segments to {@code replica}, and completes with those that are durable there, possibly none. */
-    public CompletableFuture<List<SegmentId>> replicateSegments(NodeAddress replica, List<SegmentId> ids) {
+    public CompletableFuture<List<SegmentId>> replicateSegments(
+            NodeAddress replica, List<SegmentId> ids, Duration silenceTimeout) {
         CompletableFuture<DurableSegments> reply =
                 endpoint.request(replica, new CopySegments(ids), DurableSegments.class, REPLICATION_TIMEOUT);
-        failIfSilent(replica, reply);
+        failIfSilent(replica, reply, silenceTimeout);
         return reply.thenApply(DurableSegments::ids).exceptionally(failure -> {
             LOG.warn("Could not replicate {} segments to {}: {}", ids.size(), replica, failure.toString());
             return List.of();
@@ -137,18 +137,14 @@ public final class SegmentTransfer implements AutoCloseable {
     }
 
     /** A copy may take long, so the replica is probed meanwhile, and only its silence ends the wait. */
-    private void failIfSilent(NodeAddress replica, CompletableFuture<?> reply) {
+    private void failIfSilent(NodeAddress replica, CompletableFuture<?> reply, Duration timeout) {
         CompletableFuture.delayedExecutor(PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS, Thread::startVirtualThread)
                 .execute(() -> {
                     try {
                         if (!reply.isDone()) {
-                            endpoint.request(
-                                            replica,
-                                            new WorkerStatus.Request(),
-                                            WorkerStatus.class,
-                                            SilenceDetector.TIMEOUT)
+                            endpoint.request(replica, new WorkerStatus.Request(), WorkerStatus.class, timeout)
                                     .join();
-                            failIfSilent(replica, reply);
+                            failIfSilent(replica, reply, timeout);
                         }
                     } catch (CompletionException exception) {
                         reply.completeExceptionally(exception);

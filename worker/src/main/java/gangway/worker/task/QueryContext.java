@@ -4,6 +4,7 @@ import gangway.control.ticket.WorkerGrant;
 import gangway.engine.context.Quota;
 import gangway.rpc.query.SharedPlan;
 import gangway.transport.NodeAddress;
+import java.time.Duration;
 
 /** What the tasks of one query on one worker share. Thread-safe. */
 public interface QueryContext {
@@ -24,4 +25,7 @@ public interface QueryContext {
 
     /** Starts a driver on a free permit. The plan guarantees one to a task that is below its thread count. */
     void startDriver(TaskRunner task);
+
+    /** Returns for how long a peer may be silent before it counts as lost. */
+    Duration getSilenceTimeout();
 }

@@ -107,8 +107,9 @@ final class TableWriter implements BatchSink, AutoCloseable {
             }
         }
         Map<Integer, CompletableFuture<List<SegmentId>>> copies = new TreeMap<>();
-        segmentsByReplica.forEach((replica, ids) ->
-                copies.put(replica, services.transfer().replicateSegments(query.getAddress(replica), ids)));
+        segmentsByReplica.forEach((replica, ids) -> copies.put(
+                replica,
+                services.transfer().replicateSegments(query.getAddress(replica), ids, query.getSilenceTimeout())));
         copies.forEach((replica, copy) -> driver.awaitFuture(copy)
                 .forEach(id -> requireNonNull(durableWorkers.get(id)).add(replica)));
 
