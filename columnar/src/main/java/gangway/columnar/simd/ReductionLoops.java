@@ -17,15 +17,16 @@ public final class ReductionLoops {
         int minimum = Integer.MAX_VALUE;
         int maximum = Integer.MIN_VALUE;
         if (bound > 0) {
-            IntVector minima = IntVector.broadcast(INTS, minimum);
-            IntVector maxima = IntVector.broadcast(INTS, maximum);
+            IntVector first = IntVector.fromArray(INTS, values, 0);
+            IntVector minima = first;
+            IntVector maxima = first;
             for (int index = 0; index < bound; index += INTS.length()) {
                 IntVector next = IntVector.fromArray(INTS, values, index);
-                minima = minima.min(next);
-                maxima = maxima.max(next);
+                minima = next.min(minima);
+                maxima = next.max(maxima);
             }
-            minimum = minima.reduceLanes(VectorOperators.MIN);
-            maximum = maxima.reduceLanes(VectorOperators.MAX);
+            minimum = first.min(minima).reduceLanes(VectorOperators.MIN);
+            maximum = first.max(maxima).reduceLanes(VectorOperators.MAX);
         }
         for (int index = bound; index < count; index++) {
             minimum = Math.min(minimum, values[index]);

@@ -4,6 +4,9 @@
  *
  * <p>Each vector loop is followed by a scalar loop with the same result. It handles the last rows, and all rows on a
  * processor without 256-bit vectors.
+ *
+ * <p>A vector that is carried between iterations is never the receiver of a call. C2 does not know its class, and without
+ * a type profile it compiles a virtual call that allocates. See journal/jvm-options.md.
  */
 @NullMarked
 package gangway.columnar.simd;
