@@ -136,6 +136,10 @@ public final class CpuScheduler {
                 return false;
             }
             lastCheckNanos = nowNanos;
+            // Hundreds of one-core workers may share a machine, and each would pay for linking the native call.
+            if (coreCount > 1 && nowNanos - sliceStartNanos >= TIME_SLICE_NANOS) {
+                CarrierPriority.lowerPriority();
+            }
             ScheduledThread next;
             synchronized (lock) {
                 double lagNanos = runQueue.computeLagNanos(account.team);
