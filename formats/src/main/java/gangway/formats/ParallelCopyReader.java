@@ -70,8 +70,7 @@ public final class ParallelCopyReader {
         int remainingLength = input.getLength() - length;
         input.truncate(0);
         input.writeBytes(input.getBytes(), length, remainingLength);
-        pendingBlocks.add(new Block(
-                bytes, CompletableFuture.supplyAsync(() -> reader.tryParseRecords(bytes), Thread::startVirtualThread)));
+        pendingBlocks.add(new Block(bytes, CompletableFuture.supplyAsync(() -> reader.tryParseRecords(bytes))));
         if (pendingBlocks.size() > MAX_PENDING_BLOCK_COUNT) {
             consumeBlock(pendingBlocks.remove());
         }

@@ -15,6 +15,12 @@ import java.util.List;
 final class NodeCommandLine {
     private static final long MAX_INITIAL_HEAP_BYTES = 1L << 30;
 
+    /** Huge pages would add too much to the resident memory of hundreds of small nodes. */
+    private static final long MIN_HUGE_PAGE_HEAP_BYTES = 1L << 30;
+
+    /** With a carrier thread per core, a coordinator wakes one for nearly every event. See journal/jvm-options.md. */
+    private static final int CORES_PER_CARRIER = 4;
+
     /** The density up to which a busy worker still sends its heartbeats within the standard timeouts. */
     private static final int WORKERS_PER_CORE = 3;
 
@@ -70,6 +76,9 @@ final class NodeCommandLine {
                 resources.coreCount() > 2 ? "-XX:+UseParallelGC" : "-XX:+UseSerialGC",
                 "-Xms" + formatSize(Math.min(resources.heapBytes() / 4, MAX_INITIAL_HEAP_BYTES)),
                 "-Xmx" + formatSize(resources.heapBytes()));
+        if (resources.heapBytes() >= MIN_HUGE_PAGE_HEAP_BYTES) {
+            addWords("-XX:+UseTransparentHugePages");
+        }
         addRoleOptions(configDirectory);
         int timeoutFactor = cluster.settings().workerCount() / (WORKERS_PER_CORE * machine.coreCount());
         addWords("-D%s=%s".formatted(Timeouts.WORKER_TIMEOUT_FACTOR_PROPERTY, Math.max(1, timeoutFactor)));
@@ -92,12 +101,16 @@ final class NodeCommandLine {
                 addCompilerDirectives(configDirectory.resolve("coordinator-compiler-directives.json"));
                 // An excluded method keeps its slow profiling code until it reaches the threshold of C2.
                 addWords("-XX:Tier4InvocationThreshold=250", "-XX:Tier3InvokeNotifyFreqLog=8");
+                int carrierCount = Math.max(2, resources.coreCount() / CORES_PER_CARRIER);
+                addWords("-Djdk.virtualThreadScheduler.parallelism=" + carrierCount);
             }
             case WORKER -> {
                 if (cluster.settings().workerCount() > machine.coreCount()) {
                     addCompilerDirectives(configDirectory.resolve("shared-core-compiler-directives.json"));
                     // Otherwise each worker generates and compiles a class for every frequently used method handle.
                     addWords("-Djava.lang.invoke.MethodHandle.CUSTOMIZE_THRESHOLD=-1");
+                } else {
+                    addCompilerDirectives(configDirectory.resolve("worker-compiler-directives.json"));
                 }
                 if (cluster.settings().workerCount() >= C1_ONLY_WORKERS_PER_CORE * machine.coreCount()) {
                     // The vector size selects the scalar loops, because the Vector API is fast only with C2.
