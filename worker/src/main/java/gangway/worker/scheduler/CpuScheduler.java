@@ -2,11 +2,13 @@ package gangway.worker.scheduler;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs virtual threads cooperatively on a fixed number of cores, in the order of a {@link RunQueue}. Thread-safe.
+ * Runs pooled threads cooperatively on a fixed number of cores, in the order of a {@link RunQueue}. Thread-safe.
  *
  * <p>A thread is started or unparked only once it has a core, so becoming runnable costs a single wake-up.
  */
@@ -17,6 +19,9 @@ public final class CpuScheduler {
 
     /** How long a team that was idle may use all cores before it shares them. See journal/flood-fairness.md. */
     private static final long BURST_NANOS = 8_000_000;
+
+    private static final Executor POOL =
+            Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
 
     private enum State {
         RUNNABLE,
@@ -61,14 +66,14 @@ public final class CpuScheduler {
     }
 
     private static void wakeThread(@Nullable ScheduledThread next) {
-        if (next == null || next.thread.equals(Thread.currentThread())) {
+        if (next == null || Thread.currentThread().equals(next.thread)) {
             return;
         }
         if (next.isStarted) {
             LockSupport.unpark(next.thread);
         } else {
             next.isStarted = true;
-            next.thread.start();
+            POOL.execute(next.task);
         }
     }
 
@@ -96,10 +101,11 @@ public final class CpuScheduler {
         }
     }
 
-    /** A virtual thread that runs only while it holds a core. Others may call only {@code start} and {@code resume}. */
+    /** A pooled thread that runs only while it holds a core. Others may call only {@code start} and {@code resume}. */
     public final class ScheduledThread {
         private final CpuAccount account;
-        private final Thread thread;
+        private final Runnable task;
+        private volatile @Nullable Thread thread;
         private volatile State state = State.DETACHED;
         private boolean isStarted;
         private boolean isResumePending;
@@ -109,14 +115,15 @@ public final class CpuScheduler {
 
         private ScheduledThread(CpuAccount account, Runnable body) {
             this.account = account;
-            thread = Thread.ofVirtual().unstarted(() -> {
+            task = () -> {
+                thread = Thread.currentThread();
                 awaitCore();
                 try {
                     body.run();
                 } finally {
                     releaseCore();
                 }
-            });
+            };
         }
 
         public void start() {
