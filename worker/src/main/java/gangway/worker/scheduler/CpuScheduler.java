@@ -2,13 +2,11 @@ package gangway.worker.scheduler;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs pooled threads cooperatively on a fixed number of cores, in the order of a {@link RunQueue}. Thread-safe.
+ * Runs virtual threads cooperatively on a fixed number of cores, in the order of a {@link RunQueue}. Thread-safe.
  *
  * <p>A thread is started or unparked only once it has a core, so becoming runnable costs a single wake-up.
  */
@@ -19,9 +17,6 @@ public final class CpuScheduler {
 
     /** How long a team that was idle may use all cores before it shares them. See journal/flood-fairness.md. */
     private static final long BURST_NANOS = 8_000_000;
-
-    private static final Executor POOL =
-            Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
 
     private enum State {
         RUNNABLE,
@@ -66,14 +61,14 @@ public final class CpuScheduler {
     }
 
     private static void wakeThread(@Nullable ScheduledThread next) {
-        if (next == null || Thread.currentThread().equals(next.thread)) {
+        if (next == null || next.thread.equals(Thread.currentThread())) {
             return;
         }
         if (next.isStarted) {
             LockSupport.unpark(next.thread);
         } else {
             next.isStarted = true;
-            POOL.execute(next.task);
+            next.thread.start();
         }
     }
 
@@ -101,11 +96,10 @@ public final class CpuScheduler {
         }
     }
 
-    /** A pooled thread that runs only while it holds a core. Others may call only {@code start} and {@code resume}. */
+    /** A virtual thread that runs only while it holds a core. Others may call only {@code start} and {@code resume}. */
     public final class ScheduledThread {
         private final CpuAccount account;
-        private final Runnable task;
-        private volatile @Nullable Thread thread;
+        private final Thread thread;
         private volatile State state = State.DETACHED;
         private boolean isStarted;
         private boolean isResumePending;
@@ -115,15 +109,14 @@ public final class CpuScheduler {
 
         private ScheduledThread(CpuAccount account, Runnable body) {
             this.account = account;
-            task = () -> {
-                thread = Thread.currentThread();
+            thread = Thread.ofVirtual().unstarted(() -> {
                 awaitCore();
                 try {
                     body.run();
                 } finally {
                     releaseCore();
                 }
-            };
+            });
         }
 
         public void start() {
