@@ -6,7 +6,7 @@ A worker reserves up to 256 threads for a few cores, and one team may hold 48. T
 
 ## Options
 
-Only the last option was built; the comparison is by reasoning.
+At first only the last option was built. [Later measurements](#later-measurements) include platform threads.
 
 | Option | Fairness | Cost |
 |---|---|---|
@@ -27,3 +27,31 @@ Four-key lookups from psql, 200 in sequence, on 4 workers, while 6 clients of an
 | From the flooding team, where they also wait for admission | 5.8 | 519.1 |
 
 The 2 ms slice and the 250 µs threshold are estimates. A slice of 16 ms gained nothing measurable (`control-path-cost.md`). A profile in which mounting and unmounting threads is significant would favour resumable drivers.
+
+## Later measurements
+
+Month-end on 16 cores, with 0.1.0's operators. Options were switched on one warm cluster while another cluster ran on the
+machine's other 16 cores. The client did not check answers. Equal runs differ by up to 15%, and p99 follows the time to
+finish, so the last column is the better measure of an order.
+
+| Option | Time to finish (s) | p99 (s) | Narrow p99 (s) | Workers' CPU (s) | Time less p99 (s) |
+|---|---|---|---|---|---|
+| Least service first, by slice (0.1.0) | 6.14, 6.11 | 3.77, 3.90 | 3.62, 3.80 | 71, 71 | 2.37, 2.21 |
+| A deadline that holds for a growing budget | 6.25 | 3.94 | 3.78 | 69 | 2.31 |
+| **And the planner's estimate as the initial size** | 5.92, 6.82, 6.62 | 3.41, 4.12, 3.98 | 3.19, 3.90, 3.62 | 69, 74, 76 | 2.51, 2.70, 2.64 |
+| With a delay of 20 times the size, not 100 | 6.60 | 3.83 | 3.68 | 74 | 2.77 |
+| With slices of 10 ms | 5.82 | 3.53 | 3.43 | 69 | 2.29 |
+| With a new platform thread per driver | 8.04 | 5.15 | 4.81 | 82 | 2.89 |
+
+- **Order.** a398617 replaces the first option, which is in d0da908, by the third. Month-end's p99 gains about 0.3 s at
+  equal throughput, which is within the noise of single runs. The clear gain is [during a flood](flood-fairness.md).
+- **The limit of any order.** The 60 slowest queries were 56 giants and 4 others. The next 90 were mostly short queries of
+  the team with most giants, which wait for admission behind them, as `queue_order = 'fifo'` promises. That team gets only
+  its fair share until the others are done, so p99 stays near half of the time to finish. Less CPU time is the remedy.
+- **Morsels** of 32 blocks instead of 4 changed nothing measurable: 7.32 s against 7.25 s for the second run.
+- **A pool of platform threads** behind the same scheduler took 76 CPU seconds, 7.2 of them in the kernel, against 74 and
+  4.6 in the preceding, colder run.
+- **Resumable drivers** were not built. The scheduler and the carriers' wake-ups are 4% of a worker's samples, which
+  bounds their gain.
+
+Wrong guess: running giants one after another would halve their p99. It shortens only their mean.

@@ -42,3 +42,28 @@ managers and workers, each of which waits for a busy core. Coordinators and mana
   made month-end's p99 6 to 40% longer.
 - **Idle priority for workers removes the wake-up delay at no cost.** The narrow median fell to 9.4 ms, but p99 rose, and
   about a fifth of the CPU time was unused.
+
+## Second round
+
+The traffic of `bin/benchmark flood`, on 16 cores beside another cluster, with a client that did not check answers. Each
+row is one measurement of 1,000 queries, and each group is one cluster. Cells are milliseconds without and with the flood.
+
+| Group | Option | Median | Median of wide queries | p99 | Ratio |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 0.1.0's scheduler, directly after the warm-up | 7.5, 13.5 | 16.5, 32.2 | 24.1, 93.9 | 3.9 |
+| | [Shortest query first](driver-scheduling.md#later-measurements) inside a team | 6.2, 10.4 | 15.0, 29.3 | 24.7, 44.5 | 1.8 |
+| | And a credit of 30 ms per worker, with preemption | 5.3, 10.5 | 12.9, 22.1 | 19.8, 37.9 | 1.9 |
+| | And kernel time slices of 20 ms for carriers | 6.5, 10.7 | 16.6, 24.5 | 27.1, 46.2 | 1.7 |
+| 2 | Order, credit and the [JVM options](jvm-options.md) | 5.6, 9.4 | 14.6, 17.4 | 21.8, 27.9 | 1.3 |
+| 3 | With ZGC | 6.4, 11.8 | 15.8, 25.2 | 24.7, 47.1 | 1.9 |
+| 4 | With Shenandoah | 4.7, 9.7 | 12.6, 18.1 | 18.3, 50.8 | 2.8 |
+| | And carriers at nice 10 | 4.9, 7.9 | 12.4, 15.5 | 18.5, 28.7 | 1.6 |
+| 5 | With a fixed young generation | 4.8, 9.1 | 13.5, 16.5 | 20.1, 40.6 | 2.0 |
+| | And carriers at nice 10 | 5.3, 7.8 | 14.5, 15.0 | 22.3, 32.3 | 1.5 |
+
+The order, a credit of 8 ms per core, and a lower priority for carriers were kept. Unlike the first credit, this one is
+about one wide query's work, and it preempts within 250 µs. Month-end took 5.7 s with it, and its p99 was 3.4 s, both
+within the range of the runs without it.
+
+Carriers get nice 5, not the measured 10, so that they keep a quarter of a core that another busy program shares. Only
+carriers change, so the worker's own I/O, timer and compiler threads gain too.

@@ -18,7 +18,19 @@ of them. The extra threads bought nothing, because the workers' cores were alrea
 
 ## Decision
 
-The third. Its gain was not measured by itself: it landed together with other changes before the next quiet measurement.
-Its cost is that a giant that is planned during its team's burst keeps its small vector after the burst. `EXPLAIN` shows
+The third. Its cost is that a giant that is planned during its team's burst keeps its small vector after the burst. `EXPLAIN` shows
 the vector of a query that runs alone. A trace in which such a giant determines the time to finish would argue for
 planning again at the head of the queue.
+
+## Later measurements
+
+Each option alone, in the setting of [driver scheduling](driver-scheduling.md#later-measurements).
+
+| Option | Time to finish (s) | p99 (s) | Narrow p99 (s) | Giant p99 (s) |
+|---|---|---|---|---|
+| No shrinking | 6.17 | 3.76 | 3.65 | 4.33 |
+| **One thread per task** | 5.92, 6.82, 6.62 | 3.41, 4.12, 3.98 | 3.19, 3.90, 3.62 | 4.77, 5.66, 5.42 |
+| One thread per worker, with shuffles of up to 64 MiB buffered | 6.59, 6.69 | 3.76, 3.91 | 3.52, 3.73 | 5.50, 5.59 |
+
+At equal time to finish, shrinking takes about 0.3 s from narrow queries' p99 and adds 0.7 s to that of giants. Buffering
+was expected to let twice as many giants in, and so to free their teams' lookups. It gained nothing measurable.

@@ -1,0 +1,82 @@
+# Choose JVM options for a cluster that warms up once
+
+## Problem and evidence
+
+On 16 cores, 0.1.0's four workers used 148 CPU seconds for the first month-end run, 84 for the second and 71 later. Of
+the difference, about half was compilation and half was drivers in code that was not yet compiled. In one worker's cold
+run, C2 compiled 1,716 methods. On-stack replacement took 13% of its time. Another 13% went to the Vector API's own
+methods, which are hot only while the kernels that call them wait in the same queue.
+
+## Workers' compiler options
+
+The machine was shared, so each worker of one cluster had other options and saw the same noise. The cluster had 6 cores.
+Cells are one worker's CPU seconds in consecutive runs after a start, each from one trial. The first row of each group
+starts another cluster. In the first four groups, a replica choice that has since been fixed gave the worker marked *
+about 10% more work.
+
+| Group | Option | Total | Of which C2 |
+| --- | --- | --- | --- |
+| 1 | Default | 43.8, 19.1 | 8.6, 1.7 |
+| | C2 only for the data path * | 40.5, 21.3 | 5.8, 1.2 |
+| | `InlineSmallCode=1000` | 40.7, 18.7 | 7.5, 1.3 |
+| 2 | Default | 41.0, 19.4 | 8.5, 2.0 |
+| | No compact object headers | 39.8, 19.5 | 8.2, 1.8 |
+| | G1 * | 44.5, 21.8 | 9.0, 2.2 |
+| | No uncommon traps | 47.8, 25.0 | 8.8, 2.0 |
+| 3 | Default | 41.2, 19.8 | 8.3, 1.9 |
+| | No on-stack replacement | 40.1, 19.6 | 7.0, 2.1 |
+| | `LoopMaxUnroll=4`, no unswitching * | 46.8, 25.6 | 8.7, 1.6 |
+| 4 | Default | 41.6, 15.8 | 8.4, 1.6 |
+| | Ahead-of-time cache with the method profiles of two runs * | 43.7, 18.2 | 7.5, 2.6 |
+| | Vector kernels compiled early, and synchronously | 38.3, 15.6 | 8.4, 2.0 |
+| 5 | Vector kernels compiled early, and synchronously | 29.3, 17.2 | 5.7, 1.7 |
+| | And on-stack replacement only after 2 million iterations | 26.9, 15.3 | 5.1, 1.6 |
+| | And no C2 for the Vector API's methods or constructors | 26.7, 16.3 | 4.7, 1.0 |
+| | The same, but asynchronously | 25.8, 16.6 | 4.2, 0.9 |
+| 6 | Default | 40.3, 18.0, 14.7 | 8.7, 2.2, 1.5 |
+| | Vector kernels compiled early | 37.5, 18.7, 15.3 | 8.6, 2.4, 1.2 |
+| | And low C2 thresholds, with a queue that drains in idle time | 44.1, 16.9, 14.0 | 10.9, 1.8, 1.3 |
+
+## Collectors, heaps and threads
+
+Two clusters ran at a time on 16 cores each of an otherwise unused virtual machine. Equal configurations differed by up to
+15% in wall time, so the table has the CPU seconds that an option can affect, for the first and second run. The client
+did not check answers.
+
+| Option | Measure | Without | With |
+| --- | --- | --- | --- |
+| Transparent huge pages | Workers in the kernel | 15.3, 7.2 | 7.7, 4.5 |
+| | Workers' collection | 6.6, 1.8 | 3.6, 1.2 |
+| Young generation of 512 MB | Workers' collection | 6.6, 1.8 | 13.8, 12.2 |
+| Young generation of 4 GB from the start | Workers' collection | 6.6, 1.8 | 2.2, 1.4 |
+| G1 | Workers | 145, 83 | 142, 82 |
+| ZGC | Workers | 123, 74 | 140, 95 |
+| Shenandoah | Workers | 139, 91 | 178, 107 |
+| 4 carriers for a worker's 4 drivers, not 8 | Workers | 145, 83 | 152, 82 |
+| A platform thread polls the clients' sockets | Coordinators | 20.6, 10.6 | 18.9, 9.6 |
+| | Median lookup (ms) | 4.6 | 4.0 |
+| 4 carriers per coordinator, not 16 | Coordinators | 20.6, 10.6 | 18.4, 8.6 |
+| 2 carriers per coordinator | Coordinators | 21.8, 11.1 | 18.7, 7.4 |
+
+## Decision
+
+Workers compile vector kernels at a twentieth of the usual counts, delay on-stack replacement, and keep the Vector API's
+methods out of C2. Coordinators poll on a platform thread. A local cluster adds huge pages and one carrier per four cores.
+The parallel collector and its adaptive sizes stay. Compact headers make no measurable difference in CPU time.
+
+Huge pages have a cost on a virtual machine that returns free memory to its host: each new one must be backed first. There,
+a worker's cold run had 7 to 11 s in the kernel instead of 3. Its totals in one trial were 34.5 and 18.5 s, against 33.2
+and 20.7 s without them.
+
+A cold run still costs the workers about twice as much as a warm one, because four JVMs compile the same engine.
+
+## Wrong guesses
+
+- **JDK 25's cached method profiles remove the warm-up.** They start compilations sooner, but the compiler was already
+  saturated. The incubating vector module also disables the archived module graph.
+- **The same code compiles the same way in every worker.** In two of four workers, `ReductionLoops.findBounds` stayed
+  unvectorized, and their drivers took 24 s instead of 14. Its accumulators were the receivers of `min` and `max`, so C2
+  needed a type profile of the Vector API's shared methods. `-XX:-UseTypeProfile` reproduces it: 27,000 ns and 37 KB per
+  batch, and 213 ns with the loaded vector as the receiver. `WidthLoops.widenBytes` once allocated 2 GB per worker and run
+  in a reinterpretation that is now a cast. A worker with that flag now allocates no vector in a warm month-end run.
+  Either fault may have affected single figures above, including those of ZGC and Shenandoah.
