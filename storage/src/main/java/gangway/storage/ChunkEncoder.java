@@ -56,10 +56,22 @@ final class ChunkEncoder {
         long[] codes = new long[rowCount];
         Dictionary dictionary = DictionaryEncoder.encodeText(text, rowCount, codes);
         if (dictionary == null) {
-            return writeVariableLength(Encoding.TEXT, text, rowCount);
+            return writeVariableLength(Encoding.TEXT, removeBytesOfNulls(text, rowCount), rowCount);
         }
         List<IntegerBlock> blocks = writeBlocks(new LongVector(codes, text.nulls()), rowCount);
         return Chunk.create(Encoding.DICTIONARY, blocks, List.of(), dictionary);
+    }
+
+    /** A NULL row of a vector may have any bytes, but a payload has no length for it, so it must have none there. */
+    private static TextVector removeBytesOfNulls(TextVector text, int rowCount) {
+        if (text.nulls() == null) {
+            return text;
+        }
+        VectorBuilder copy = new VectorBuilder(DataType.TEXT);
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            copy.appendRow(text, rowIndex);
+        }
+        return (TextVector) copy.build();
     }
 
     private Chunk writeVariableLength(Encoding encoding, TextVector values, int rowCount) {

@@ -10,6 +10,8 @@ import gangway.columnar.FloatKeys;
 import gangway.columnar.Gatherer;
 import gangway.columnar.LongVector;
 import gangway.columnar.RowSelection;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
 import gangway.columnar.TextVector;
 import gangway.columnar.ValueCodec;
 import gangway.columnar.Vector;
@@ -128,6 +130,17 @@ final class ColumnReader {
             for (int rowIndex = 0; rowIndex < blockRowCount; rowIndex++) {
                 offset += lengths.isNull(rowIndex) ? 0 : (int) lengths.values()[rowIndex];
                 offsets[rowIndex + 1] = offset;
+            }
+            if (offset > 0 && offset != source.extent().length()) {
+                throw new SqlException(
+                        SqlState.DATA_CORRUPTED,
+                        "a text block of column id %s in %s has %s bytes, but the lengths of its values add up to %s"
+                                .formatted(
+                                        column.columnId(),
+                                        file.getId(),
+                                        source.extent().length(),
+                                        offset),
+                        "Load the table again from its source.");
             }
         } else {
             fillMultiples(offsets, blockRowCount + 1, (int) lengthBlock.minimum());

@@ -10,6 +10,7 @@ import gangway.columnar.Interval;
 import gangway.columnar.KeyFilter;
 import gangway.columnar.SortBound;
 import gangway.columnar.ValueDomain;
+import gangway.columnar.Vector;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -305,6 +306,24 @@ class SegmentStoreTest {
         assertThat(scanRows(List.of(KEY), List.of(), 1)).containsExactly(List.of(1L));
     }
 
+    @Test
+    void ignoresTheBytesOfNullTextRows() throws IOException {
+        boolean[] nulls = new boolean[3000];
+        List<List<Object>> rows = new ArrayList<>();
+        for (int rowIndex = 0; rowIndex < nulls.length; rowIndex++) {
+            rows.add(List.of("pallet " + rowIndex));
+            nulls[rowIndex] = rowIndex % 3 == 0;
+        }
+        List<DataType> types = List.of(DataType.TEXT);
+        Batch batch = new Batch(
+                nulls.length,
+                new Vector[] {Batch.fromRows(types, rows).getColumn(0).withNulls(nulls)});
+
+        writeBatch(1, List.of(NAME), batch);
+
+        assertThat(scanRows(List.of(NAME), List.of(), 1)).isEqualTo(batch.toRows(types));
+    }
+
     private static Object pickValue(Random random, Object... values) {
         return values[random.nextInt(values.length)];
     }
@@ -342,14 +361,15 @@ class SegmentStoreTest {
     private void writeSegment(
             long writeId, List<StoredColumn> columns, List<List<Object>> rows, int... deletedRowIndexes)
             throws IOException {
+        writeBatch(writeId, columns, Batch.fromRows(getTypes(columns), rows), deletedRowIndexes);
+    }
+
+    private void writeBatch(long writeId, List<StoredColumn> columns, Batch batch, int... deletedRowIndexes)
+            throws IOException {
         SegmentId id = new SegmentId(TABLE_ID, SHARD, writeId);
         List<byte[]> pieces = new ArrayList<>();
         SegmentEncoder encoder = new SegmentEncoder(id, columns, pieces::add);
-        encoder.appendRows(
-                Batch.fromRows(getTypes(columns), rows),
-                IntStream.range(0, rows.size()).toArray(),
-                0,
-                rows.size());
+        encoder.appendRows(batch, IntStream.range(0, batch.rowCount()).toArray(), 0, batch.rowCount());
         for (int rowIndex : deletedRowIndexes) {
             encoder.deleteRow(1, rowIndex);
         }
