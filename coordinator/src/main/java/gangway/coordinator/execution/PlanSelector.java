@@ -3,6 +3,7 @@ package gangway.coordinator.execution;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.Team;
 import gangway.control.catalog.TeamSettings;
@@ -12,9 +13,12 @@ import gangway.plan.node.PlanNode;
 import gangway.planner.BoundQuery;
 import gangway.planner.ExecutionTarget;
 import gangway.rpc.query.NodeTimer;
+import gangway.rpc.query.QueryFailure;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Holds the current plan of a query, and replaces it when it can no longer run. Not thread-safe. */
@@ -25,6 +29,7 @@ final class PlanSelector {
     private final String team;
     private final WorkerDirectory workers;
     private final Multiset<String> statementsByTeam;
+    private final FailingHosts failingHosts = new FailingHosts();
     private @Nullable DistributedPlan plan;
     private int suspicionReplanCount;
 
@@ -44,7 +49,9 @@ final class PlanSelector {
                 .apply(new ExecutionTarget(
                         catalog,
                         Math.min(teamLimit, work.maxThreadsPerWorker()),
-                        workers.getAvoidedWorkers(),
+                        Sets.union(
+                                workers.getAvoidedWorkers(),
+                                failingHosts.findAvoidedWorkers(catalog.getLiveWorkers(), mapToHost(catalog))),
                         workerIndex -> workers.getDelays().getDelayNanos(workerIndex, nowMillis),
                         statementsByTeam.count(team)));
         return plan;
@@ -62,6 +69,21 @@ final class PlanSelector {
                 .anyMatch(workerIndex -> !catalog.getWorker(workerIndex).isAlive());
         // A new plan usually costs an attempt, so changing suspicions could fail a ticket that has never run.
         return usesDeadWorker || ++suspicionReplanCount <= MAX_SUSPICION_REPLAN_COUNT ? createPlan(catalog) : plan;
+    }
+
+    /** Lets later plans avoid the hosts at both ends of the links that failed an attempt. */
+    void recordFailure(Attempt.Result result, Catalog catalog) {
+        QueryFailure failure = requireNonNull(result.failure());
+        List<Integer> workerIndexes = new ArrayList<>(failure.suspectedWorkers());
+        result.reports().stream()
+                .filter(report -> failure.equals(report.failure()))
+                .findFirst()
+                .ifPresent(report -> workerIndexes.add(report.workerIndex()));
+        failingHosts.recordFailure(workerIndexes, mapToHost(catalog));
+    }
+
+    private static IntFunction<String> mapToHost(Catalog catalog) {
+        return workerIndex -> catalog.getWorker(workerIndex).identity().host();
     }
 
     /** Returns the profile of the current plan, without progress, or null if there is no plan yet. */

@@ -319,6 +319,9 @@ final class QueryExecution implements Attempt.Listener {
             }
             return;
         }
+        if (result.failure() != null) {
+            Objects.requireNonNull(plans).recordFailure(result, ended.getCatalog());
+        }
         Grant grant = ended.getGrant();
         QueryStatistics statistics = new QueryStatistics(ended.getPlan(), ended.getCatalog(), result.reports());
         QueryFailure failure = cancellation == null ? result.failure() : new QueryFailure(cancellation);
