@@ -17,9 +17,12 @@ class WideExchangeTest {
     private static final long ID_SUM = ROW_COUNT * (ROW_COUNT + 1) / 2;
     private static final long KEY_COUNT = 5_000_000;
 
+    /** A scan that calls {@code pg_sleep} uses every worker, whatever its size and the workers' load. */
+    private static final String WIDE_SCAN_SQL = "(SELECT * FROM items WHERE pg_sleep(0) IS NOT NULL) i";
+
     /** Neither side can be broadcast, and {@code keys} is too large to move, so {@code items} is sent to all workers. */
-    private static final String JOIN_SQL =
-            "SELECT count(*), sum(i.id), max(k.id - i.mirror_id) FROM keys k FULL JOIN items i ON i.mirror_id = k.id";
+    private static final String JOIN_SQL = "SELECT count(*), sum(i.id), max(k.id - i.mirror_id) FROM keys k FULL JOIN "
+            + WIDE_SCAN_SQL + " ON i.mirror_id = k.id";
 
     private static TestCluster cluster;
 
@@ -54,7 +57,7 @@ class WideExchangeTest {
 
     @Test
     void writesEachRowToItsShardInTwoSteps() throws SQLException {
-        String sql = "INSERT INTO copies SELECT mirror_id, id FROM items";
+        String sql = "INSERT INTO copies SELECT mirror_id, id FROM " + WIDE_SCAN_SQL;
         assertForwarded(sql);
 
         cluster.executeSql(sql);
