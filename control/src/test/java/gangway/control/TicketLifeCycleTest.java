@@ -343,7 +343,9 @@ final class TicketLifeCycleTest {
         List<Long> ticketIds = new ArrayList<>();
         var page = (ReadResult.Tickets) first.readState(new ReadRequest.ListUnfinishedTickets());
         while (page.nextCursor() != 0) {
-            page = (ReadResult.Tickets) first.readState(new ReadRequest.ListFinishedTickets(page.nextCursor(), true));
+            page = ((ReadResult.EncodedTickets)
+                            first.readState(new ReadRequest.ListFinishedTickets(page.nextCursor(), true)))
+                    .decodePage();
             page.tickets().forEach(ticket -> ticketIds.add(ticket.ticketId()));
         }
         assertThat(ticketIds.reversed())

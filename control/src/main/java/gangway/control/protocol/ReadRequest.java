@@ -14,7 +14,10 @@ public sealed interface ReadRequest {
     /** Returns all queued and running {@link ReadResult.Tickets}, and the cursor of the tickets finished by then. */
     record ListUnfinishedTickets() implements ReadRequest {}
 
-    /** Returns one page of the {@link ReadResult.Tickets} that finished before {@code cursor}, newest first. Without {@code includesTexts}, they may lack their SQL and error messages. */
+    /**
+     * Returns one page of the {@link ReadResult.EncodedTickets} that finished before {@code cursor}. Without
+     * {@code includesTexts}, they may lack their SQL and error messages.
+     */
     record ListFinishedTickets(long cursor, boolean includesTexts) implements ReadRequest {
         /** The size of every page but the last, and so the difference between consecutive cursors. */
         public static final int PAGE_TICKET_COUNT = 2_000;

@@ -3,7 +3,9 @@ package gangway.control.protocol;
 import gangway.control.catalog.Team;
 import gangway.control.ticket.TeamUsage;
 import gangway.control.ticket.Ticket;
+import gangway.control.ticket.TicketBlock;
 import gangway.plan.ResourceVector;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
@@ -11,6 +13,22 @@ import java.util.Map;
 public sealed interface ReadResult {
     /** Tickets, and the {@code nextCursor} of {@link ReadRequest.ListFinishedTickets}, which is 0 after the last page. */
     record Tickets(List<Ticket> tickets, long nextCursor) implements ReadResult {}
+
+    /**
+     * A page of finished tickets as the manager stores them, so that the reader has the cost of decoding. It is the
+     * {@code count} tickets from {@code startIndex} in the sequence of {@code blocks} and then {@code newestTickets}.
+     */
+    record EncodedTickets(
+            List<TicketBlock> blocks, List<Ticket> newestTickets, int startIndex, int count, long nextCursor)
+            implements ReadResult {
+        /** Returns the tickets newest first. */
+        public Tickets decodePage() {
+            List<Ticket> tickets = new ArrayList<>();
+            blocks.forEach(block -> tickets.addAll(block.decodeTickets(true)));
+            tickets.addAll(newestTickets);
+            return new Tickets(tickets.subList(startIndex, startIndex + count).reversed(), nextCursor);
+        }
+    }
 
     record Reservations(List<Reservation> reservations) implements ReadResult {}
 

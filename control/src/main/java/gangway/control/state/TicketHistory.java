@@ -1,6 +1,7 @@
 package gangway.control.state;
 
 import static gangway.control.protocol.ReadRequest.ListFinishedTickets.PAGE_TICKET_COUNT;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.FluentIterable;
 import com.google.common.collect.Iterables;
@@ -8,6 +9,7 @@ import com.google.common.collect.Streams;
 import com.google.common.primitives.Longs;
 import gangway.control.protocol.ReadResult;
 import gangway.control.ticket.Ticket;
+import gangway.control.ticket.TicketBlock;
 import gangway.control.ticket.TicketState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -17,7 +19,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -102,37 +103,38 @@ public final class TicketHistory {
         return finishedCount;
     }
 
-    ReadResult.Tickets listPage(long cursor, boolean includesTexts) {
-        List<Ticket> page = streamBelow(cursor, includesTexts, _ -> true)
-                .limit(PAGE_TICKET_COUNT)
-                .toList();
-        return new ReadResult.Tickets(page, page.size() < PAGE_TICKET_COUNT ? 0 : cursor - page.size());
+    ReadResult.EncodedTickets listPage(long cursor, boolean includesTexts) {
+        long endPosition = Math.clamp(cursor, getFirstPosition(), finishedCount);
+        long startPosition = Math.max(endPosition - PAGE_TICKET_COUNT, getFirstPosition());
+        long basePosition = startPosition < getNewestPosition()
+                ? requireNonNull(blocksByPosition.floorKey(startPosition))
+                : getNewestPosition();
+        return new ReadResult.EncodedTickets(
+                blocksByPosition.subMap(basePosition, endPosition).values().stream()
+                        .map(block -> includesTexts ? block : block.withoutTexts())
+                        .toList(),
+                List.copyOf(newestTickets),
+                (int) (startPosition - basePosition),
+                (int) (endPosition - startPosition),
+                startPosition == getFirstPosition() ? 0 : startPosition);
     }
 
     /** Returns a superset of the tickets in {@code state}, newest first. A null {@code team} matches every team. */
     Stream<Ticket> streamCandidates(@Nullable String team, TicketState state) {
-        return streamBelow(finishedCount, true, block -> block.mayContain(team, state));
+        return Streams.stream(Iterables.concat(
+                newestTickets.reversed(),
+                FluentIterable.from(blocksByPosition.reversed().entrySet())
+                        .filter(entry -> entry.getValue().mayContain(team, state))
+                        .transformAndConcat(entry -> entry.getValue()
+                                .decodeTickets(true)
+                                .subList(
+                                        Math.clamp(getFirstPosition() - entry.getKey(), 0, BLOCK_TICKET_COUNT),
+                                        BLOCK_TICKET_COUNT)
+                                .reversed())));
     }
 
     Snapshot createSnapshot() {
         return new Snapshot(finishedCount, List.copyOf(newestTickets), List.copyOf(blocksByPosition.values()));
-    }
-
-    /** Returns a stream that decodes a block only when it reaches it. */
-    private Stream<Ticket> streamBelow(long endPosition, boolean includesTexts, Predicate<TicketBlock> filter) {
-        Iterable<List<Ticket>> decodedBlocks = FluentIterable.from(
-                        blocksByPosition.headMap(endPosition, false).reversed().entrySet())
-                .filter(entry -> filter.test(entry.getValue()))
-                .transform(entry -> selectBelow(
-                        endPosition, entry.getKey(), entry.getValue().decodeTickets(includesTexts)));
-        return Streams.stream(Iterables.concat(
-                selectBelow(endPosition, getNewestPosition(), newestTickets), Iterables.concat(decodedBlocks)));
-    }
-
-    private List<Ticket> selectBelow(long endPosition, long startPosition, List<Ticket> tickets) {
-        int endIndex = Math.clamp(endPosition - startPosition, 0, tickets.size());
-        return tickets.subList(Math.clamp(getFirstPosition() - startPosition, 0, endIndex), endIndex)
-                .reversed();
     }
 
     /** Returns the position of the oldest retained ticket, which may be inside the oldest block. */

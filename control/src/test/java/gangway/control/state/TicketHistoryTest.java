@@ -65,7 +65,7 @@ class TicketHistoryTest {
     private static List<Ticket> listTickets(TicketHistory history) {
         List<Ticket> tickets = new ArrayList<>();
         for (long cursor = history.getCursor(); cursor != 0; ) {
-            ReadResult.Tickets page = history.listPage(cursor, true);
+            ReadResult.Tickets page = history.listPage(cursor, true).decodePage();
             tickets.addAll(page.tickets());
             cursor = page.nextCursor();
         }

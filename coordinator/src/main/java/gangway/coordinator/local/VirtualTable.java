@@ -84,6 +84,7 @@ public final class VirtualTable<T> {
         for (int columnIndex = 0; columnIndex < vectors.length; columnIndex++) {
             Column<T> column = selectedColumns.get(columnIndex);
             VectorBuilder builder = new VectorBuilder(column.type());
+            builder.reserveRows(elements.size());
             for (T element : elements) {
                 Object value = column.extractor().apply(element);
                 builder.appendValue(value instanceof Integer number ? Long.valueOf(number) : value);

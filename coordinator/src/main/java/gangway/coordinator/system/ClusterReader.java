@@ -76,7 +76,9 @@ public final class ClusterReader {
         new FinishedTicketPages(
                         unfinished.nextCursor(),
                         includesTexts,
-                        request -> controlPlane.readState(request, ReadResult.Tickets.class))
+                        request -> controlPlane
+                                .readState(request, ReadResult.EncodedTickets.class)
+                                .thenApplyAsync(ReadResult.EncodedTickets::decodePage, Thread::startVirtualThread))
                 .forEachRemaining(page -> tickets.addAll(filterVisible(page, identity)));
         tickets.sort(Comparator.comparingLong(Ticket::ticketId));
         return tickets;

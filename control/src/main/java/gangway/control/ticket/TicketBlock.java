@@ -1,4 +1,4 @@
-package gangway.control.state;
+package gangway.control.ticket;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -8,8 +8,6 @@ import com.google.common.io.ByteStreams;
 import com.google.common.primitives.Ints;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlState;
-import gangway.control.ticket.Ticket;
-import gangway.control.ticket.TicketState;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -36,7 +34,7 @@ public record TicketBlock(long[] ticketIds, int[] searchKeys, byte[] fields, byt
     private static final String DISCARDED_MESSAGE = "the message of this error is no longer retained";
     private static final int NULL_MARKER = -1;
 
-    static TicketBlock encodeTickets(List<Ticket> tickets) {
+    public static TicketBlock encodeTickets(List<Ticket> tickets) {
         ByteArrayDataOutput fields = ByteStreams.newDataOutput();
         ByteArrayDataOutput texts = ByteStreams.newDataOutput();
         for (Ticket ticket : tickets) {
@@ -55,15 +53,15 @@ public record TicketBlock(long[] ticketIds, int[] searchKeys, byte[] fields, byt
                 deflateBytes(texts.toByteArray()));
     }
 
-    TicketBlock withoutTexts() {
+    public TicketBlock withoutTexts() {
         return new TicketBlock(ticketIds, searchKeys, fields, new byte[0]);
     }
 
-    boolean mayContain(@Nullable String team, TicketState state) {
+    public boolean mayContain(@Nullable String team, TicketState state) {
         return Ints.contains(searchKeys, computeSearchKey(team, state));
     }
 
-    List<Ticket> decodeTickets(boolean includesTexts) {
+    public List<Ticket> decodeTickets(boolean includesTexts) {
         ByteBuffer fieldInput = inflateBytes(fields);
         ByteBuffer textInput = includesTexts && texts.length > 0 ? inflateBytes(texts) : null;
         List<Ticket> tickets = new ArrayList<>(ticketIds.length);
