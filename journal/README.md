@@ -16,6 +16,7 @@ One file per decision, with its options, measurements and wrong guesses. Unlike 
 - [Evaluate expressions densely, and define each function once](expression-evaluation.md)
 - [Check the promises on real processes](fault-harness.md)
 - [Keep other teams fast during one team's flood](flood-fairness.md)
+- [Make a wide grant cheap in the ledger](grant-rate.md)
 - [Choose join order, distribution and early aggregation in one search](join-planning.md)
 - [Run 400 and 1,000 workers](large-clusters.md)
 - [One lease per coordinator boot, an exactly-once channel, and fences in log order](leases-and-fencing.md)
@@ -24,10 +25,12 @@ One file per decision, with its options, measurements and wrong guesses. Unlike 
 - [Replicate the manager with a library, and survive stale disks](raft.md)
 - [Run a recursive query under one grant](recursive-queries.md)
 - [Review of the planner and the expression module](review-sql.md)
+- [Review of the control plane](review-control.md)
 - [Store one integer per row, and verify every read](segment-format.md)
 - [Replicate a write by letting replicas pull the finished file](segment-replication.md)
 - [Parse and analyze SQL ourselves, and use Calcite only for relational algebra](sql-parser-and-analyzer.md)
 - [Keep the vector as small as the work](stage-scheduling.md)
+- [Version the rules that replay the Raft log](stored-formats.md)
 - [Remove subqueries without multiplying scans](subquery-removal.md)
 - [Review of the client interfaces](review-clients.md)
 - [Scanning the ticket history](ticket-history-scan.md)

@@ -23,6 +23,23 @@ Load time for 10 million rows, 200 workers on 8 cores, one machine per option:
 | --- | --- | --- |
 | 87 s | 63 s | 55 s |
 
+### False lease expiries
+
+One run of 200 workers expired six leases of live coordinators. Rehearsals with 50 workers on 4 cores did not reproduce
+that, even with release 0.1.0, so both causes below are probable and neither is proven.
+
+| Cause | Evidence | Fix |
+| --- | --- | --- |
+| A new coordinator's first lease lasted 1.5 s | Found by reading. It explains why no query failed. | The renewal that registers a coordinator counts. |
+| Runnable worker threads stretch a coordinator's collection pause | 0.96 s in a rehearsal | Workers run under `nice`: 0.46 s, one run each |
+
+Two runs of 400 workers and 50 coordinators on 32 cores then had no expiry, with pauses of up to 1.4 s. `nice` has a cost.
+In the second run, other work left the workers 11 cores. After it increased, workers missed heartbeats for 18 s, the managers
+held ten elections, and the run was stopped at 230 s with about three quarters of its queries answered.
+
+Coordinators are now probed in parallel; its gain at 50 coordinators was not measured. A worker held 14 MB of live data
+in a 90 MB heap. Eager shrinking cut 50 workers from 4.5 to 4.2 GB at equal CPU time.
+
 ## Many machines
 
 | Symptom | Cause | Fix |
@@ -44,10 +61,6 @@ cause restarts that add load. Only new plans avoid it.
   queued or running when the run was stopped after about two minutes. It was not repeated after the placement fix.
 - **Large shuffles still connect nearly all pairs of 400 workers**, most of them twice, because both ends connect at once.
   The receiver subset bounds this only on larger clusters. A two-step shuffle would solve both.
-- **A dense local cluster still expires leases falsely**: six in one run, with no failed query.
-- **A change of the state machine makes an existing log unreplayable.** Managers crashed with "cannot apply the Raft log"
-  when they restarted on a build with another placement rule; a restart on the same build worked. After a release, such a change needs a version in the log
-  entry, or a snapshot before the upgrade.
 
 ## Wrong guesses
 
