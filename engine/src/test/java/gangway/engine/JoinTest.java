@@ -102,7 +102,7 @@ class JoinTest {
     @EnumSource
     void givesTheSameRowsWhenASkewedBuildSideSpills(JoinType type) {
         List<List<Object>> build = TestRows.createRows(
-                50_000,
+                130_000,
                 index -> TestRows.createRow(index == 49_000 ? null : (Object) (index % 10 == 0 ? index : 7), index));
         List<List<Object>> probe = TestRows.createRows(
                 3000, index -> TestRows.createRow(index == 5 ? null : (Object) index, index * 7001 % 60_000));

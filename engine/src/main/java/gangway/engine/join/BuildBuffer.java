@@ -4,6 +4,7 @@ import gangway.columnar.Batch;
 import gangway.engine.memory.MemoryReservation;
 import gangway.engine.memory.TaskResources;
 import gangway.engine.pipeline.Operator;
+import java.util.Queue;
 
 /** Build rows in memory, with a reservation that also covers turning them into a {@link JoinTable}. */
 final class BuildBuffer {
@@ -20,9 +21,16 @@ final class BuildBuffer {
     /** Copies {@code batch}, and returns whether there is memory for more. */
     boolean appendBatch(Batch batch) {
         rows.appendBatch(batch);
-        // Building repacks the rows, so two copies exist for a moment.
-        return memory.tryResize(
-                2 * rows.getUnpackedBytes() + (long) JoinTable.INDEX_BYTES_PER_ROW * rows.getRowCount());
+        return memory.tryResize(JoinTable.estimateBuildBytes(layout, rows));
+    }
+
+    /** Takes over the rows of {@code others}, and returns whether there is memory for one table of all rows. */
+    boolean absorbBuffers(Queue<BuildBuffer> others) {
+        for (BuildBuffer other = others.poll(); other != null; other = others.poll()) {
+            rows.absorbRows(other.removeRows());
+            memory.absorbReservation(other.memory);
+        }
+        return memory.tryResize(JoinTable.estimateBuildBytes(layout, rows));
     }
 
     long getRowCount() {

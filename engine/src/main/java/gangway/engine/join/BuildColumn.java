@@ -40,6 +40,11 @@ final class BuildColumn {
 
     private final CodeRange blockRange = new CodeRange();
     private boolean hasOnlyIntegers = true;
+    private long packedBytes;
+
+    /** The size of the plain blocks and the dictionaries. */
+    private long plainBytes;
+
     private @Nullable Dictionary lastDictionary;
     private long[] widenedCodes = {};
 
@@ -47,9 +52,9 @@ final class BuildColumn {
         this.type = type;
     }
 
-    /** Appends a copy of {@code vector}, and returns its size without packing. */
-    long appendVector(Vector vector, int rowCount) {
-        long unpackedBytes = BLOCK_OVERHEAD_BYTES + (Long.BYTES + 1L) * rowCount;
+    /** Appends a copy of {@code vector}. */
+    void appendVector(Vector vector, int rowCount) {
+        packedBytes += BLOCK_OVERHEAD_BYTES;
         if (vector instanceof LongVector integers) {
             blockRange.clear();
             blockRange.includeCodes(integers, rowCount);
@@ -58,7 +63,7 @@ final class BuildColumn {
             long base = blockRange.getMinimum();
             blocks.add(new IntegerBlock(
                     packValues(integers.values(), rowCount, base, width), base, width, copyNulls(vector, rowCount)));
-            return unpackedBytes;
+            return;
         }
         hasOnlyIntegers = false;
         if (vector instanceof DictionaryVector(int[] codes, Dictionary dictionary, var _)
@@ -68,20 +73,33 @@ final class BuildColumn {
             int width = PackedIntegers.getWidth(dictionary.getSize() - 1L);
             blocks.add(new DictionaryBlock(
                     packValues(widenedCodes, rowCount, 0, width), width, dictionary, copyNulls(vector, rowCount)));
-            unpackedBytes += dictionary.equals(lastDictionary) ? 0 : countBytes(dictionary);
+            plainBytes += dictionary.equals(lastDictionary) ? 0 : countBytes(dictionary);
             lastDictionary = dictionary;
-            return unpackedBytes;
+            return;
         }
         VectorBuilder copy = new VectorBuilder(type);
         copy.appendRange(vector, 0, rowCount);
         blocks.add(new PlainBlock(copy.build()));
-        return BLOCK_OVERHEAD_BYTES + copy.getRetainedBytes();
+        plainBytes += copy.getRetainedBytes();
     }
 
     void absorbColumn(BuildColumn other) {
         blocks.addAll(other.blocks);
         range.includeRange(other.range);
         hasOnlyIntegers &= other.hasOnlyIntegers;
+        packedBytes += other.packedBytes;
+        plainBytes += other.plainBytes;
+    }
+
+    long getRetainedBytes() {
+        return packedBytes + plainBytes;
+    }
+
+    /** Estimates the size of the column's {@code rowCount} rows in a {@link BuildPayload}. */
+    long estimatePayloadBytes(int rowCount) {
+        return hasOnlyIntegers
+                ? (PackedIntegers.getWidth(range.getSpan()) + 2L) * rowCount
+                : plainBytes + (Long.BYTES + 2L) * rowCount;
     }
 
     /** Returns the range of the values, or null unless every block holds integers. */
@@ -124,14 +142,16 @@ final class BuildColumn {
         return dictionary.getEntries().offsets()[dictionary.getSize()] + (long) Integer.BYTES * dictionary.getSize();
     }
 
-    private static byte[] packValues(long[] values, int rowCount, long base, int width) {
+    private byte[] packValues(long[] values, int rowCount, long base, int width) {
         byte[] distances = new byte[rowCount * width];
         PackedIntegers.packValues(values, rowCount, base, width, distances, 0);
+        packedBytes += distances.length;
         return distances;
     }
 
-    private static boolean @Nullable [] copyNulls(Vector vector, int rowCount) {
+    private boolean @Nullable [] copyNulls(Vector vector, int rowCount) {
         boolean[] nulls = vector.nulls();
+        packedBytes += nulls == null ? 0 : rowCount;
         return nulls == null ? null : Arrays.copyOf(nulls, rowCount);
     }
 }

@@ -22,8 +22,6 @@ final class BuildRows {
     /** The index of each batch's first row, and the row count. */
     private final List<Integer> batchOffsets = new ArrayList<>(List.of(0));
 
-    private long unpackedBytes;
-
     BuildRows(List<DataType> types) {
         columns = new BuildColumn[types.size()];
         Arrays.setAll(columns, columnIndex -> new BuildColumn(types.get(columnIndex)));
@@ -33,7 +31,7 @@ final class BuildRows {
         if (batch.rowCount() > 0) {
             batchOffsets.add(Math.addExact(getRowCount(), batch.rowCount()));
             for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) {
-                unpackedBytes += columns[columnIndex].appendVector(batch.getColumn(columnIndex), batch.rowCount());
+                columns[columnIndex].appendVector(batch.getColumn(columnIndex), batch.rowCount());
             }
         }
     }
@@ -44,7 +42,7 @@ final class BuildRows {
         for (int offset : Iterables.skip(other.batchOffsets, 1)) {
             batchOffsets.add(Math.addExact(firstRow, offset));
         }
-        unpackedBytes += other.unpackedBytes;
+
         for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) {
             columns[columnIndex].absorbColumn(other.columns[columnIndex]);
         }
@@ -58,9 +56,16 @@ final class BuildRows {
         return batchOffsets.get(batchIndex);
     }
 
-    /** Returns the size of the rows without packing, which bounds both their memory and that of a table's payload. */
-    long getUnpackedBytes() {
-        return unpackedBytes;
+    long getRetainedBytes() {
+        long retainedBytes = 0;
+        for (BuildColumn column : columns) {
+            retainedBytes += column.getRetainedBytes();
+        }
+        return retainedBytes;
+    }
+
+    long estimatePayloadBytes(int columnIndex) {
+        return columns[columnIndex].estimatePayloadBytes(getRowCount());
     }
 
     /** Returns the range of a column, or null unless every batch holds it as a {@link LongVector}. */

@@ -55,17 +55,17 @@ public final class HashJoin {
 
     /** Starts the {@link Step} that turns the collected rows into a table. */
     public Step.@Nullable SharedWork startBuild(Driver driver) {
-        SpilledSides sides = spilled;
-        if (sides != null) {
+        BuildBuffer buffer = new BuildBuffer(layout, resources);
+        // Keys that are dense in each driver's rows need not be dense in all of them.
+        if (!buffer.absorbBuffers(finishedBuffers) || spilled != null) {
             Pipeline writer = createSpillWriter(driver);
-            finishedBuffers.forEach(buffer -> buffer.moveRows(writer));
+            buffer.moveRows(writer);
             writer.finish();
-            sides.build().finishWriting();
+            getSpilledSides().build().finishWriting();
             return null;
         }
-        BuildRows rows = new BuildRows(layout.buildTypes);
-        finishedBuffers.forEach(buffer -> rows.absorbRows(buffer.removeRows()));
-        finishedBuffers.forEach(buffer -> tableMemory.absorbReservation(buffer.memory));
+        BuildRows rows = buffer.removeRows();
+        tableMemory.absorbReservation(buffer.memory);
         if (PartitionedTable.isSuitable(layout, rows)) {
             PartitionedTable partitions = new PartitionedTable(layout, rows.getRowCount());
             partitionedTable = partitions;

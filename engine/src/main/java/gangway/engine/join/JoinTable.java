@@ -28,8 +28,11 @@ import org.jspecify.annotations.Nullable;
  * races are harmless.
  */
 final class JoinTable {
-    /** With the second copy of a row, this covers the sparsest index and the arrays that build it. */
-    static final int INDEX_BYTES_PER_ROW = 56;
+    /** Covers the sparsest index of a {@link KeyTable}, which also holds a copy of each key, and its growth. */
+    private static final int HASH_BYTES_PER_ROW = 52;
+
+    /** Covers the row ids, key offsets and match flags. */
+    private static final int POSITION_BYTES_PER_ROW = 2 * Integer.BYTES + 1;
 
     /** The index is sized for unique keys, but only so far that duplicates waste little. */
     private static final int MAX_EXPECTED_KEY_COUNT = 1 << 15;
@@ -104,6 +107,26 @@ final class JoinTable {
                 + (Integer.BYTES + 1L) * matchFlags.length;
     }
 
+    /** Estimates the memory that {@code rows} and their table take together while it is built. */
+    static long estimateBuildBytes(JoinLayout layout, BuildRows rows) {
+        long bytesPerRow = (long) POSITION_BYTES_PER_ROW + (layout.inequalities.isEmpty() ? 0 : RangeIndex.BYTES_PER_ROW);
+        long byteCount = rows.getRetainedBytes() + bytesPerRow * rows.getRowCount();
+        for (int column : layout.payloadColumns) {
+            byteCount += rows.estimatePayloadBytes(column);
+        }
+        if (hasDenseKey(layout, layout.keys, rows)) {
+            // The index and the key filter each take up to two bits per value of the range.
+            return byteCount
+                    + requireNonNull(rows.getRange(layout.keys.getFirst().buildColumn()))
+                                    .getSpan()
+                            / 2;
+        }
+        for (JoinKey key : layout.keys) {
+            byteCount += rows.estimatePayloadBytes(key.buildColumn());
+        }
+        return byteCount + (long) HASH_BYTES_PER_ROW * rows.getRowCount();
+    }
+
     /** Returns a complete table that the calling driver has built alone. */
     static JoinTable buildTable(JoinLayout layout, List<JoinKey> keys, BuildRows rows, Runnable checkpoint) {
         JoinTable table = new JoinTable(layout, keys, rows, checkpoint);
@@ -149,7 +172,7 @@ final class JoinTable {
         long tableBytes = indexBytes
                 + payload.getRetainedBytes()
                 + (rangeIndex == null ? 0 : (long) RangeIndex.BYTES_PER_ROW * rowCount);
-        return nullAwareRows == null ? tableBytes : nullAwareRows.getUnpackedBytes() + 2 * tableBytes;
+        return nullAwareRows == null ? tableBytes : nullAwareRows.getRetainedBytes() + 2 * tableBytes;
     }
 
     boolean isMatched(int position) {

@@ -49,7 +49,7 @@ public final class Prefetcher {
     private int skipCached(int start, int end, int elementBytes, int rowCount) {
         int first = start >= previousStart - (end - start) / 8 ? Math.max(start, previousEnd) : start;
         previousStart = start;
-        previousEnd = (long) (end - start) * elementBytes <= rowCount * MAX_BYTES_PER_ROW ? end : start;
-        return previousEnd == end ? first : end;
+        previousEnd = end;
+        return (long) (end - first) * elementBytes <= rowCount * MAX_BYTES_PER_ROW ? first : end;
     }
 }
