@@ -135,7 +135,7 @@ class AggregationTest {
                 computeExpected(rows, keys, calls));
     }
 
-    /** The last rows end the advance of the keys, with a NULL, an outlier or a return to early keys. */
+    /** Three runs of keys alternate. The last rows end their advance with a NULL, an outlier or a return to early keys. */
     @ParameterizedTest
     @EnumSource
     void countsEveryRowOfAdvancingKeys(TestHost.Mode mode) {
@@ -152,7 +152,7 @@ class AggregationTest {
             List<List<Object>> rows = TestRows.createRows(
                     150_000,
                     index -> TestRows.createRow(
-                            index > 149_990 ? lastKey : Long.valueOf(8 * (index / 2 + index * 31 % 900) - 5000)));
+                            index > 149_990 ? lastKey : Long.valueOf(8 * (index / 2 + index * 31 % 900) - index / 7001 % 3 * 50_000_000)));
             List<AggregateCall> calls =
                     Objects.equals(lastKey, 7L) ? List.of(COUNT_ROWS, countDistinct) : List.of(COUNT_ROWS);
 

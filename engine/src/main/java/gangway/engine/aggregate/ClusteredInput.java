@@ -1,5 +1,9 @@
 package gangway.engine.aggregate;
 
+import gangway.columnar.DataType;
+import gangway.engine.vector.BatchGatherer;
+import gangway.columnar.RowSelection;
+import gangway.engine.vector.Columns;
 import gangway.columnar.Batch;
 import gangway.columnar.BatchDecoder;
 import gangway.columnar.BatchEncoder;
@@ -13,7 +17,6 @@ import gangway.engine.pipeline.Operator;
 import gangway.engine.pipeline.OperatorFactory;
 import gangway.engine.pipeline.Pipeline;
 import gangway.engine.pipeline.StreamingOperator;
-import gangway.engine.vector.Columns;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -28,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ClusteredInput {
     private static final int MIN_BATCH_ROW_COUNT = Batch.MAX_ROW_COUNT / 8;
-    private static final long MAX_SPAN_PER_ROW = 4096;
+    private static final long MAX_SPAN = 4096L * Batch.MAX_ROW_COUNT;
 
     /** A narrower batch is typical of a small set of groups. */
     private static final long MIN_SPAN = 4096;
@@ -42,7 +45,8 @@ final class ClusteredInput {
     /** An encoded batch with the bounds of its keys. */
     record Page(byte[] bytes, int rowCount, long minimum, long maximum) {}
 
-    private final int keyColumn;
+    private final List<DataType> types;
+private final int keyColumn;
     private final Queue<Page> pages = new ArrayDeque<>();
     private final CodeRange totalRange = new CodeRange();
     private final MemoryReservation memory;
@@ -57,7 +61,8 @@ final class ClusteredInput {
         isAbandoned = layout.keyTypes.isEmpty()
                 || !Columns.haveFixedSize(layout.inputTypes)
                 || layout.keyTypes.getFirst().getRepresentation() != TypeKind.Representation.LONG;
-        keyColumn = isAbandoned ? 0 : layout.inputKeyColumns[0];
+        types = layout.inputTypes;
+keyColumn = isAbandoned ? 0 : layout.inputKeyColumns[0];
         memory = resources.createReservation();
     }
 
@@ -103,12 +108,12 @@ final class ClusteredInput {
         return page;
     }
 
-    /** Counts a batch, and returns whether the input still looks clustered. */
-    private synchronized boolean recordBatch(CodeRange range, int batchRowCount) {
+    /** Counts a batch or a part of one, and returns whether the input still looks clustered. */
+    private synchronized boolean recordBatch(CodeRange range, int batchRowCount, boolean isPart) {
         totalRange.includeRange(range);
         rowCount += batchRowCount;
         long span = range.getSpan();
-        if (batchRowCount >= MIN_BATCH_ROW_COUNT && span >= MIN_SPAN && span <= MAX_SPAN_PER_ROW * batchRowCount) {
+        if ((isPart || isLargeBatch(span, batchRowCount)) && span <= MAX_SPAN) {
             narrowBatchCount++;
             narrowSpanSum += span;
         }
@@ -120,7 +125,9 @@ final class ClusteredInput {
         return !isAbandoned;
     }
 
-    private synchronized boolean tryAddPage(Page page) {
+    private static boolean isLargeBatch(long span, int rowCount) { return rowCount >= MIN_BATCH_ROW_COUNT && span >= MIN_SPAN; }
+
+private synchronized boolean tryAddPage(Page page) {
         // The second half of the reservation is free again when the pages are aggregated.
         isAbandoned = isAbandoned || !memory.tryResize(2 * (retainedBytes + page.bytes.length));
         if (!isAbandoned) {
@@ -133,7 +140,9 @@ final class ClusteredInput {
     private final class Writer extends StreamingOperator {
         private final CodeRange range = new CodeRange();
         private final BatchEncoder encoder = new BatchEncoder();
-        private boolean isHoldingBack = true;
+        private final RowSelection selection = new RowSelection();
+private final BatchGatherer gatherer = new BatchGatherer(types);
+private boolean isHoldingBack = true;
 
         Writer(Operator fallback) {
             super(fallback);
@@ -141,21 +150,37 @@ final class ClusteredInput {
 
         @Override
         public void processBatch(Batch batch) {
-            if (isHoldingBack && !tryHoldBack(batch)) {
-                isHoldingBack = false;
-                movePages(downstream);
-            }
-            if (!isHoldingBack) {
-                downstream.processBatch(batch);
-            }
-        }
+            if (!isHoldingBack) { downstream.processBatch(batch); return; }
+measureKeys(batch);
+long minimum = range.getMinimum();
+long maximum = range.getMaximum();
+long third = range.getSpan() / 3;
+if (range.isNullable() || !isLargeBatch(range.getSpan(), batch.rowCount()) || selectKeys(batch, minimum + third, maximum - third).getCount() > 0) {
+addRows(batch, false);
+} else {
+// The batch joins two distant runs of keys, so as one page it would be read by every slice between them.
+addPart(batch, minimum, minimum + third);
+addPart(batch, maximum - third, maximum);
+} }
 
-        private boolean tryHoldBack(Batch batch) {
-            range.clear();
-            range.includeCodes((LongVector) batch.getColumn(keyColumn), batch.rowCount());
-            return recordBatch(range, batch.rowCount())
-                    && tryAddPage(new Page(
-                            encoder.encodeBatch(batch), batch.rowCount(), range.getMinimum(), range.getMaximum()));
-        }
+private void addPart(Batch batch, long lower, long upper) {
+Batch part = gatherer.gatherRows(batch.columns(), selectKeys(batch, lower, upper));
+measureKeys(part);
+addRows(part, true); }
+
+/** Holds back or passes on {@code rows}, whose keys {@link #range} describes. */
+private void addRows(Batch rows, boolean isPart) {
+isHoldingBack = recordBatch(range, rows.rowCount(), isPart) && tryAddPage(new Page(encoder.encodeBatch(rows), rows.rowCount(), range.getMinimum(), range.getMaximum()));
+if (!isHoldingBack) { movePages(downstream); downstream.processBatch(rows); } }
+
+private void measureKeys(Batch batch) {
+        range.clear();
+        range.includeCodes((LongVector) batch.getColumn(keyColumn), batch.rowCount());
+    }
+
+    private RowSelection selectKeys(Batch batch, long lower, long upper) {
+        selection.selectAll(batch.rowCount()).retainBetween(((LongVector) batch.getColumn(keyColumn)).values(), lower, upper);
+        return selection;
+    }
     }
 }
