@@ -58,7 +58,7 @@ query now gets 53200 and all workers stay up.
 
 ## Decision
 
-Keep the chosen column. Its costs: one driver builds a join table and one emits a sort; runtime filters stop at exchanges;
+Keep the chosen column. Its costs: one driver indexes the keys of most join tables and one emits a sort; runtime filters stop at exchanges;
 and under memory pressure all queries spill a little at once, where running fewer at a time would probably be faster.
 
 ## Wrong guesses

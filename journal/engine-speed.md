@@ -84,7 +84,95 @@ The warm gain is 13% of all threads' time (18% and 8% in the two arrangements), 
 | The same prefetch for group slots and aggregate states | No gain on any giant template. Dropped before a commit |
 
 Spilled operators varied from 41% faster to 64% slower in these single runs, and need a measurement on an idle machine.
-The four untried ideas above remain open: arrays are now reused only within a task.
+
+## Third round: fewer scalar passes and cache misses
+
+The base is 0.1.0 (`d0da908`), on an EPYC guest of family 26 at load averages of 25 to 170.
+
+### Roofline
+
+Unit costs on one virtual core of that busy machine: 0.55 to 0.8 ns per row for a scalar gather or update in cache, 0.1 ns
+for a vector pass, 0.2 ns to compress longs, 4 to 8 GB/s from mapped segments, and about 0.8 ns per byte through a loopback
+socket. The limits are estimates from these and each plan's passes, with no cache miss and no task start.
+
+| Template | Stored MB | Intermediate MB | Join and group probes (millions) | Rows shuffled (millions) | Limit (CPU ms) | `d0da908` | `34e68f8` |
+|---|---|---|---|---|---|---|---|
+| `revenue_by_charge_type` | 25 | | 2.5 | | 14 | 25 | 23 |
+| `late_deliveries` | 14 | | 2.3 | | 8 | 22 | 19 |
+| `revenue_by_lane` | 11 | | 0.8 | | 4 | 12 | 14 |
+| `depot_delays` | 33 | | 1.3 | | 10 | 19 | 18 |
+| `carrier_delays` | 74 | 190 | 12 | 6.4 | 120 | 282 | 217 |
+| `scan_count_histogram` | 90 | 110 | 9.4 | 6.4 | 105 | 396 | 225 |
+| `customer_revenue` | 71 | 64 | 13 | 0.5 | 60 | 194 | 180 |
+
+The two measured columns are from different minutes, and the load moved such figures by up to 50%; the next table has the
+controlled comparisons. The limits sum to about 18 CPU seconds per replay. [Benchmarks](../docs/benchmarks.md) has the
+current time. In a profile of the trace, scans take 23% (half of it the copy from the page cache), grouping 22%, joins 13%,
+sockets and messages 10%, task starts and scheduling 9%, routing and page codecs 9%, and no kernel of ours more than 3%.
+
+### Each lever alone
+
+A temporary build could disable one lever at run time. It was disabled on two of the four workers and then on the other
+two, so that both sides saw the same load and data; for the two marked with an asterisk, the whole cluster alternated.
+Cells are the workers' CPU ms per query in two runs. H is TPC-H at scale factor 3.
+
+| Lever | Query | Without | With |
+|---|---|---|---|
+| **New:** key slices (`607caea`, `db496f4`) | `scan_count_histogram` | 557, 533 | 405, 383 |
+| | H18 | 1,145, 890 | 488, 360 |
+| **New:** key bitmaps in scans (`3f27664`) | H9 | 1,031, 992 | 499, 460 |
+| | H17 | 424, 398 | 183, 185 |
+| | `revenue_by_lane` | 23.0, 21.5 | 23.6, 21.9 |
+| **New:** grouping by the first key (`34e68f8`) | `customer_revenue` | 280, 283 | 243, 258 |
+| | H10 | 497, 457 | 352, 345 |
+| **New:** bit-packed pages (`a9bb167`)* | `scan_count_histogram` | 367, 364 | 350, 319 |
+| | `carrier_delays` | 364, 462 | 364, 343 |
+| **New:** partitioned join tables (`15b590d`; its parent has one table) | 8 with 4 million rows on 40-bit keys | 1,629, 1,679 | 1,127, 1,258 |
+| Prefetching by batch, partly new (`330c32c`) | 8 million rows by 250,000 strings | 3,754, 3,244 | 2,298, 2,153 |
+| | `carrier_delays` | 350, 374 | 335, 350 |
+| | `customer_revenue` | 241, 259 | 251, 258 |
+| Dictionaries kept after the scan | `revenue_by_charge_type` | 251, 249 | 36, 36 |
+| 64-bit decimal arithmetic | The same | 416, 455 | 43, 30 |
+| Scratch arrays reused between batches | The same | 66, 66 | 36, 36 |
+| Array-indexed group tables | The same | 38, 37 | 34, 33 |
+| | `customer_revenue` | 299, 300 | 234, 240 |
+| Join keys ranked in a bitmap | `carrier_delays` | 881, 918 | 355, 382 |
+| Runtime filters of any kind | `revenue_by_lane` | 42, 42 | 22, 21 |
+| Decoding only the selected rows | `depot_delays` | 29, 30 | 26, 26 |
+| Vectors sized to the work | `shipment_lookup`, not yet compiled | 2.1, 2.0 | 1.8, 1.8 |
+| Aggregation below joins* | `customer_revenue` | 954, 920 | 259, 242 |
+| | `carrier_delays` | 335, 316 | 343, 350 |
+
+Three commits were compared only with two workers on each build, without the exchange of roles. Equal builds differed by
+up to 15% in that arrangement, so these gains are uncertain.
+
+| Commit | Change in CPU time, two runs |
+|---|---|
+| Selection bitmaps in operators (`93266ee`) | -8 to -10% on each giant, -17% on `late_deliveries` |
+| Join build without staging, and with a parallel payload (`a198dde`) | -5% on `carrier_delays`, -9 and 0% on `customer_revenue` |
+| Permute lookups and row-group zone maps (`3f5144a`) | -7% on `revenue_by_charge_type`, -5% on the two shuffles, +8% on `revenue_by_lane` |
+
+### Tried or priced, and not adopted
+
+| Idea | Evidence |
+|---|---|
+| Touch a morsel's mapped pages before copying its blocks | 4.7 against 4.3 GB/s for 2 KiB blocks, and 7.4 against 6.7 for 8 KiB, within the noise of the microbenchmark |
+| A young generation of 400 or 1,000 MB | Peak resident memory 3.7 and 3.2 GB instead of 4.8, for 13 to 15% more CPU time (one worker each) |
+| Pairs of short duplicate runs written without a branch | No gain: the loop waited for the key offsets, which are now gathered first |
+| Vector compression for each of four receivers | 0.84 ns per value against 0.57 for one scalar gather |
+| Arrays reused between queries | Not built. Collection takes under 1 s of a warm replay's 50 to 70, and a reused array is as cold as a new one |
+| Hash tables of replicated tables shared between queries | Not built. No build step reaches 2% of `late_deliveries`, the template that would gain most |
+| Runtime filters across exchanges | Not built. Over 90% of the shuffled rows of `carrier_delays` match, and in TPC-H at scale factor 3 only query 22 shuffles a large input to a selective join |
+| Co-located joins shard by shard | Not built. A shard's keys span the whole range, so its rank bitmap is no smaller, and the join's misses are about 5% of `customer_revenue` |
+
+The largest remaining distance is in cache misses. `customer_revenue` spends 30% of its time on three arrays of 100,000
+groups, which one array of state rows would reduce to one miss per row.
+
+### Other workloads
+
+In CPU time, 0.1.0 was behind DuckDB on TPC-H queries 17, 18 and 22, and on ten of the 103 TPC-DS queries. Nine of those
+(4, 23, 24, 39, 47 and 57, with their variants) read a `WITH` query several times, and Gangway computes it for each
+reference because its stages form a tree. Grouping by many distinct strings also remains about 1.7 times as expensive.
 
 ## Wrong guesses
 
@@ -96,3 +184,11 @@ The four untried ideas above remain open: arrays are now reused only within a ta
   enough to pass it. The sign of such keys is that the oldest groups get no more hits.
 - "Copying exchange pages is a large cost." The copies in Java take under 2% of the profile, and socket writes 4%.
 - "`selectNegative` takes 7%." Without `-XX:+DebugNonSafepoints` the profiler charges a loop's misses to the next call.
+- "The JIT compiler vectorizes a minimum of ints as it does one of longs." It took 0.9 ns per row, more than the prefetch
+  that it served saved.
+- "Holding back a few batches is harmless." Encoding them turned a dictionary of 100,000 names into plain strings, and
+  `customer_revenue` lost 5%. Only fixed-size input is held back.
+- "Keys in load order give narrow batches." From scale 2 the reference loader interleaves several files, about a quarter of
+  the batches joined two distant runs, and no slices were formed. Such batches are now split.
+- "A generous reservation for a join costs nothing." At 128 bytes per row, one `carrier_delays` at scale 10 reserved a
+  quarter of a worker's default quota.

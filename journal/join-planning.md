@@ -17,9 +17,19 @@ Only the last option was built, so this comparison is reasoning, not measurement
 
 ## Decision
 
-Our own search. The constants in `Costs` are estimates and have not been calibrated against the engine. The gains of
-early aggregation, stage fusion, hot-key shuffles, semi-join reduction and grouping sets from one aggregation have not
-been timed one by one.
+Our own search. Early aggregation cuts the CPU time of `customer_revenue` to 27%, and adds 2 to 11% to that of
+`carrier_delays` ([measurements](engine-speed.md#each-lever-alone)). Stage fusion, hot-key shuffles, semi-join reduction
+and grouping sets from one aggregation have not been timed one by one.
+
+`c268c1e` compared the constants in `Costs` with profiles. TPC-H at scale factor 3 then used the same CPU time (219 and 220
+ms, geometric mean); its wall time fell from 83 to 71 ms, in single runs on a busy machine.
+
+| Work (ns per row) | Model before | Profile | Change |
+| --- | --- | --- | --- |
+| Reading a row of four columns that a filter rejects | 0.5 | About 3 | 0.4 for each 8 bytes, because a block is copied and verified whole |
+| Final aggregation by two strings and two integers | About 35 | About 180 | Up to 20 more for each text key |
+| Shuffle of two integers, both sides | 21 | 18 | None |
+| Join probe and build | 3 to 15, and 14 to 38 | 4 and 7 for dense keys, over 50 for sparse ones | None: the model lies between them, and does not know the density |
 
 An exchange has at most 32,768 streams. At 1,000 workers a large shuffle join therefore runs on 32 of them. Routing in
 two steps, as wide writes already do, would lift that limit at the cost of a second transfer.

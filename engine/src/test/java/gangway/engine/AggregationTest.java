@@ -152,7 +152,10 @@ class AggregationTest {
             List<List<Object>> rows = TestRows.createRows(
                     150_000,
                     index -> TestRows.createRow(
-                            index > 149_990 ? lastKey : Long.valueOf(8 * (index / 2 + index * 31 % 900) - index / 7001 % 3 * 50_000_000)));
+                            index > 149_990
+                                    ? lastKey
+                                    : Long.valueOf(
+                                            8 * (index / 2 + index * 31 % 900) - index / 7001 % 3 * 50_000_000)));
             List<AggregateCall> calls =
                     Objects.equals(lastKey, 7L) ? List.of(COUNT_ROWS, countDistinct) : List.of(COUNT_ROWS);
 

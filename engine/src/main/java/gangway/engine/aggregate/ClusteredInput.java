@@ -1,13 +1,11 @@
 package gangway.engine.aggregate;
 
-import gangway.columnar.DataType;
-import gangway.engine.vector.BatchGatherer;
-import gangway.columnar.RowSelection;
-import gangway.engine.vector.Columns;
 import gangway.columnar.Batch;
 import gangway.columnar.BatchDecoder;
 import gangway.columnar.BatchEncoder;
+import gangway.columnar.DataType;
 import gangway.columnar.LongVector;
+import gangway.columnar.RowSelection;
 import gangway.columnar.TypeKind;
 import gangway.engine.key.CodeRange;
 import gangway.engine.memory.MemoryReservation;
@@ -17,6 +15,8 @@ import gangway.engine.pipeline.Operator;
 import gangway.engine.pipeline.OperatorFactory;
 import gangway.engine.pipeline.Pipeline;
 import gangway.engine.pipeline.StreamingOperator;
+import gangway.engine.vector.BatchGatherer;
+import gangway.engine.vector.Columns;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -46,7 +46,7 @@ final class ClusteredInput {
     record Page(byte[] bytes, int rowCount, long minimum, long maximum) {}
 
     private final List<DataType> types;
-private final int keyColumn;
+    private final int keyColumn;
     private final Queue<Page> pages = new ArrayDeque<>();
     private final CodeRange totalRange = new CodeRange();
     private final MemoryReservation memory;
@@ -62,7 +62,7 @@ private final int keyColumn;
                 || !Columns.haveFixedSize(layout.inputTypes)
                 || layout.keyTypes.getFirst().getRepresentation() != TypeKind.Representation.LONG;
         types = layout.inputTypes;
-keyColumn = isAbandoned ? 0 : layout.inputKeyColumns[0];
+        keyColumn = isAbandoned ? 0 : layout.inputKeyColumns[0];
         memory = resources.createReservation();
     }
 
@@ -125,9 +125,11 @@ keyColumn = isAbandoned ? 0 : layout.inputKeyColumns[0];
         return !isAbandoned;
     }
 
-    private static boolean isLargeBatch(long span, int rowCount) { return rowCount >= MIN_BATCH_ROW_COUNT && span >= MIN_SPAN; }
+    private static boolean isLargeBatch(long span, int rowCount) {
+        return rowCount >= MIN_BATCH_ROW_COUNT && span >= MIN_SPAN;
+    }
 
-private synchronized boolean tryAddPage(Page page) {
+    private synchronized boolean tryAddPage(Page page) {
         // The second half of the reservation is free again when the pages are aggregated.
         isAbandoned = isAbandoned || !memory.tryResize(2 * (retainedBytes + page.bytes.length));
         if (!isAbandoned) {
@@ -141,8 +143,8 @@ private synchronized boolean tryAddPage(Page page) {
         private final CodeRange range = new CodeRange();
         private final BatchEncoder encoder = new BatchEncoder();
         private final RowSelection selection = new RowSelection();
-private final BatchGatherer gatherer = new BatchGatherer(types);
-private boolean isHoldingBack = true;
+        private final BatchGatherer gatherer = new BatchGatherer(types);
+        private boolean isHoldingBack = true;
 
         Writer(Operator fallback) {
             super(fallback);
@@ -150,37 +152,53 @@ private boolean isHoldingBack = true;
 
         @Override
         public void processBatch(Batch batch) {
-            if (!isHoldingBack) { downstream.processBatch(batch); return; }
-measureKeys(batch);
-long minimum = range.getMinimum();
-long maximum = range.getMaximum();
-long third = range.getSpan() / 3;
-if (range.isNullable() || !isLargeBatch(range.getSpan(), batch.rowCount()) || selectKeys(batch, minimum + third, maximum - third).getCount() > 0) {
-addRows(batch, false);
-} else {
-// The batch joins two distant runs of keys, so as one page it would be read by every slice between them.
-addPart(batch, minimum, minimum + third);
-addPart(batch, maximum - third, maximum);
-} }
+            if (!isHoldingBack) {
+                downstream.processBatch(batch);
+                return;
+            }
+            measureKeys(batch);
+            long minimum = range.getMinimum();
+            long maximum = range.getMaximum();
+            long third = range.getSpan() / 3;
+            if (range.isNullable()
+                    || !isLargeBatch(range.getSpan(), batch.rowCount())
+                    || selectKeys(batch, minimum + third, maximum - third).getCount() > 0) {
+                addRows(batch, false);
+            } else {
+                // The batch joins two distant runs of keys, so as one page it would be read by every slice between
+                // them.
+                addPart(batch, minimum, minimum + third);
+                addPart(batch, maximum - third, maximum);
+            }
+        }
 
-private void addPart(Batch batch, long lower, long upper) {
-Batch part = gatherer.gatherRows(batch.columns(), selectKeys(batch, lower, upper));
-measureKeys(part);
-addRows(part, true); }
+        private void addPart(Batch batch, long lower, long upper) {
+            Batch part = gatherer.gatherRows(batch.columns(), selectKeys(batch, lower, upper));
+            measureKeys(part);
+            addRows(part, true);
+        }
 
-/** Holds back or passes on {@code rows}, whose keys {@link #range} describes. */
-private void addRows(Batch rows, boolean isPart) {
-isHoldingBack = recordBatch(range, rows.rowCount(), isPart) && tryAddPage(new Page(encoder.encodeBatch(rows), rows.rowCount(), range.getMinimum(), range.getMaximum()));
-if (!isHoldingBack) { movePages(downstream); downstream.processBatch(rows); } }
+        /** Holds back or passes on {@code rows}, whose keys {@link #range} describes. */
+        private void addRows(Batch rows, boolean isPart) {
+            isHoldingBack = recordBatch(range, rows.rowCount(), isPart)
+                    && tryAddPage(new Page(
+                            encoder.encodeBatch(rows), rows.rowCount(), range.getMinimum(), range.getMaximum()));
+            if (!isHoldingBack) {
+                movePages(downstream);
+                downstream.processBatch(rows);
+            }
+        }
 
-private void measureKeys(Batch batch) {
-        range.clear();
-        range.includeCodes((LongVector) batch.getColumn(keyColumn), batch.rowCount());
-    }
+        private void measureKeys(Batch batch) {
+            range.clear();
+            range.includeCodes((LongVector) batch.getColumn(keyColumn), batch.rowCount());
+        }
 
-    private RowSelection selectKeys(Batch batch, long lower, long upper) {
-        selection.selectAll(batch.rowCount()).retainBetween(((LongVector) batch.getColumn(keyColumn)).values(), lower, upper);
-        return selection;
-    }
+        private RowSelection selectKeys(Batch batch, long lower, long upper) {
+            selection
+                    .selectAll(batch.rowCount())
+                    .retainBetween(((LongVector) batch.getColumn(keyColumn)).values(), lower, upper);
+            return selection;
+        }
     }
 }

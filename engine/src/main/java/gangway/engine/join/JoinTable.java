@@ -109,7 +109,8 @@ final class JoinTable {
 
     /** Estimates the memory that {@code rows} and their table take together while it is built. */
     static long estimateBuildBytes(JoinLayout layout, BuildRows rows) {
-        long bytesPerRow = (long) POSITION_BYTES_PER_ROW + (layout.inequalities.isEmpty() ? 0 : RangeIndex.BYTES_PER_ROW);
+        long bytesPerRow =
+                (long) POSITION_BYTES_PER_ROW + (layout.inequalities.isEmpty() ? 0 : RangeIndex.BYTES_PER_ROW);
         long byteCount = rows.getRetainedBytes() + bytesPerRow * rows.getRowCount();
         for (int column : layout.payloadColumns) {
             byteCount += rows.estimatePayloadBytes(column);
