@@ -50,7 +50,7 @@ finish, so the last column is the better measure of an order.
   its fair share until the others are done, so p99 stays near half of the time to finish. Less CPU time is the remedy.
 - **Morsels** of 32 blocks instead of 4 changed nothing measurable: 7.32 s against 7.25 s for the second run.
 - **A pool of platform threads** behind the same scheduler took 76 CPU seconds, 7.2 of them in the kernel, against 74 and
-  4.6 in the preceding, colder run.
+  4.6 in the preceding, colder run. Commit a869cad adds it, and 191b744 removes it.
 - **Resumable drivers** were not built. The scheduler and the carriers' wake-ups are 4% of a worker's samples, which
   bounds their gain.
 
