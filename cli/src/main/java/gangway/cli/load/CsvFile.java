@@ -30,7 +30,7 @@ final class CsvFile implements SourceFile {
     }
 
     private final Path path;
-    private final CsvOptions options;
+    private final FileOptions options;
     private final CsvLayout layout;
     private final List<ColumnProfile> profiles;
     private final List<CopyColumn> columns = new ArrayList<>();
@@ -40,7 +40,7 @@ final class CsvFile implements SourceFile {
     private int batchRowCount;
     private int batchBytes;
 
-    CsvFile(Path path, CsvOptions options) throws IOException {
+    CsvFile(Path path, FileOptions options) throws IOException {
         this.path = path;
         this.options = options;
         layout = CsvLayout.detectLayout(path, options);

@@ -27,7 +27,7 @@ record CsvLayout(char delimiter, Line firstRow) {
         }
     }
 
-    static CsvLayout detectLayout(Path path, CsvOptions options) throws IOException {
+    static CsvLayout detectLayout(Path path, FileOptions options) throws IOException {
         char delimiter = options.delimiter == null ? detectDelimiter(path, options) : parseDelimiter(options.delimiter);
         List<Line> sample = readSample(path, delimiter, options);
         if (sample.isEmpty()) {
@@ -53,7 +53,7 @@ record CsvLayout(char delimiter, Line firstRow) {
     }
 
     /** Chooses the delimiter that splits the most records into one number of fields. */
-    private static char detectDelimiter(Path path, CsvOptions options) throws IOException {
+    private static char detectDelimiter(Path path, FileOptions options) throws IOException {
         TreeMap<Double, String> delimitersByShare = new TreeMap<>();
         LoadException firstError = null;
         for (int index = 0; index < DELIMITERS.length(); index++) {
@@ -117,7 +117,7 @@ record CsvLayout(char delimiter, Line firstRow) {
         return header;
     }
 
-    private static List<Line> readSample(Path path, char delimiter, CsvOptions options) throws IOException {
+    private static List<Line> readSample(Path path, char delimiter, FileOptions options) throws IOException {
         List<Line> sample = new ArrayList<>();
         try (CsvRecords records = new CsvRecords(path, delimiter, options, "Sampling")) {
             while (sample.size() < SAMPLE_SIZE && records.readRecord()) {

@@ -31,7 +31,7 @@ final class CsvRecords implements AutoCloseable {
     private boolean isInputEnded;
 
     /** {@code verb} names the pass in progress reports. */
-    CsvRecords(Path path, char delimiter, CsvOptions options, String verb) throws IOException {
+    CsvRecords(Path path, char delimiter, FileOptions options, String verb) throws IOException {
         Charset encoding = options.encoding;
         nullText = options.nullText.getBytes(UTF_8);
         this.path = path;

@@ -5,9 +5,11 @@ import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.columnar.TypeKind;
+import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
 import gangway.expression.SessionValues;
 import gangway.expression.kernel.Casts;
+import gangway.expression.text.OutputBuffer;
 import gangway.expression.text.TextCodec;
 import gangway.expression.value.DateTimes;
 import gangway.expression.value.Integers;
@@ -16,9 +18,10 @@ import gangway.formats.CopyColumn;
 import gangway.formats.RecordScanner;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Converts the fields of one CSV column to the type of a table's column. It refuses to round or to drop a time. */
+/** Converts the text of one column to the type of a table's column. It refuses to round or to drop a time. */
 final class FieldConverter {
     private final CopyColumn target;
     private final TextCodec codec;
@@ -28,7 +31,7 @@ final class FieldConverter {
     private final boolean isString;
 
     /** With {@code isVerbatim}, fields go to the type's codec without being trimmed or normalized. */
-    FieldConverter(CopyColumn target, @Nullable Convention convention, boolean isVerbatim, CsvOptions options) {
+    FieldConverter(CopyColumn target, @Nullable Convention convention, boolean isVerbatim, FileOptions options) {
         this.target = target;
         this.convention = convention;
         this.isVerbatim = isVerbatim;
@@ -55,16 +58,37 @@ final class FieldConverter {
             } else if (isVerbatim) {
                 codec.parseInto(scanner.getBytes(), scanner.getStart(fieldIndex), scanner.getEnd(fieldIndex), builder);
             } else {
-                appendText(CharMatcher.whitespace().trimFrom(records.getField(fieldIndex)));
+                appendText(records.getField(fieldIndex));
             }
         } catch (SqlException exception) {
-            String field = records.getField(fieldIndex);
-            String reason = exception.getError().message().replaceFirst("(?s):? \".*\"", "");
-            throw new LoadException(
-                    "%s, column \"%s\": %s: %s"
-                            .formatted(records.getLocation(), target.name(), reason, LoadException.quoteText(field)),
-                    exception);
+            throw createValueError(records.getLocation(), records.getField(fieldIndex), exception);
         }
+    }
+
+    /** Converts the text form of each value, and returns a borrowed vector. {@code locator} describes a row index. */
+    Vector convertVector(DataType type, Vector vector, int rowCount, IntFunction<String> locator) throws LoadException {
+        TextCodec sourceCodec = TextCodec.forType(type, SessionValues.DEFAULT);
+        OutputBuffer field = new OutputBuffer();
+        builder.clear();
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            field.truncate(0);
+            if (!vector.isNull(rowIndex)) {
+                sourceCodec.formatRow(vector, rowIndex, field);
+            }
+            try {
+                appendText(field.toString());
+            } catch (SqlException exception) {
+                throw createValueError(locator.apply(rowIndex), field.toString(), exception);
+            }
+        }
+        return builder.build();
+    }
+
+    private LoadException createValueError(String location, String field, SqlException exception) {
+        String reason = exception.getError().message().replaceFirst("(?s):? \".*\"", "");
+        return new LoadException(
+                "%s, column \"%s\": %s: %s".formatted(location, target.name(), reason, LoadException.quoteText(field)),
+                exception);
     }
 
     private void appendEmpty() {
@@ -74,7 +98,8 @@ final class FieldConverter {
         builder.appendValue(target.isNullable() ? null : "");
     }
 
-    private void appendText(String text) {
+    private void appendText(String field) {
+        String text = CharMatcher.whitespace().trimFrom(field);
         if (isString ? text.isEmpty() : ColumnProfile.NULL_MARKERS.contains(text)) {
             appendEmpty();
             return;

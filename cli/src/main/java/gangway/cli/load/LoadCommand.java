@@ -22,7 +22,7 @@ public final class LoadCommand implements Callable<Integer> {
     String tableName = "";
 
     @Mixin
-    CsvOptions csvOptions = new CsvOptions();
+    FileOptions fileOptions = new FileOptions();
 
     @Parameters(arity = "1..*", paramLabel = "FILE", description = "Parquet or CSV files. A CSV file may end in .gz.")
     List<Path> paths = new ArrayList<>();
@@ -30,12 +30,12 @@ public final class LoadCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         server.runConnected(connection -> {
-            TableLoader loader = new TableLoader(connection, tableName);
+            FileLoader loader = new FileLoader(connection, tableName);
             List<SourceFile> files = new ArrayList<>();
             for (Path path : paths) {
-                files.add(SourceFile.open(path, csvOptions));
+                files.add(SourceFile.open(path, fileOptions));
             }
-            System.out.printf("Loaded %,d rows into %s%n", loader.loadFiles(files), tableName);
+            System.out.printf("Loaded %,d rows into %s%n", loader.loadFiles(files, fileOptions.timeZone), tableName);
         });
         return 0;
     }

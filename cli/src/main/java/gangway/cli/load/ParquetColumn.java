@@ -19,8 +19,8 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.nio.file.Path;
 import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Maps one Parquet column to a SQL type, and converts its values. Nanoseconds are rounded down to microseconds. */
@@ -37,8 +37,8 @@ final class ParquetColumn {
         builder = new VectorBuilder(type);
     }
 
-    /** Returns the reader's current batch as a borrowed vector. The other parameters locate an error. */
-    Vector convertBatch(ColumnReader reader, Path path, long precedingRowCount) throws LoadException {
+    /** Returns the reader's current batch as a borrowed vector. {@code locator} describes a row index. */
+    Vector convertBatch(ColumnReader reader, IntFunction<String> locator) throws LoadException {
         Vector identicalVector = wrapIdenticalValues(reader);
         if (identicalVector != null) {
             return identicalVector;
@@ -56,8 +56,7 @@ final class ParquetColumn {
                 }
             } catch (SqlException exception) {
                 throw new LoadException(
-                        "%s, row %s, column \"%s\": %s"
-                                .formatted(path, precedingRowCount + rowIndex + 1, name, exception.getMessage()),
+                        "%s, column \"%s\": %s".formatted(locator.apply(rowIndex), name, exception.getMessage()),
                         exception);
             }
         }

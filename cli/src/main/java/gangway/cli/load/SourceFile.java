@@ -22,14 +22,14 @@ interface SourceFile {
         void acceptBatch(Batch batch) throws IOException;
     }
 
-    static SourceFile open(Path path, CsvOptions options) throws IOException {
+    static SourceFile open(Path path, FileOptions options) throws IOException {
         if (!Files.isRegularFile(path)) {
             throw new LoadException(path + (Files.exists(path) ? " is not a regular file" : " does not exist"));
         }
         try (InputStream input = Files.newInputStream(path)) {
             boolean isParquet = path.toString().endsWith(".parquet")
                     || new String(input.readNBytes(5), ISO_8859_1).equals("PAR1\025");
-            return isParquet ? new ParquetFile(path) : new CsvFile(path, options);
+            return isParquet ? new ParquetFile(path, options) : new CsvFile(path, options);
         }
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gangway.columnar.DataType;
+import gangway.columnar.TypeKind;
 import gangway.expression.SessionValues;
 import gangway.expression.text.OutputBuffer;
 import gangway.formats.CopyColumn;
@@ -89,7 +90,7 @@ class SourceFileTest {
 
     @Test
     void refusesToRoundForExistingColumn() throws IOException {
-        SourceFile file = SourceFile.open(writeFile("amount\n1.50\n1.005\n"), new CsvOptions());
+        SourceFile file = SourceFile.open(writeFile("amount\n1.50\n1.005\n"), new FileOptions());
 
         assertThatThrownBy(() ->
                         file.readBatches(List.of(new CopyColumn("amount", DataType.ofNumeric(12, 2), true)), _ -> {}))
@@ -141,6 +142,40 @@ class SourceFileTest {
         assertThat(readFile(path, null)).isEqualTo("net_value " + expectedType + " / \\N / " + value);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            double | 3.0 | INTEGER | | 3
+            varchar | 1.234,0 | INTEGER | --decimal-mark=COMMA | 1234
+            varchar | 01/02/2024 | DATE | --date-order=DMY | 2024-02-01
+            varchar | 2024-01-02 00:00 | DATE | | 2024-01-02
+            """)
+    void convertsParquetValuesToTheTypeOfTheTable(
+            String duckdbType, String value, TypeKind kind, String option, String expected)
+            throws IOException, SQLException {
+        assertThat(convertParquetValue(duckdbType, value, kind, option)).endsWith(" / \\N / " + expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            double | 1.005 | NUMERIC | cannot hold 3 fractional digits
+            varchar | 1.005 | NUMERIC | cannot hold 3 fractional digits
+            varchar | 1,234 | NUMERIC | needs --decimal-mark
+            varchar | 01/02/2024 | DATE | needs --date-order
+            varchar | 2024-01-02 10:00 | DATE | cannot hold the time of day
+            """)
+    void refusesToRoundOrGuessAParquetValue(String duckdbType, String value, TypeKind kind, String expectedMessage) {
+        assertThatThrownBy(() -> convertParquetValue(duckdbType, value, kind, null))
+                .hasMessageContainingAll("data.parquet, row 2, column \"v\"", expectedMessage, value);
+    }
+
+    private String convertParquetValue(String duckdbType, String value, TypeKind kind, String option)
+            throws IOException, SQLException {
+        Path path = writeParquet(
+                "SELECT v::%s AS v FROM (VALUES (NULL), ('%s')) t(v)".formatted(duckdbType, value), "snappy");
+        DataType type = kind == TypeKind.NUMERIC ? DataType.ofNumeric(10, 2) : DataType.of(kind);
+        return formatRows(openFile(path, option), List.of(new CopyColumn("v", type, true)));
+    }
+
     @Test
     void refusesNestedOrTruncatedParquet() throws IOException, SQLException {
         Path path = writeParquet("SELECT [1] AS a", "snappy");
@@ -166,9 +201,16 @@ class SourceFileTest {
 
     /** Returns the columns of a new table and then its rows, separated by slashes. */
     private static String readFile(Path path, String option) throws IOException {
-        SourceFile file = SourceFile.open(
-                path, option == null ? new CsvOptions() : CommandLine.populateCommand(new CsvOptions(), option));
-        List<CopyColumn> columns = ColumnMatching.mergeColumns(List.of(file));
+        SourceFile file = openFile(path, option);
+        return formatRows(file, ColumnMatching.mergeColumns(List.of(file)));
+    }
+
+    private static SourceFile openFile(Path path, String option) throws IOException {
+        return SourceFile.open(
+                path, option == null ? new FileOptions() : CommandLine.populateCommand(new FileOptions(), option));
+    }
+
+    private static String formatRows(SourceFile file, List<CopyColumn> columns) throws IOException {
         CopyWriter writer = new CopyWriter(
                 columns, CopyOptions.parse(Map.of("delimiter", List.of("|")), false), SessionValues.DEFAULT);
         OutputBuffer output = new OutputBuffer();

@@ -48,9 +48,16 @@ class LoadTest {
             assertThat(cluster.queryRows("SELECT max(at)::text FROM events"))
                     .containsExactly("9999-12-31 23:59:59.999999");
 
+            cluster.executeSql("CREATE TABLE arrivals (at timestamptz)");
+            Path local = writeParquet("local.parquet", "SELECT timestamp '2024-01-02 03:00' AS at");
+            GangwayCommand.runGangway("load", url, "--table=arrivals", "--time-zone=Asia/Tokyo", local)
+                    .requireSuccess();
+            assertThat(cluster.queryRows("SELECT (at AT TIME ZONE 'UTC')::text FROM arrivals"))
+                    .containsExactly("2024-01-01 18:00:00");
+
             cluster.executeSql("CREATE TABLE counts (n smallint)");
-            Path small = writeParquetRange("small.parquet", 100);
-            Path large = writeParquetRange("large.parquet", 40_000);
+            Path small = writeParquet("small.parquet", "FROM range(100) t(n)");
+            Path large = writeParquet("large.parquet", "FROM range(40000) t(n)");
             assertThat(GangwayCommand.runGangway("load", url, "--table=counts", small, large)
                             .output())
                     .contains("large.parquet", "\"32768\" is out of range for type smallint", "row 32769, column n");
@@ -60,12 +67,11 @@ class LoadTest {
         }
     }
 
-    private Path writeParquetRange(String fileName, int rowCount) throws SQLException {
+    private Path writeParquet(String fileName, String query) throws SQLException {
         Path file = directory.resolve(fileName);
         try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
                 Statement statement = connection.createStatement()) {
-            statement.execute("COPY (SELECT range AS n FROM range(%s)) TO %s"
-                    .formatted(rowCount, statement.enquoteLiteral(file.toString())));
+            statement.execute("COPY (%s) TO %s".formatted(query, statement.enquoteLiteral(file.toString())));
         }
         return file;
     }

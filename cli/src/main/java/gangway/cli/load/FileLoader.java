@@ -19,14 +19,14 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** Creates a missing table and copies files into it, all in one transaction. */
-final class TableLoader {
+final class FileLoader {
     private static final Pattern TABLE_NAME =
             Pattern.compile("(#\\.)?#".replace("#", "([\\pL_][\\pL\\d_$]*|\"([^\"]|\"\")+\")"));
 
     private final Connection connection;
     private final String tableName;
 
-    TableLoader(Connection connection, String tableName) throws LoadException {
+    FileLoader(Connection connection, String tableName) throws LoadException {
         if (!TABLE_NAME.matcher(tableName).matches()) {
             throw new LoadException("--table %s is not a SQL name; put a name with other characters in double quotes"
                     .formatted(tableName));
@@ -36,7 +36,8 @@ final class TableLoader {
     }
 
     /** Returns the row count. After an exception the caller must close the connection, which rolls back. */
-    long loadFiles(List<SourceFile> files) throws IOException, SQLException {
+    long loadFiles(List<SourceFile> files, String timeZone) throws IOException, SQLException {
+        setTimeZone(timeZone);
         Optional<List<CopyColumn>> existingColumns = findTableColumns();
         connection.setAutoCommit(false);
         List<CopyColumn> columns = existingColumns.isPresent() ? existingColumns.get() : createTable(files);
@@ -53,6 +54,13 @@ final class TableLoader {
         }
         connection.commit();
         return rowCount;
+    }
+
+    /** Sets the zone of the values that the server converts. The driver has set it to that of this machine. */
+    private void setTimeZone(String timeZone) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            statement.execute("SET TimeZone = " + statement.enquoteLiteral(timeZone));
+        }
     }
 
     private Optional<List<CopyColumn>> findTableColumns() throws SQLException {

@@ -6,8 +6,8 @@ import java.nio.charset.Charset;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The options that settle what a CSV file leaves open. A null field means that the file decides. */
-final class CsvOptions {
+/** The options that settle what a file leaves open. A null field means that the file decides. */
+final class FileOptions {
     @Option(names = "--delimiter", paramLabel = "CHARACTER", description = "The field separator, or \\t for a tab.")
     @Nullable
     String delimiter;
