@@ -32,7 +32,7 @@ public final class PendingSegment implements AutoCloseable {
     public void commit() throws IOException {
         output.getFD().sync();
         output.close();
-        Segment.verifyFile(id, temporaryFile);
+        store.verifyFile(id, temporaryFile);
         store.installSegment(id, temporaryFile);
     }
 

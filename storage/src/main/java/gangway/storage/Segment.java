@@ -1,6 +1,5 @@
 package gangway.storage;
 
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -10,8 +9,8 @@ import org.roaringbitmap.RoaringBitmap;
 record Segment(SegmentFile file, List<RowGroup> rowGroups, Map<Long, RoaringBitmap> deletionsByWriteId)
         implements AutoCloseable {
 
-    static Segment open(SegmentId id, Path path) {
-        SegmentFile file = new SegmentFile(id, path);
+    /** Takes ownership of {@code file}. */
+    static Segment open(SegmentFile file) {
         SegmentFooter footer;
         try {
             footer = SegmentFooter.readFrom(file);
@@ -26,13 +25,6 @@ record Segment(SegmentFile file, List<RowGroup> rowGroups, Map<Long, RoaringBitm
             firstRowIndex += entry.rowCount();
         }
         return new Segment(file, rowGroups, footer.deletionsByWriteId());
-    }
-
-    /** Checks that {@code path} holds the whole, undamaged segment {@code id}. */
-    static void verifyFile(SegmentId id, Path path) {
-        try (Segment segment = open(id, path)) {
-            segment.rowGroups.forEach(RowGroup::verifyChecksums);
-        }
     }
 
     @Override

@@ -4,15 +4,20 @@ import com.google.common.io.ByteStreams;
 import gangway.columnar.Buffers;
 import java.io.DataInput;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
-/** The memory-mapped bytes of a segment. Every failure is an {@link UnreadableSegmentException}. Thread-safe. */
+/**
+ * The bytes of a segment. The file is memory-mapped if a permit is free, and otherwise opened for each read. Every
+ * failure is an {@link UnreadableSegmentException}. Thread-safe.
+ */
 final class SegmentFile implements AutoCloseable {
     interface MetadataParser<T> {
         T readFrom(DataInput input) throws IOException;
@@ -20,12 +25,18 @@ final class SegmentFile implements AutoCloseable {
 
     private final SegmentId id;
     private final Arena arena = Arena.ofShared();
-    private final MemorySegment mapping;
+    private final Path path;
+    private final Semaphore mappingPermits;
+    private final long byteCount;
+    private final @Nullable MemorySegment mapping;
 
-    SegmentFile(SegmentId id, Path path) {
+    SegmentFile(SegmentId id, Path path, Semaphore mappingPermits) {
         this.id = id;
+        this.path = path;
+        this.mappingPermits = mappingPermits;
         try (FileChannel channel = FileChannel.open(path)) {
-            mapping = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
+            byteCount = channel.size();
+            mapping = mappingPermits.tryAcquire() ? mapFile(channel) : null;
         } catch (NoSuchFileException exception) {
             throw new UnreadableSegmentException(id, "its file is missing", exception);
         } catch (IOException exception) {
@@ -38,7 +49,7 @@ final class SegmentFile implements AutoCloseable {
     }
 
     long getByteCount() {
-        return mapping.byteSize();
+        return byteCount;
     }
 
     /** Copies and verifies {@code extent}, and returns {@code buffer} or, if that is too small, a larger array. */
@@ -77,7 +88,19 @@ final class SegmentFile implements AutoCloseable {
 
     @Override
     public void close() {
-        arena.close();
+        if (mapping != null) {
+            arena.close();
+            mappingPermits.release();
+        }
+    }
+
+    private MemorySegment mapFile(FileChannel channel) throws IOException {
+        try {
+            return channel.map(FileChannel.MapMode.READ_ONLY, 0, byteCount, arena);
+        } catch (IOException exception) {
+            mappingPermits.release();
+            throw exception;
+        }
     }
 
     private void checkBounds(long offset, int length) {
@@ -89,12 +112,25 @@ final class SegmentFile implements AutoCloseable {
     }
 
     private void copyBytes(long offset, byte[] target, int length) {
+        if (mapping == null) {
+            readFromFile(offset, target, length);
+            return;
+        }
         try {
             MemorySegment.copy(mapping, ValueLayout.JAVA_BYTE, offset, target, 0, length);
         } catch (IllegalStateException exception) {
             throw createException("it was deleted during the read", exception);
         } catch (InternalError error) { // How the JVM reports SIGBUS on a mapped page.
             throw createException("its file was truncated or the disk failed", error);
+        }
+    }
+
+    private void readFromFile(long offset, byte[] target, int length) {
+        try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
+            file.seek(offset);
+            file.readFully(target, 0, length);
+        } catch (IOException exception) {
+            throw createException(exception.toString(), exception);
         }
     }
 }

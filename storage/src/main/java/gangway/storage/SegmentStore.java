@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -20,13 +21,22 @@ public final class SegmentStore implements AutoCloseable {
     private static final Pattern SEGMENT_FILE_NAME = Pattern.compile("(-?\\d+)_(\\d+)_(-?\\d+)\\.segment");
     private static final String TEMPORARY_SUFFIX = ".pending";
 
+    /** About half of Linux's default {@code vm.max_map_count}. At that limit, the JVM cannot even start a thread. */
+    private static final int MAX_MAPPING_COUNT = 32_000;
+
     private final Path directory;
+    private final Semaphore mappingPermits;
     private final Set<SegmentId> storedIds = ConcurrentHashMap.newKeySet();
     private final Map<SegmentId, Segment> openSegments = new ConcurrentHashMap<>();
     private final AtomicLong temporaryFileCount = new AtomicLong();
 
     /** Opens or creates the store in {@code directory}, and deletes the files of unfinished writes. */
     public SegmentStore(Path directory) throws IOException {
+        this(directory, new Semaphore(MAX_MAPPING_COUNT));
+    }
+
+    SegmentStore(Path directory, Semaphore mappingPermits) throws IOException {
+        this.mappingPermits = mappingPermits;
         this.directory = Files.createDirectories(directory);
         syncDirectory(directory.resolve(".."));
         for (Path file : MoreFiles.listFiles(directory)) {
@@ -86,7 +96,7 @@ public final class SegmentStore implements AutoCloseable {
 
     /** Reads the segment's file afresh, and throws {@link UnreadableSegmentException} if it is missing or damaged. */
     public void verifySegment(SegmentId id) {
-        Segment.verifyFile(id, getPath(id));
+        verifyFile(id, getPath(id));
     }
 
     /** Deletes the segment if it exists. A scan that still reads it fails with {@link UnreadableSegmentException}. */
@@ -101,6 +111,13 @@ public final class SegmentStore implements AutoCloseable {
         openSegments.keySet().forEach(this::closeSegment);
     }
 
+    /** Checks that {@code path} holds the whole, undamaged segment {@code id}. */
+    void verifyFile(SegmentId id, Path path) {
+        try (Segment segment = Segment.open(new SegmentFile(id, path, mappingPermits))) {
+            segment.rowGroups().forEach(RowGroup::verifyChecksums);
+        }
+    }
+
     void installSegment(SegmentId id, Path temporaryFile) throws IOException {
         synchronized (this) {
             Files.move(temporaryFile, getPath(id), StandardCopyOption.ATOMIC_MOVE);
@@ -112,7 +129,9 @@ public final class SegmentStore implements AutoCloseable {
 
     private Segment openSegment(SegmentId id) {
         Segment segment = openSegments.get(id);
-        return segment != null ? segment : openSegments.computeIfAbsent(id, _ -> Segment.open(id, getPath(id)));
+        return segment != null
+                ? segment
+                : openSegments.computeIfAbsent(id, _ -> Segment.open(new SegmentFile(id, getPath(id), mappingPermits)));
     }
 
     private void closeSegment(SegmentId id) {

@@ -23,6 +23,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.concurrent.Semaphore;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -322,6 +323,23 @@ class SegmentStoreTest {
         writeBatch(1, List.of(NAME), batch);
 
         assertThat(scanRows(List.of(NAME), List.of(), 1)).isEqualTo(batch.toRows(types));
+    }
+
+    @Test
+    void readsMoreSegmentsThanItMayMap() throws IOException {
+        Semaphore mappingPermits = new Semaphore(1);
+        store = new SegmentStore(directory, mappingPermits);
+        writeSegment(1, List.of(KEY), List.of(List.of(10L)));
+        writeSegment(2, List.of(KEY), List.of(List.of(20L), List.of(21L)));
+
+        assertThat(scanRows(List.of(KEY), List.of(), 1, 2)).containsExactly(List.of(10L), List.of(20L), List.of(21L));
+        assertThat(mappingPermits.availablePermits()).isZero();
+
+        ScanCursor unmappedCursor = openCursor(List.of(KEY), List.of(), 2);
+        store.deleteSegment(new SegmentId(TABLE_ID, SHARD, 1));
+        store.deleteSegment(new SegmentId(TABLE_ID, SHARD, 2));
+        assertThat(mappingPermits.availablePermits()).isOne();
+        assertThatThrownBy(() -> readRows(unmappedCursor, List.of(KEY))).isInstanceOf(UnreadableSegmentException.class);
     }
 
     private static Object pickValue(Random random, Object... values) {
