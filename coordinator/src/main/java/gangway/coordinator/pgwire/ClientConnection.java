@@ -5,6 +5,7 @@ import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.coordinator.session.Session;
 import gangway.coordinator.state.SessionClient;
+import gangway.rpc.query.ByteQuota;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -24,9 +25,9 @@ final class ClientConnection implements SessionClient {
     /** Applies before the session opens and after it is terminated. */
     private volatile long closeDeadlineNanos = System.nanoTime() + STARTUP_TIMEOUT.toNanos();
 
-    ClientConnection(ClientSocket socket) {
+    ClientConnection(ClientSocket socket, ByteQuota largeMessageQuota) {
         this.socket = socket;
-        reader = new MessageReader(socket);
+        reader = new MessageReader(socket, largeMessageQuota);
         writer = new MessageWriter(socket);
     }
 
@@ -46,6 +47,8 @@ final class ClientConnection implements SessionClient {
                 throw exception;
             }
             sendFatalError(error);
+        } finally {
+            reader.releaseMessage();
         }
         socket.closeOutput();
     }

@@ -1,6 +1,8 @@
 package gangway.coordinator.pgwire;
 
+import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.rpc.query.ByteQuota;
 import java.nio.ByteBuffer;
 
 /**
@@ -15,11 +17,25 @@ final class MessageReader {
     private static final int IDLE_BUFFER_BYTES = 4096;
     private static final int STREAMING_BUFFER_BYTES = 256 << 10;
 
+    /** Smaller messages, such as those of a {@code COPY}, do not count against the quota. */
+    private static final int LARGE_MESSAGE_BYTES = 4 << 20;
+
+    /** A statement is copied several times while it is decoded, split and parsed. */
+    private static final int HEAP_BYTES_PER_MESSAGE_BYTE = 8;
+
     private final ClientSocket socket;
+    private final ByteQuota largeMessageQuota;
+    private int reservedBytes;
     private ByteBuffer buffer = allocateEmpty(IDLE_BUFFER_BYTES);
 
-    MessageReader(ClientSocket socket) {
+    MessageReader(ClientSocket socket, ByteQuota largeMessageQuota) {
         this.socket = socket;
+        this.largeMessageQuota = largeMessageQuota;
+    }
+
+    /** Returns the quota that the large messages of all connections share. */
+    static ByteQuota createLargeMessageQuota() {
+        return new ByteQuota(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_MESSAGE_BYTE);
     }
 
     /** Reads the first message of a connection, which has no type byte. */
@@ -29,8 +45,18 @@ final class MessageReader {
 
     /** Reads a message, which is valid until the next read. */
     ClientMessage readMessage(int maxBytes) {
+        releaseMessage();
         fillBuffer(1);
         return readBody((char) Byte.toUnsignedInt(buffer.get()), maxBytes);
+    }
+
+    /** Returns the last message's share of the quota. */
+    void releaseMessage() {
+        if (reservedBytes > 0) {
+            shrinkBuffer();
+            largeMessageQuota.release(reservedBytes);
+            reservedBytes = 0;
+        }
     }
 
     boolean hasBufferedBytes() {
@@ -53,10 +79,35 @@ final class MessageReader {
                     "invalid message length %s: it must be between 4 and %s bytes".formatted(length, maxBytes));
         }
         int bodyLength = length - Integer.BYTES;
+        if (bodyLength >= LARGE_MESSAGE_BYTES) {
+            reserveMessage(bodyLength);
+        }
         fillBuffer(bodyLength);
         ClientMessage message = new ClientMessage(type, buffer.slice(buffer.position(), bodyLength));
         buffer.position(buffer.position() + bodyLength);
         return message;
+    }
+
+    private void reserveMessage(int bodyLength) {
+        if (!largeMessageQuota.tryReserve(bodyLength)) {
+            // A client reads the error only after it has sent the whole message.
+            skipBytes(bodyLength);
+            throw new SqlException(
+                    SqlState.OUT_OF_MEMORY,
+                    "message of %s bytes exceeds what is free of the %s bytes for large messages"
+                            .formatted(bodyLength, largeMessageQuota.getLimitBytes()),
+                    "Send fewer large statements at once, use COPY, or increase the coordinator's heap.");
+        }
+        reservedBytes = bodyLength;
+    }
+
+    private void skipBytes(int byteCount) {
+        for (int remainingCount = byteCount; remainingCount > 0; ) {
+            fillBuffer(1);
+            int skippedCount = Math.min(remainingCount, buffer.remaining());
+            buffer.position(buffer.position() + skippedCount);
+            remainingCount -= skippedCount;
+        }
     }
 
     @SuppressWarnings("ByteBufferBackingArray") // The buffer is never a slice.

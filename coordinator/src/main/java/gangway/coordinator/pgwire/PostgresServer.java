@@ -6,6 +6,7 @@ import gangway.columnar.SqlState;
 import gangway.coordinator.security.Authenticator;
 import gangway.coordinator.session.SessionManager;
 import gangway.rpc.node.StartupException;
+import gangway.rpc.query.ByteQuota;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
@@ -31,6 +32,7 @@ public final class PostgresServer implements AutoCloseable {
 
     private final ServerSocket serverSocket;
     private final int maxConnectionCount;
+    private final ByteQuota largeMessageQuota = MessageReader.createLargeMessageQuota();
     private final Set<ClientConnection> connections = ConcurrentHashMap.newKeySet();
 
     /** Binds the port. Clients wait in the backlog until {@link #start}. */
@@ -77,7 +79,7 @@ public final class PostgresServer implements AutoCloseable {
 
     private void serveClient(Socket socket, StartupHandshake handshake) {
         try (socket) {
-            ClientConnection connection = new ClientConnection(new ClientSocket(socket));
+            ClientConnection connection = new ClientConnection(new ClientSocket(socket), largeMessageQuota);
             connections.add(connection);
             try {
                 if (connections.size() > maxConnectionCount) {

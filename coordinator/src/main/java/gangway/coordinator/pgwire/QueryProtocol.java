@@ -51,7 +51,7 @@ final class QueryProtocol {
             dispatchMessage(message);
         } catch (FatalException | ClientDisconnectedException exception) {
             throw exception;
-        } catch (RuntimeException | StackOverflowError | AssertionError failure) {
+        } catch (RuntimeException | StackOverflowError | OutOfMemoryError | AssertionError failure) {
             SqlError error = session.failRequest(failure);
             if (session.isTerminated()) {
                 throw new FatalException(error.state(), error.message());
