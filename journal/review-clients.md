@@ -30,6 +30,5 @@ is refused.
   from many addresses. Behind a proxy, all clients have one address.
 - `sslnegotiation=direct` is not supported. The `FunctionCall` message, which large objects use, ends the connection.
 - A backup is neither encrypted nor incremental, and copies one segment at a time.
-- Like `pg_class`, the console shows every table's name and row count to every user.
 - The container image was never built, and the systemd unit never started; `systemd-analyze verify` accepts the unit.
   Its command ran as user `gangway` with the guide's files.

@@ -141,6 +141,21 @@ class ClientSecurityTest {
         }
     }
 
+    @Test
+    void showsTheSizeOfATableOnlyToItsReaders() throws Exception {
+        String sql =
+                "SELECT DISTINCT row_count IS NULL AND byte_count IS NULL FROM gangway.shards WHERE table_name = 'salaries'";
+        ana.assertRows(sql, "f");
+        sam.assertRows(sql, "t");
+        assertThat(sendRequest("ana", PASSWORD, "GET", "/console/api/cluster", "")
+                        .body())
+                .contains("salaries");
+        assertThat(sendRequest("sam", PASSWORD, "GET", "/console/api/cluster", "")
+                        .body())
+                .contains("finance")
+                .doesNotContain("salaries");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"/metrics", "/console/api/cluster"})
     void requiresThePasswordForMonitoring(String path) throws Exception {

@@ -21,6 +21,8 @@ import gangway.coordinator.execution.QueryService;
 import gangway.coordinator.monitoring.ClusterOverview;
 import gangway.coordinator.monitoring.QueueHistory;
 import gangway.coordinator.monitoring.SharedRead;
+import gangway.coordinator.security.AccessControl;
+import gangway.coordinator.security.Authenticator;
 import gangway.coordinator.security.Identity;
 import gangway.coordinator.system.ClusterReader;
 import gangway.coordinator.system.TicketsTable;
@@ -51,14 +53,20 @@ final class ConsoleResource {
     private final TicketResource tickets;
     private final SharedRead<ClusterOverview> monitor;
     private final QueueHistory history;
+    private final Authenticator authenticator;
     private final SharedRead<ReadResult.Tickets> queueHeads;
 
     ConsoleResource(
-            QueryService queries, TicketResource tickets, SharedRead<ClusterOverview> monitor, QueueHistory history) {
+            QueryService queries,
+            TicketResource tickets,
+            SharedRead<ClusterOverview> monitor,
+            QueueHistory history,
+            Authenticator authenticator) {
         this.queries = queries;
         this.tickets = tickets;
         this.monitor = monitor;
         this.history = history;
+        this.authenticator = authenticator;
         controlPlane = queries.getControlPlane();
         reader = new ClusterReader(controlPlane);
         queueHeads = new SharedRead<>(() -> Blocking.awaitFuture(
@@ -71,7 +79,7 @@ final class ConsoleResource {
         String team = Requests.findParameter(exchange, "team");
         Object reply = switch (name) {
             case "identity" -> identity;
-            case "cluster" -> describeCluster();
+            case "cluster" -> describeCluster(identity);
             case "history" -> history.listPoints(team, parsePeriod(exchange));
             case "queue-heads" -> formatTickets(ClusterReader.filterVisible(queueHeads.getLatestValue(), identity));
             case "tickets" ->
@@ -83,8 +91,10 @@ final class ConsoleResource {
         Responses.sendJson(exchange, HTTP_OK, reply);
     }
 
-    private ClusterReply describeCluster() {
-        ClusterOverview overview = monitor.getLatestValue();
+    private ClusterReply describeCluster(Identity identity) {
+        ClusterOverview overview = monitor.getLatestValue()
+                .filterReadableTables(
+                        new AccessControl(identity, controlPlane.getCatalog(), !authenticator.isPasswordRequired()));
         return new ClusterReply(overview, System.currentTimeMillis() - overview.timeMillis());
     }
 

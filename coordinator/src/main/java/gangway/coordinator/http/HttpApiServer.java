@@ -61,13 +61,13 @@ public final class HttpApiServer implements AutoCloseable {
     private final SharedRead<ClusterOverview> monitor;
     private final ConsoleResource console;
 
-    private HttpApiServer(HttpServer server, QueryService queries, QueueHistory history, RequestGuard guard) {
+    private HttpApiServer(HttpServer server, QueryService queries, QueueHistory history, Authenticator authenticator) {
         this.server = server;
-        this.guard = guard;
+        guard = new RequestGuard(server instanceof HttpsServer, authenticator);
         this.queries = queries;
         tickets = new TicketResource(queries);
         monitor = new SharedRead<>(new ClusterMonitor(queries)::readOverview);
-        console = new ConsoleResource(queries, tickets, monitor, history);
+        console = new ConsoleResource(queries, tickets, monitor, history, authenticator);
     }
 
     /**
@@ -79,8 +79,7 @@ public final class HttpApiServer implements AutoCloseable {
         Credentials credentials = config.credentials();
         HttpServer server = credentials == null ? HttpServer.create() : createTlsServer(credentials);
         server.bind(new InetSocketAddress(config.listenAddress(), port), ACCEPT_BACKLOG);
-        HttpApiServer api =
-                new HttpApiServer(server, queries, history, new RequestGuard(credentials != null, authenticator));
+        HttpApiServer api = new HttpApiServer(server, queries, history, authenticator);
         server.createContext("/", api::handleExchange);
         server.setExecutor(Thread::startVirtualThread);
         server.start();

@@ -1,6 +1,8 @@
 package gangway.coordinator.monitoring;
 
+import gangway.control.catalog.Privilege;
 import gangway.control.protocol.ReadResult;
+import gangway.coordinator.security.AccessControl;
 import gangway.coordinator.system.NodeStatus;
 import java.util.List;
 
@@ -28,4 +30,14 @@ public record ClusterOverview(
 
     /** The threads of a team that has any. The lists are parallel to {@link #workers}. */
     public record TeamThreads(String team, List<Integer> reserved, List<Integer> running) {}
+
+    /** Returns the overview without the tables that {@code access} may not read, whose sizes are private. */
+    public ClusterOverview filterReadableTables(AccessControl access) {
+        List<TableHealth> readableTables = tables.stream()
+                .filter(health -> access.catalog().findTable(health.id()) != null
+                        && access.hasPrivilege(
+                                access.catalog().getTable(health.id()).definition(), Privilege.SELECT))
+                .toList();
+        return new ClusterOverview(timeMillis, teams, nodes, workers, threads, readableTables);
+    }
 }

@@ -15,6 +15,7 @@ import gangway.control.catalog.Table;
  * @param byteCount the size of one copy of the table
  */
 public record TableHealth(
+        long id,
         String name,
         int shardCount,
         int degradedShardCount,
@@ -46,6 +47,7 @@ public record TableHealth(
             byteCount += shard.segments().stream().mapToLong(Segment::byteCount).sum();
         }
         return new TableHealth(
+                table.definition().id(),
                 table.definition().name().toString(),
                 table.shards().size(),
                 degradedShardCount,

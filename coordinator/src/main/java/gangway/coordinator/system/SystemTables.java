@@ -3,6 +3,7 @@ package gangway.coordinator.system;
 import com.google.common.base.Ascii;
 import gangway.columnar.DataType;
 import gangway.control.catalog.Catalog;
+import gangway.control.catalog.Privilege;
 import gangway.control.catalog.Replica;
 import gangway.control.catalog.Segment;
 import gangway.control.catalog.Shard;
@@ -13,6 +14,7 @@ import gangway.control.protocol.ReadResult;
 import gangway.coordinator.execution.Blocking;
 import gangway.coordinator.execution.QueryService;
 import gangway.coordinator.local.VirtualTable;
+import gangway.coordinator.security.AccessControl;
 import gangway.coordinator.security.Identity;
 import gangway.plan.catalog.QualifiedName;
 import gangway.rpc.query.WorkerStatus;
@@ -32,7 +34,8 @@ public final class SystemTables {
 
     private record WorkerRow(Worker worker, WorkerStatus status) {}
 
-    private record ShardRow(QualifiedName table, int shardIndex, Shard shard, Replica replica, Worker worker) {
+    private record ShardRow(
+            QualifiedName table, int shardIndex, Shard shard, Replica replica, Worker worker, boolean isReadable) {
         String getState() {
             if (!worker.isAlive()) {
                 return "unreachable";
@@ -198,12 +201,15 @@ public final class SystemTables {
     }
 
     private VirtualTable<ShardRow> createShards() {
-        return new VirtualTable<ShardRow>(SCHEMA_NAME, "shards", _ -> listShards())
+        return new VirtualTable<ShardRow>(SCHEMA_NAME, "shards", request -> listShards(request.access()))
                 .withColumn("table_name", DataType.TEXT, row -> row.table().name())
                 .withColumn("shard", DataType.INTEGER, ShardRow::shardIndex)
                 .withColumn("worker", DataType.TEXT, row -> row.worker().getName())
                 .withColumn("state", DataType.TEXT, ShardRow::getState)
-                .withColumn("row_count", DataType.BIGINT, row -> row.shard().getRowCount())
+                .withColumn(
+                        "row_count",
+                        DataType.BIGINT,
+                        row -> row.isReadable() ? row.shard().getRowCount() : null)
                 .withColumn("schema_name", DataType.TEXT, row -> row.table().schema())
                 .withColumn(
                         "segment_count",
@@ -216,9 +222,11 @@ public final class SystemTables {
                 .withColumn(
                         "byte_count",
                         DataType.BIGINT,
-                        row -> row.shard().segments().stream()
-                                .mapToLong(Segment::byteCount)
-                                .sum());
+                        row -> row.isReadable()
+                                ? row.shard().segments().stream()
+                                        .mapToLong(Segment::byteCount)
+                                        .sum()
+                                : null);
     }
 
     private List<ReservationRow> listReservations(Identity identity) {
@@ -260,10 +268,12 @@ public final class SystemTables {
                 .toList();
     }
 
-    private List<ShardRow> listShards() {
+    private List<ShardRow> listShards(AccessControl sessionAccess) {
         Catalog catalog = reader.readCatalog();
+        AccessControl access = new AccessControl(sessionAccess.identity(), catalog, sessionAccess.isLocalCluster());
         List<ShardRow> rows = new ArrayList<>();
         for (Table table : catalog.tables().values()) {
+            boolean isReadable = access.hasPrivilege(table.definition(), Privilege.SELECT);
             for (int shardIndex = 0; shardIndex < table.shards().size(); shardIndex++) {
                 Shard shard = table.shards().get(shardIndex);
                 for (Replica replica : shard.replicas()) {
@@ -272,7 +282,8 @@ public final class SystemTables {
                             shardIndex,
                             shard,
                             replica,
-                            catalog.getWorker(replica.workerIndex())));
+                            catalog.getWorker(replica.workerIndex()),
+                            isReadable));
                 }
             }
         }
