@@ -7,8 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import gangway.tests.fixture.GangwayCommand;
-import gangway.tests.fixture.TestCluster;
-import java.io.IOException;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -16,27 +14,9 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.concurrent.Future;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 
-@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-class CoordinatorFailureTest {
-    private static ExecutionCluster cluster;
-    private static TestCluster nodes;
-
-    @BeforeAll
-    static void startCluster() throws Exception {
-        cluster = ExecutionCluster.start();
-        nodes = cluster.nodes();
-    }
-
-    @AfterAll
-    static void stopCluster() throws IOException {
-        cluster.close();
-    }
-
+class CoordinatorFailureTest extends ExecutionTestBase {
     @Test
     void queuedReadsGetTheAnswerOfTheirSessionAfterAdoption() throws Exception {
         nodes.executeSql("CREATE TEAM adopted");
@@ -157,7 +137,7 @@ class CoordinatorFailureTest {
         }
     }
 
-    private static Connection openSession(String team, String setupSql) throws SQLException {
+    private Connection openSession(String team, String setupSql) throws SQLException {
         Connection connection = nodes.openConnection(1, team);
         try (Statement statement = connection.createStatement()) {
             statement.execute("SET TIME ZONE 'UTC'; " + setupSql);
@@ -166,7 +146,7 @@ class CoordinatorFailureTest {
     }
 
     /** Starts a query whose answer depends on a parameter, the time zone and the table that the session sees. */
-    private static Future<String> startCount(Connection connection, String table) {
+    private Future<String> startCount(Connection connection, String table) {
         return BackgroundClients.startTask(() -> {
             try (PreparedStatement statement = connection.prepareStatement(
                     "SELECT count(*) || ' at ' || extract(hour FROM timestamptz '2027-01-01 00:00+00') FROM " + table

@@ -4,8 +4,6 @@ import static gangway.tests.fixture.TestCluster.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import gangway.tests.fixture.TestCluster;
-import java.io.IOException;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -17,29 +15,11 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 
-@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-class QueryLifecycleTest {
+class QueryLifecycleTest extends ExecutionTestBase {
     private static final String SLEEP_SQL = "SELECT pg_sleep(3600) FROM shipments WHERE id = 1";
-
-    private static ExecutionCluster cluster;
-    private static TestCluster nodes;
-
-    @BeforeAll
-    static void startCluster() throws Exception {
-        cluster = ExecutionCluster.start();
-        nodes = cluster.nodes();
-    }
-
-    @AfterAll
-    static void stopCluster() throws IOException {
-        cluster.close();
-    }
 
     @AfterEach
     void checkThatNothingRemains() {

@@ -3,8 +3,6 @@ package gangway.tests.execution;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import gangway.tests.fixture.TestCluster;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -13,30 +11,12 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.concurrent.Future;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-class WorkerFailureTest {
-    private static ExecutionCluster cluster;
-    private static TestCluster nodes;
-
-    @BeforeAll
-    static void startCluster() throws Exception {
-        cluster = ExecutionCluster.start();
-        nodes = cluster.nodes();
-    }
-
-    @AfterAll
-    static void stopCluster() throws IOException {
-        cluster.close();
-    }
-
+class WorkerFailureTest extends ExecutionTestBase {
     @AfterEach
     void checkThatNothingRemains() {
         cluster.waitUntilRepaired();
@@ -134,7 +114,7 @@ class WorkerFailureTest {
                         .formatted(firstSlowId, firstSlowId + 39);
     }
 
-    private static void assertThatQueryWasRetried(String team) throws SQLException {
+    private void assertThatQueryWasRetried(String team) throws SQLException {
         assertThat(nodes.queryRows("SELECT attempt > 1 FROM gangway.tickets WHERE team = '" + team + "'"))
                 .containsExactly("t");
     }
