@@ -101,4 +101,22 @@ class ReplicaMaintenanceTest {
         nodes.executeSql("DROP TABLE updated", "DROP TABLE emptied");
         waitUntilAsserted(() -> assertThat(cluster.listSegmentFiles("worker-0")).hasSize(initialFileCount));
     }
+
+    @Test
+    void preservesNullableTextWhenCompactionReplacesDictionaries() throws Exception {
+        nodes.executeSql(
+                "CREATE TEAM gangway_compaction",
+                "ALTER TEAM gangway_compaction PAUSE",
+                "CREATE TABLE labels (id int, label text) DISTRIBUTED REPLICATED");
+        for (int firstId = 1; firstId <= 6000; firstId += 300) {
+            nodes.executeSql(
+                    "INSERT INTO labels SELECT id, CASE WHEN id %% 3 > 0 THEN md5(id::text) END FROM generate_series(%s, %s) id"
+                            .formatted(firstId, firstId + 299));
+        }
+        nodes.executeSql("ALTER TEAM gangway_compaction RESUME");
+        cluster.waitForRows("SELECT max(segment_count) < 20 FROM gangway.shards WHERE table_name = 'labels'", "t");
+
+        assertThat(nodes.queryRows("SELECT count(*) FROM labels WHERE label = md5(id::text)"))
+                .containsExactly("4000");
+    }
 }
