@@ -45,10 +45,6 @@ public record DataType(
         return new DataType(TypeKind.NUMERIC, precision, scale, null);
     }
 
-    public static DataType ofVarchar(int maxLength) {
-        return new DataType(TypeKind.VARCHAR, maxLength, UNSPECIFIED, null);
-    }
-
     public static DataType ofArray(DataType elementType) {
         return new DataType(TypeKind.ARRAY, UNSPECIFIED, UNSPECIFIED, elementType);
     }

@@ -7,12 +7,12 @@ import com.google.common.collect.Lists;
 import gangway.columnar.Batch;
 import gangway.columnar.BatchBuilder;
 import gangway.columnar.SqlException;
-import gangway.columnar.SqlState;
 import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
 import gangway.expression.SessionValues;
 import gangway.expression.text.TextCodec;
 import gangway.expression.text.Utf8Text;
+import gangway.expression.value.ValueErrors;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -265,10 +265,8 @@ public final class CopyReader {
 
     private void appendNull(int index) {
         if (!columns.get(index).isNullable()) {
-            throw new SqlException(
-                    SqlState.NOT_NULL_VIOLATION,
-                    "null value in column \"%s\" of relation \"%s\" violates not-null constraint"
-                            .formatted(columns.get(index).name(), tableName));
+            throw ValueErrors.createNotNullViolation(
+                    tableName, columns.get(index).name());
         }
         builders[index].appendNull();
     }

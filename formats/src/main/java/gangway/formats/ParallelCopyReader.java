@@ -77,9 +77,8 @@ public final class ParallelCopyReader {
     }
 
     private void consumeBlock(Block block) {
-        block.speculation()
-                .join()
-                .filter(_ -> reader.isBetweenRecords())
-                .ifPresentOrElse(reader::acceptRecords, () -> reader.readChunk(block.bytes(), 0, block.bytes().length));
+        Optional<CopyReader.ParsedRecords> records =
+                reader.isBetweenRecords() ? block.speculation().join() : Optional.empty();
+        records.ifPresentOrElse(reader::acceptRecords, () -> reader.readChunk(block.bytes(), 0, block.bytes().length));
     }
 }

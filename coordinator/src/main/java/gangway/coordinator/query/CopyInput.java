@@ -20,7 +20,7 @@ import java.util.function.Consumer;
 final class CopyInput implements CopyTarget {
     private final TableDefinition table;
     private final EvaluationContext context;
-    private final TableLoader loader;
+    private final CopyBuffer buffer;
     private final Consumer<String> noticeSender;
     private final CopyReader reader;
     private final ParallelCopyReader parallelReader;
@@ -32,12 +32,12 @@ final class CopyInput implements CopyTarget {
             List<ColumnDefinition> inputColumns,
             CopyOptions options,
             EvaluationContext context,
-            TableLoader loader,
+            CopyBuffer buffer,
             Consumer<String> noticeSender) {
         this.noticeSender = noticeSender;
         this.table = table;
         this.context = context;
-        this.loader = loader;
+        this.buffer = buffer;
         for (ColumnDefinition column : table.columns()) {
             int inputIndex = inputColumns.indexOf(column);
             Expression value = inputIndex >= 0
@@ -66,8 +66,8 @@ final class CopyInput implements CopyTarget {
                 columnEvaluators.stream()
                         .map(evaluator -> evaluator.evaluate(input))
                         .toArray(Vector[]::new));
-        InsertBuffer.checkNotNull(table, rows);
-        loader.appendBatch(rows);
+        table.checkNotNullConstraints(rows);
+        buffer.appendBatch(rows);
         Thread.yield();
     }
 
@@ -78,11 +78,11 @@ final class CopyInput implements CopyTarget {
             noticeSender.accept(
                     "%s rows were skipped due to data type incompatibility".formatted(reader.getSkippedRowCount()));
         }
-        return loader.finishLoad();
+        return buffer.finishLoad();
     }
 
     @Override
     public void close() {
-        loader.close();
+        buffer.close();
     }
 }

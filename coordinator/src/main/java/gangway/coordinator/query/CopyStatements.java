@@ -38,11 +38,11 @@ public final class CopyStatements {
         view.getAccess().requirePrivilege(table, Privilege.INSERT);
         CopyOptions options = CopyOptions.parse(indexOptions(statement.options()), true);
         List<ColumnDefinition> columns = selectColumns(table, statement.columnNames());
-        TableLoader loader = new TableLoader(sql, table, queries.getTickets(), session);
+        CopyBuffer buffer = new CopyBuffer(sql, table, queries.getTickets(), session);
         return new StatementResult.CopyIn(
                 columns.size(),
                 options.isBinary(),
-                new CopyInput(table, columns, options, queries.createContext(view), loader, session::sendNotice));
+                new CopyInput(table, columns, options, queries.createContext(view), buffer, session::sendNotice));
     }
 
     public StatementResult startCopyTo(

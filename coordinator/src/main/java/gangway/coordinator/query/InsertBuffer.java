@@ -2,14 +2,9 @@ package gangway.coordinator.query;
 
 import gangway.columnar.Batch;
 import gangway.columnar.BatchBuilder;
-import gangway.columnar.SqlException;
-import gangway.columnar.SqlState;
-import gangway.columnar.Vector;
-import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.catalog.TableDefinition;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.stream.IntStream;
 
 /**
  * The rows of a transaction's consecutive {@code INSERT ... VALUES} statements. Drivers send a batch as one statement
@@ -30,7 +25,7 @@ final class InsertBuffer {
 
     /** Copies complete rows of {@code table}. Constraints are checked now, so that the offending statement fails. */
     void appendRows(String sql, TableDefinition table, Batch batch) {
-        checkNotNull(table, batch);
+        table.checkNotNullConstraints(batch);
         TableRows bufferedRows = rowsByTableId.get(table.id());
         if (bufferedRows != null && bufferedRows.table().schemaVersion() != table.schemaVersion()) {
             flushRows();
@@ -61,20 +56,5 @@ final class InsertBuffer {
     void discardRows() {
         rowsByTableId.clear();
         bufferedBytes = 0;
-    }
-
-    static void checkNotNull(TableDefinition table, Batch batch) {
-        for (int columnIndex = 0; columnIndex < table.columns().size(); columnIndex++) {
-            ColumnDefinition column = table.columns().get(columnIndex);
-            Vector vector = batch.getColumn(columnIndex);
-            if (!column.isNullable()
-                    && vector.nulls() != null
-                    && IntStream.range(0, batch.rowCount()).anyMatch(vector::isNull)) {
-                throw new SqlException(
-                        SqlState.NOT_NULL_VIOLATION,
-                        "null value in column \"%s\" of relation \"%s\" violates not-null constraint"
-                                .formatted(column.name(), table.name().name()));
-            }
-        }
     }
 }

@@ -34,4 +34,11 @@ public final class ValueErrors {
                 SqlState.INVALID_TEXT_REPRESENTATION,
                 "invalid input syntax for type %s: \"%s\"".formatted(kind.getSqlName(), text));
     }
+
+    public static SqlException createNotNullViolation(String tableName, String columnName) {
+        return new SqlException(
+                SqlState.NOT_NULL_VIOLATION,
+                "null value in column \"%s\" of relation \"%s\" violates not-null constraint"
+                        .formatted(columnName, tableName));
+    }
 }

@@ -1,6 +1,8 @@
 package gangway.plan.catalog;
 
 import com.google.common.collect.Iterables;
+import gangway.columnar.Batch;
+import gangway.expression.value.ValueErrors;
 import java.util.List;
 
 /**
@@ -39,5 +41,19 @@ public record TableDefinition(
         return hashed.columnIds().stream()
                 .map(columnId -> Iterables.indexOf(columns, column -> column.id() == columnId))
                 .toList();
+    }
+
+    /** Throws 23502 if a {@code NOT NULL} column has a NULL in {@code rows}, which starts with this table's columns. */
+    public void checkNotNullConstraints(Batch rows) {
+        for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
+            ColumnDefinition column = columns.get(columnIndex);
+            boolean[] nulls =
+                    column.isNullable() ? null : rows.getColumn(columnIndex).nulls();
+            for (int rowIndex = 0; nulls != null && rowIndex < rows.rowCount(); rowIndex++) {
+                if (nulls[rowIndex]) {
+                    throw ValueErrors.createNotNullViolation(name.name(), column.name());
+                }
+            }
+        }
     }
 }

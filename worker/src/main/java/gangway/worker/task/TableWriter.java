@@ -11,7 +11,6 @@ import gangway.columnar.LongVector;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.columnar.StatisticsCollector;
-import gangway.columnar.Vector;
 import gangway.engine.context.BatchSink;
 import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.node.PlanNode;
@@ -80,8 +79,8 @@ final class TableWriter implements BatchSink, AutoCloseable {
         if (rows.rowCount() == 0) {
             return;
         }
+        node.table().checkNotNullConstraints(rows);
         for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
-            checkNotNull(columns.get(columnIndex), rows.getColumn(columnIndex), rows.rowCount());
             statistics.get(columnIndex).addVector(rows.getColumn(columnIndex), rows.rowCount());
         }
         insertRows(rows);
@@ -193,20 +192,6 @@ final class TableWriter implements BatchSink, AutoCloseable {
                 retainedBytes += encoder.getRetainedBytes();
             }
             startOffset = endOffset;
-        }
-    }
-
-    private void checkNotNull(ColumnDefinition column, Vector vector, int rowCount) {
-        if (column.isNullable() || vector.nulls() == null) {
-            return;
-        }
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            if (vector.isNull(rowIndex)) {
-                throw new SqlException(
-                        SqlState.NOT_NULL_VIOLATION,
-                        "null value in column \"%s\" of relation \"%s\" violates not-null constraint"
-                                .formatted(column.name(), node.table().name().name()));
-            }
         }
     }
 

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Writes a stream of rows under one ticket. The ticket is requested only when the stream ends or proves to be large, so
  * a small load reserves threads only on the workers of its shards, and none while its client is still sending.
  */
-final class TableLoader implements AutoCloseable {
+final class CopyBuffer implements AutoCloseable {
     private static final long STREAMING_THRESHOLD_BYTES = 4L << 20;
 
     private record StreamingWrite(InputBuffer input, QueryHandle handle) {}
@@ -26,7 +26,7 @@ final class TableLoader implements AutoCloseable {
     private final BatchBuilder firstRows;
     private @Nullable StreamingWrite write;
 
-    TableLoader(String sql, TableDefinition table, TicketClient tickets, SessionState session) {
+    CopyBuffer(String sql, TableDefinition table, TicketClient tickets, SessionState session) {
         this.sql = sql;
         this.table = table;
         this.tickets = tickets;
