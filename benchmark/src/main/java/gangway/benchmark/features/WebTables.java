@@ -59,14 +59,15 @@ public record WebTables(long viewCount, long seed) {
     }
 
     private String generatePageView(long rowIndex, RandomValues random) {
+        String url = drawUrl(random);
         return formatRow(
                 rowIndex + 1,
                 createSessionId(rowIndex + random.drawInteger(0, 400)),
                 random.drawZipf(getVisitorCount()),
                 random.drawZipf(PAGE_COUNT),
                 formatTime(rowIndex * PERIOD_SECONDS / viewCount + random.drawInteger(0, 60)),
-                drawUrl(random),
-                random.drawNullable(drawUrl(random), 40),
+                url,
+                random.drawNullable(random.drawBoolean(5) ? url : drawUrl(random), 40),
                 "Mozilla/5.0 (X11; Linux x86_64) AppleWebKit/537.36 (KHTML like Gecko) Chrome/140.0."
                         + random.drawZipf(2000) + " Safari/537.36",
                 random.drawNullable(
