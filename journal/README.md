@@ -33,6 +33,7 @@ One file per decision, with its options, measurements and wrong guesses. Unlike 
 - [Version the rules that replay the Raft log](stored-formats.md)
 - [Remove subqueries without multiplying scans](subquery-removal.md)
 - [Review of the client interfaces](review-clients.md)
+- [Review of storage, loading and the query runtime](review-runtime.md)
 - [Scanning the ticket history](ticket-history-scan.md)
 - [Shrink a task's threads while its team has many statements in flight](vectors-under-load.md)
 - [Start hundreds of worker JVMs on one machine](worker-start-up.md)

@@ -8,9 +8,11 @@ import gangway.columnar.Batch;
 import gangway.columnar.DataType;
 import gangway.columnar.Interval;
 import gangway.columnar.KeyFilter;
+import gangway.columnar.LongVector;
 import gangway.columnar.SortBound;
 import gangway.columnar.ValueDomain;
 import gangway.columnar.Vector;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -21,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.Semaphore;
@@ -323,6 +326,29 @@ class SegmentStoreTest {
         writeBatch(1, List.of(NAME), batch);
 
         assertThat(scanRows(List.of(NAME), List.of(), 1)).isEqualTo(batch.toRows(types));
+    }
+
+    @Test
+    void refusesAPayloadThatHasTheBytesOfANullRow() throws IOException {
+        SegmentId id = new SegmentId(TABLE_ID, SHARD, 1);
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        ExtentWriter writer = new ExtentWriter(bytes::writeBytes);
+        IntegerBlock lengths = new IntegerBlockEncoder(writer)
+                .writeBlock(new LongVector(new long[] {1, 1}, new boolean[] {true, false}), 0, 2);
+        Payload payload =
+                new Payload(writer.writeBytes(new byte[] {'a', 'b'}, 0, 2), new byte[] {'b'}, new byte[] {'b'});
+        Extent chunk = writer.writeMetadata(
+                Chunk.create(Chunk.Encoding.TEXT, List.of(lengths), List.of(payload), null)::writeTo);
+        new SegmentFooter(id, List.of(new SegmentFooter.RowGroupEntry(2, Map.of(NAME.columnId(), chunk))), Map.of())
+                .writeTo(writer);
+        writer.flush();
+        try (PendingSegment segment = store.createSegment(id)) {
+            segment.appendBytes(bytes.toByteArray());
+            segment.commit();
+        }
+
+        assertThatThrownBy(() -> scanRows(List.of(NAME), List.of(), 1))
+                .hasMessageContaining("has 2 bytes, but the lengths of its values add up to 1");
     }
 
     @Test
