@@ -1,5 +1,6 @@
 package gangway.tests.faults;
 
+import java.time.Duration;
 import com.google.common.math.Quantiles;
 import gangway.benchmark.ProgressListener;
 import gangway.benchmark.TableLoader;
@@ -23,7 +24,10 @@ import picocli.CommandLine.Option;
 final class PeakFailureCommand implements Callable<Integer> {
     private static final int WORKER_COUNT = 16;
     private static final int WARMUP_COUNT = 3;
-    private static final double MAX_P99_RATIO = 1.5;
+    /** A restarted worker has its full share of the queries only after this time. */
+private static final Duration MIN_WARMUP = Duration.ofSeconds(30);
+
+private static final double MAX_P99_RATIO = 1.5;
 
     @Option(names = "--directory", required = true, description = "A new directory for the logs and data.")
     Path directory;
@@ -56,8 +60,8 @@ final class PeakFailureCommand implements Callable<Integer> {
             TableLoader.GANGWAY.loadTables(
                     () -> endpoints.openConnection(0, "admin"), workload.tables(), ProgressListener.SILENT);
             for (int pair = 0; pair < pairCount; pair++) {
-                // Later pairs warm up only the worker that was restarted.
-                for (int count = pair == 0 ? WARMUP_COUNT : 1; count > 0; count--) {
+                long warmupEndNanos = System.nanoTime() + MIN_WARMUP.toNanos();
+for (int count = 0; count < WARMUP_COUNT || System.nanoTime() < warmupEndNanos; count++) {
                     measureP99Millis("warm-up", endpoints, workload, answers, () -> {});
                 }
                 NodeProcess worker = cluster.listNodes(NodeRole.WORKER).get(pair % WORKER_COUNT);

@@ -200,7 +200,8 @@ public final class ControlPlane {
             case CoordinatorEffect.SendToWorker send ->
                 endpoint.send(NodeAddress.parse(send.address()), send.message());
             case CoordinatorEffect.CatalogUpdated(Catalog updated) -> {
-                catalog = updated;
+                queryEffects.accept(effect);
+catalog = updated;
                 int coordinatorId = controller.getCoordinatorId();
                 completions.add(() -> registration.complete(coordinatorId));
             }

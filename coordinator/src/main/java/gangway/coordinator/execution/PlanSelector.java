@@ -50,7 +50,7 @@ final class PlanSelector {
                         catalog,
                         Math.min(teamLimit, work.maxThreadsPerWorker()),
                         Sets.union(
-                                workers.getAvoidedWorkers(),
+                                workers.getAvoidedWorkers(statementsByTeam::size),
                                 failingHosts.findAvoidedWorkers(catalog.getLiveWorkers(), mapToHost(catalog))),
                         workerIndex -> workers.getDelays().getDelayNanos(workerIndex, nowMillis),
                         statementsByTeam.count(team)));

@@ -1,5 +1,8 @@
 package gangway.coordinator.execution;
 
+import java.util.concurrent.ThreadLocalRandom;
+import com.google.common.collect.Sets;
+import java.util.function.IntSupplier;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.Worker;
 import gangway.rpc.RpcEndpoint;
@@ -34,7 +37,8 @@ final class WorkerDirectory {
     private final Map<String, NodeAddress> parsedAddresses = new ConcurrentHashMap<>();
     private final Map<Integer, CompletableFuture<?>> probesBySuspect = new ConcurrentHashMap<>();
     private final StragglerDetector stragglerDetector = new StragglerDetector();
-    private final WorkerDelays delays = new WorkerDelays();
+    private final SlowStart slowStart = new SlowStart();
+private final WorkerDelays delays = new WorkerDelays();
 
     WorkerDirectory(RpcEndpoint endpoint, Supplier<Catalog> catalog) {
         this.endpoint = endpoint;
@@ -53,13 +57,14 @@ final class WorkerDirectory {
         return probesBySuspect.isEmpty() ? Set.of() : Set.copyOf(probesBySuspect.keySet());
     }
 
-    /** Omits the stragglers while a worker is suspected, because a slow replica is better than an unreachable one. */
-    Set<Integer> getAvoidedWorkers() {
+    /** Omits slow and new workers while a worker is suspected, because a slow replica is better than an unreachable one. */
+    Set<Integer> getAvoidedWorkers(IntSupplier statementCount) {
         Set<Integer> suspectedWorkers = getSuspectedWorkers();
-        return suspectedWorkers.isEmpty()
-                ? stragglerDetector.findStragglers(NodeTimer.readClockMillis())
-                : suspectedWorkers;
-    }
+        if (!suspectedWorkers.isEmpty()) { return suspectedWorkers; }
+long nowMillis = NodeTimer.readClockMillis();
+return Sets.union(stragglerDetector.findStragglers(nowMillis), slowStart.drawAvoidedWorkers(catalog.get().workers().size(), statementCount, ThreadLocalRandom.current(), nowMillis)); }
+
+void onCatalogUpdated(Catalog updated) { slowStart.updateWorkers(updated.workers(), NodeTimer.readClockMillis()); }
 
     StragglerDetector getStragglerDetector() {
         return stragglerDetector;
