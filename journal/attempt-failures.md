@@ -45,3 +45,21 @@ Both failing clusters had a single manager. It commits synchronously, so "one en
 | After each read | 6,000 | 17.6 |
 
 A statement that loses its ticket to a lease expiry before its first row now also gets one new ticket.
+
+## A kill at peak, and the restart
+
+`bin/test-faults peak --seed 81211`: scale 1, 3,000 clients, 16 workers. Each row is one cluster on its own otherwise idle
+32-core guest, with alternating traces. A ratio is p99 over that of the trace before the kill. The first two guests waited
+for their host's cores for 25 to 30% of their CPU time and the third for 3%, so only ratios are comparable.
+
+| Version | p99 without a fault (s) | With the kill | First trace after the restart |
+|---|---|---|---|
+| 0.1.0 | 3.6, 4.0, 6.0 | 1.48, 1.62, 1.13 | 2.00, 2.47 |
+| 2d16887: a failed query's drivers run first, among other changes | 3.9, 3.9, 2.9, 2.8 | 1.97, 1.06, 1.02, 1.35 | 2.55, 1.78, 2.10, 1.74 |
+| With `SlowStart` | 3.1, 2.8, 2.7 | 1.23, 1.21, 1.26 | 0.95, 1.18, 1.09 |
+
+A restarted JVM is in every wide plan before it has compiled anything. The straggler detector and the measured delays
+react only to finished queries, and a burst plans 3,000 before that. `SlowStart` instead raises the worker's share with
+the square of its age, over 30 s. No other curve was tried. The worst trace during the ramp had a ratio of 1.26. A worker
+that stays idle for those 30 s is still cold afterwards. The test now warms up for 30 s, so that the ramp cannot raise
+the next baseline.

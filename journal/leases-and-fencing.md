@@ -49,6 +49,10 @@ while events flow, and head-of-line blocking of up to a second after a lost mess
   the adopter kept no result. A client whose coordinator was paused for 12 s got 55000, and with a request id would have
   got an answer in the wrong time zone. The simulator models no SQL, so only the fault harness found it. A ticket now
   stores both, or says that it needs its session.
+- **An adopted read is like an HTTP query.** Nobody can fetch its result unless its coordinator returns, and a returned
+  coordinator only polled it, so a disconnect cancelled nothing. One ran eight attempts over 149 s. Cancelling at the
+  expiry would cost a paused coordinator's clients their positions. Such a read now keeps its position, runs for at most
+  3 s, and returns to its coordinator even if it is running.
 - **A canceled query exits within milliseconds, so a fence is short.** One batch of `strpos` on 20 kB strings ran for
   over 15 s, and its fences stopped every query in the cluster. Row-wise functions now check every 16 rows. Starting
   other teams beside the released grant would remove the rest, but gives up the invariant behind P4.

@@ -1,6 +1,5 @@
 package gangway.tests.faults;
 
-import java.time.Duration;
 import com.google.common.math.Quantiles;
 import gangway.benchmark.ProgressListener;
 import gangway.benchmark.TableLoader;
@@ -14,6 +13,7 @@ import gangway.tests.faults.injector.NodeProcess;
 import gangway.tests.faults.injector.ProcessCluster;
 import gangway.tests.faults.workload.ClusterEndpoints;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -25,9 +25,9 @@ final class PeakFailureCommand implements Callable<Integer> {
     private static final int WORKER_COUNT = 16;
     private static final int WARMUP_COUNT = 3;
     /** A restarted worker has its full share of the queries only after this time. */
-private static final Duration MIN_WARMUP = Duration.ofSeconds(30);
+    private static final Duration MIN_WARMUP = Duration.ofSeconds(30);
 
-private static final double MAX_P99_RATIO = 1.5;
+    private static final double MAX_P99_RATIO = 1.5;
 
     @Option(names = "--directory", required = true, description = "A new directory for the logs and data.")
     Path directory;
@@ -61,7 +61,7 @@ private static final double MAX_P99_RATIO = 1.5;
                     () -> endpoints.openConnection(0, "admin"), workload.tables(), ProgressListener.SILENT);
             for (int pair = 0; pair < pairCount; pair++) {
                 long warmupEndNanos = System.nanoTime() + MIN_WARMUP.toNanos();
-for (int count = 0; count < WARMUP_COUNT || System.nanoTime() < warmupEndNanos; count++) {
+                for (int count = 0; count < WARMUP_COUNT || System.nanoTime() < warmupEndNanos; count++) {
                     measureP99Millis("warm-up", endpoints, workload, answers, () -> {});
                 }
                 NodeProcess worker = cluster.listNodes(NodeRole.WORKER).get(pair % WORKER_COUNT);

@@ -44,25 +44,26 @@ final class SoakCommand implements Callable<Integer> {
     }
 
     /** Each sync removes a worker's tombstones, so a single read could have any value up to the peak. */
-private static long measurePeakTombstones(ProcessCluster cluster, long endNanos) throws Exception {
-long peakCount = 0;
-do {
-peakCount = Math.max(peakCount, Long.parseLong(cluster.awaitValue("SELECT sum(tombstone_count) FROM gangway.workers")));
-Thread.sleep(250);
-} while (System.nanoTime() < endNanos);
-return peakCount;
-}
+    private static long measurePeakTombstones(ProcessCluster cluster, long endNanos) throws Exception {
+        long peakCount = 0;
+        do {
+            peakCount = Math.max(
+                    peakCount, Long.parseLong(cluster.awaitValue("SELECT sum(tombstone_count) FROM gangway.workers")));
+            Thread.sleep(250);
+        } while (System.nanoTime() < endNanos);
+        return peakCount;
+    }
 
-private void collectSamples(ProcessCluster cluster) throws Exception {
+    private void collectSamples(ProcessCluster cluster) throws Exception {
         long startNanos = System.nanoTime();
         for (int sample = 1; sample <= SAMPLE_COUNT; sample++) {
             long endNanos = startNanos + TimeUnit.MINUTES.toNanos(durationMinutes) * sample / SAMPLE_COUNT;
-samplesByResource.put("peak tombstones", measurePeakTombstones(cluster, endNanos));
+            samplesByResource.put("peak tombstones", measurePeakTombstones(cluster, endNanos));
             for (NodeProcess node : cluster.listNodes()) {
                 node.measureResources()
                         .forEach((resource, value) -> samplesByResource.put(resource + " of " + node.getName(), value));
             }
-            
+
             samplesByResource.put(
                     "segments", Long.valueOf(cluster.awaitValue("SELECT sum(segment_count) FROM gangway.shards")));
         }

@@ -201,7 +201,7 @@ public final class ControlPlane {
                 endpoint.send(NodeAddress.parse(send.address()), send.message());
             case CoordinatorEffect.CatalogUpdated(Catalog updated) -> {
                 queryEffects.accept(effect);
-catalog = updated;
+                catalog = updated;
                 int coordinatorId = controller.getCoordinatorId();
                 completions.add(() -> registration.complete(coordinatorId));
             }

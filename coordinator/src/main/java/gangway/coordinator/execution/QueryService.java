@@ -193,8 +193,9 @@ public final class QueryService implements AutoCloseable {
                 routeToQuery(queryId, query -> query.onTicketEnded(error));
             case CoordinatorEffect.TicketAdopted adopted ->
                 adoptTicket(adopted.queryId(), adopted.ticketId(), adopted.request());
-            case CoordinatorEffect.CatalogUpdated(Catalog catalog) -> services.workers().onCatalogUpdated(catalog);
-case CoordinatorEffect.WorkerLost(int workerIndex) ->
+            case CoordinatorEffect.CatalogUpdated(Catalog catalog) ->
+                services.workers().onCatalogUpdated(catalog);
+            case CoordinatorEffect.WorkerLost(int workerIndex) ->
                 notifyAttempts(attempt -> attempt.onWorkerLost(workerIndex));
             default -> throw new IllegalArgumentException("effect does not concern a query: " + effect);
         }

@@ -39,7 +39,8 @@ final class SlowStart {
     }
 
     /** Returns the workers that one plan avoids. A worker's share grows with the square of its age. */
-    synchronized Set<Integer> drawAvoidedWorkers(int workerCount, IntSupplier statementCount, RandomGenerator random, long nowMillis) {
+    synchronized Set<Integer> drawAvoidedWorkers(
+            int workerCount, IntSupplier statementCount, RandomGenerator random, long nowMillis) {
         startMillisByWorker.values().removeIf(startMillis -> nowMillis - startMillis >= DURATION_MILLIS);
         if (startMillisByWorker.isEmpty()
                 || startMillisByWorker.size() * WORKERS_PER_NEW_WORKER > workerCount

@@ -1,8 +1,6 @@
 package gangway.coordinator.execution;
 
-import java.util.concurrent.ThreadLocalRandom;
 import com.google.common.collect.Sets;
-import java.util.function.IntSupplier;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.Worker;
 import gangway.rpc.RpcEndpoint;
@@ -16,7 +14,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -38,7 +38,7 @@ final class WorkerDirectory {
     private final Map<Integer, CompletableFuture<?>> probesBySuspect = new ConcurrentHashMap<>();
     private final StragglerDetector stragglerDetector = new StragglerDetector();
     private final SlowStart slowStart = new SlowStart();
-private final WorkerDelays delays = new WorkerDelays();
+    private final WorkerDelays delays = new WorkerDelays();
 
     WorkerDirectory(RpcEndpoint endpoint, Supplier<Catalog> catalog) {
         this.endpoint = endpoint;
@@ -60,11 +60,19 @@ private final WorkerDelays delays = new WorkerDelays();
     /** Omits slow and new workers while a worker is suspected, because a slow replica is better than an unreachable one. */
     Set<Integer> getAvoidedWorkers(IntSupplier statementCount) {
         Set<Integer> suspectedWorkers = getSuspectedWorkers();
-        if (!suspectedWorkers.isEmpty()) { return suspectedWorkers; }
-long nowMillis = NodeTimer.readClockMillis();
-return Sets.union(stragglerDetector.findStragglers(nowMillis), slowStart.drawAvoidedWorkers(catalog.get().workers().size(), statementCount, ThreadLocalRandom.current(), nowMillis)); }
+        if (!suspectedWorkers.isEmpty()) {
+            return suspectedWorkers;
+        }
+        long nowMillis = NodeTimer.readClockMillis();
+        return Sets.union(
+                stragglerDetector.findStragglers(nowMillis),
+                slowStart.drawAvoidedWorkers(
+                        catalog.get().workers().size(), statementCount, ThreadLocalRandom.current(), nowMillis));
+    }
 
-void onCatalogUpdated(Catalog updated) { slowStart.updateWorkers(updated.workers(), NodeTimer.readClockMillis()); }
+    void onCatalogUpdated(Catalog updated) {
+        slowStart.updateWorkers(updated.workers(), NodeTimer.readClockMillis());
+    }
 
     StragglerDetector getStragglerDetector() {
         return stragglerDetector;

@@ -25,8 +25,10 @@ class SlowStartTest {
         updateWorkers(2);
         assertThat(countPlansWithFirstWorker(MIN_STATEMENT_COUNT - 1, 0)).isEqualTo(PLAN_COUNT);
         assertThat(countPlansWithFirstWorker(MIN_STATEMENT_COUNT, 0)).isZero();
-        assertThat(countPlansWithFirstWorker(MIN_STATEMENT_COUNT, DURATION_MILLIS / 2)).isBetween(200L, 300L);
-        assertThat(countPlansWithFirstWorker(MIN_STATEMENT_COUNT, DURATION_MILLIS)).isEqualTo(PLAN_COUNT);
+        assertThat(countPlansWithFirstWorker(MIN_STATEMENT_COUNT, DURATION_MILLIS / 2))
+                .isBetween(200L, 300L);
+        assertThat(countPlansWithFirstWorker(MIN_STATEMENT_COUNT, DURATION_MILLIS))
+                .isEqualTo(PLAN_COUNT);
     }
 
     @Test
@@ -38,14 +40,23 @@ class SlowStartTest {
 
     private void updateWorkers(int restartedCount) {
         WorkerIdentity identity = new WorkerIdentity("worker", 1, "localhost:1", "localhost", 256, 1);
-        slowStart.updateWorkers(IntStream.range(0, WORKER_COUNT)
-                .mapToObj(index -> new Worker(index, identity, index + (index < restartedCount ? 100 : 1), true, Worker.Membership.ACTIVE))
-                .toList(), 0);
+        slowStart.updateWorkers(
+                IntStream.range(0, WORKER_COUNT)
+                        .mapToObj(index -> new Worker(
+                                index,
+                                identity,
+                                index + (index < restartedCount ? 100 : 1),
+                                true,
+                                Worker.Membership.ACTIVE))
+                        .toList(),
+                0);
     }
 
     private long countPlansWithFirstWorker(int statementCount, long nowMillis) {
         return IntStream.range(0, PLAN_COUNT)
-                .filter(_ -> !slowStart.drawAvoidedWorkers(WORKER_COUNT, () -> statementCount, random, nowMillis).contains(0))
+                .filter(_ -> !slowStart
+                        .drawAvoidedWorkers(WORKER_COUNT, () -> statementCount, random, nowMillis)
+                        .contains(0))
                 .count();
     }
 }
