@@ -106,9 +106,25 @@ socket. The limits are estimates from these and each plan's passes, with no cach
 | `customer_revenue` | 71 | 64 | 13 | 0.5 | 60 | 194 | 180 |
 
 The two measured columns are from different minutes, and the load moved such figures by up to 50%; the next table has the
-controlled comparisons. The limits sum to about 18 CPU seconds per replay. [Benchmarks](../docs/benchmarks.md) has the
-current time. In a profile of the trace, scans take 23% (half of it the copy from the page cache), grouping 22%, joins 13%,
+controlled comparisons. The limits sum to about 18 CPU seconds per replay, a third of the measured
+time. In a profile of the trace, scans take 23% (half of it the copy from the page cache), grouping 22%, joins 13%,
 sockets and messages 10%, task starts and scheduling 9%, routing and page codecs 9%, and no kernel of ours more than 3%.
+
+### Total
+
+0.1.0 against the tree of `c268c1e`, alternating on 16 cores of an idle guest of the same kind, with the reference generator
+and client, seed 81127, and data that 0.1.0 had loaded. That tree also has scheduling changes, and in some workers a kernel
+that the JIT compiler had not vectorized (fixed in `d7731d7`). All month-end answers were right.
+
+| Measure | 0.1.0 | `c268c1e` | DuckDB, 16 threads |
+|---|---|---|---|
+| Month-end, first replay (s) | 10.7 / 9.8 / 10.9 | 9.0 / 10.7 / 10.5 | |
+| Third replay (s) | 5.43 / 5.92 / 5.43 | 4.31 / 5.02 / 4.65 | |
+| Its p99 (s) | 3.38 / 3.76 / 3.44 | 2.48 / 3.00 / 2.74 | |
+| Its CPU time on the workers (s) | 65 / 71 / 65 | 50 / 58 / 54 | |
+| Peak resident memory of a worker (GB) | 4.8 / 4.7 / 4.8 | 4.6 / 4.6 / 4.7 | |
+| TPC-H at scale factor 10, geometric mean of a warm stream (ms) | 77 / 91 / 88 | 58 / 62 / 59 | 106 / 122 / 112 |
+| Its query 15, the only one that became slower (ms) | 62 / 69 / 70 | 71 / 88 / 79 | 54 / 62 / 57 |
 
 ### Each lever alone
 

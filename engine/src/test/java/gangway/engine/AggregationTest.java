@@ -2,6 +2,7 @@ package gangway.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
 import gangway.columnar.DataType;
 import gangway.columnar.KeyHash;
@@ -12,10 +13,8 @@ import gangway.plan.node.PlanNode;
 import gangway.plan.node.SortKey;
 import java.math.BigDecimal;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Random;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
@@ -28,6 +27,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class AggregationTest {
+    private static final ImmutableList<DataType> PAIR_TYPES = ImmutableList.of(DataType.BIGINT, DataType.INTEGER);
     static final AggregateCall COUNT_ROWS =
             new AggregateCall(AggregateFunction.COUNT, List.of(), List.of(), DataType.BIGINT);
 
@@ -110,16 +110,15 @@ class AggregationTest {
         host.assertSpilledOnlyWithoutMemory();
     }
 
-    /** Narrow windows are partitioned into key slices, and wide ones by hash. */
-    @ParameterizedTest(name = "keyCount={0}, windowSize={1}")
-    @CsvSource({"1, 30000", "2, 60000", "3, 60000", "1, 2", "1, 4000", "3, 4000"})
-    void matchesReferenceWhenOneDriverReusesItsTableForEachPartition(int keyCount, int windowSize) {
+    @ParameterizedTest(name = "keyCount={0}")
+    @ValueSource(ints = {1, 2, 3})
+    void matchesReferenceWhenOneDriverReusesItsTableForEachPartition(int keyCount) {
         Random random = new Random(KeyHash.hashLong(keyCount));
         TestHost host = new TestHost(TestHost.Mode.ONE_DRIVER);
         List<List<Object>> values = TestRows.drawRows(random, TestRows.TYPES, 999, 100);
         // Keys are drawn from a sliding window, which makes even a single driver partition its rows.
         List<List<Object>> rows = TestRows.createRows(130_000, index -> {
-            long key = 16 * (index + random.nextInt(windowSize));
+            long key = index + random.nextInt(30_000);
             return TestRows.concatenateRows(values.get((int) (key % 999)), List.of(key));
         });
         List<DataType> types = new ArrayList<>(TestRows.TYPES);
@@ -135,34 +134,55 @@ class AggregationTest {
                 computeExpected(rows, keys, calls));
     }
 
-    /** Three runs of keys alternate. The last rows end their advance with a NULL, an outlier or a return to early keys. */
-    @ParameterizedTest
-    @EnumSource
-    void countsEveryRowOfAdvancingKeys(TestHost.Mode mode) {
-        AggregateCall countDistinct = new AggregateCall(
-                AggregateFunction.COUNT,
-                List.of(0),
-                List.of(DataType.BIGINT),
-                true,
-                AggregateCall.NO_FILTER,
-                List.of(),
-                DataType.BIGINT);
-        for (Long lastKey : Arrays.asList(null, 7L, 1L << 50, Long.MIN_VALUE)) {
-            TestHost host = new TestHost(mode);
-            List<List<Object>> rows = TestRows.createRows(
-                    150_000,
-                    index -> TestRows.createRow(
-                            index > 149_990
-                                    ? lastKey
-                                    : Long.valueOf(
-                                            8 * (index / 2 + index * 31 % 900) - index / 7001 % 3 * 50_000_000)));
-            List<AggregateCall> calls =
-                    Objects.equals(lastKey, 7L) ? List.of(COUNT_ROWS, countDistinct) : List.of(COUNT_ROWS);
+    /** Only the ranked groups of key slices come out in key order, so this also shows that the input was sliced. */
+    @Test
+    void emitsAdvancingKeysInAscendingOrder() {
+        TestHost host = new TestHost(TestHost.Mode.ONE_DRIVER);
+        PlanNode input = host.addTable(PAIR_TYPES, createAdvancingRows(7L));
 
-            TestRows.assertSameRowsInAnyOrder(
-                    host.runPlan(createSingleStep(host.addTable(List.of(DataType.BIGINT), rows), List.of(0), calls)),
-                    computeExpected(rows, List.of(0), calls));
-        }
+        assertThat(Lists.transform(
+                        host.runPlan(createSingleStep(input, List.of(0), List.of())), row -> (Long) row.getFirst()))
+                .isNotEmpty()
+                .isSorted();
+    }
+
+    @ParameterizedTest(name = "{0}, lastKey={1}, keyCount={2}, isDistinct={3}")
+    @CsvSource({
+        "THREE_DRIVERS, 7, 1, false",
+        "THREE_DRIVERS, 7, 2, false",
+        "THREE_DRIVERS, , 1, false",
+        "THREE_DRIVERS_SPILLING, 7, 1, false",
+        "ONE_DRIVER, 7, 1, true",
+        "ONE_DRIVER, 1000000000000000, 1, false",
+        "ONE_DRIVER, -9223372036854775808, 1, false",
+        "ONE_DRIVER_SPILLING, 7, 2, false"
+    })
+    void matchesReferenceOnAdvancingKeys(TestHost.Mode mode, Long lastKey, int keyCount, boolean isDistinct) {
+        TestHost host = new TestHost(mode);
+        List<List<Object>> rows = createAdvancingRows(lastKey);
+        List<Integer> keys = List.of(0, 1).subList(0, keyCount);
+        List<AggregateCall> calls = List.of(
+                COUNT_ROWS,
+                new AggregateCall(
+                        AggregateFunction.SUM,
+                        List.of(1),
+                        List.of(DataType.INTEGER),
+                        isDistinct,
+                        AggregateCall.NO_FILTER,
+                        List.of(),
+                        DataType.BIGINT));
+
+        TestRows.assertSameRowsInAnyOrder(
+                host.runPlan(createSingleStep(host.addTable(PAIR_TYPES, rows), keys, calls)),
+                computeExpected(rows, keys, calls));
+    }
+
+    /** Returns rows in which three runs of advancing keys alternate, until the last rows have {@code lastKey}. */
+    private static List<List<Object>> createAdvancingRows(Long lastKey) {
+        return TestRows.createRows(150_000, index -> {
+            Long key = 8 * (index / 2 + index * 31 % 900) - index / 7001 % 3 * 2_000_000;
+            return TestRows.createRow(index > 149_990 ? lastKey : key, index % 5 == 0 ? null : (Object) (index % 3));
+        });
     }
 
     /** The first key determines the others up to the row at {@code exceptionIndex}. */

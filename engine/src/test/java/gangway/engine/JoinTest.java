@@ -101,9 +101,10 @@ class JoinTest {
     @ParameterizedTest
     @EnumSource
     void givesTheSameRowsWhenASkewedBuildSideSpills(JoinType type) {
-        List<List<Object>> build = TestRows.createRows(
-                130_000,
-                index -> TestRows.createRow(index == 49_000 ? null : (Object) (index % 10 == 0 ? index : 7), index));
+        List<List<Object>> build = TestRows.createRows(50_000, index -> {
+            long rareKey = index % 100 == 0 ? index << 24 : index;
+            return TestRows.createRow(index == 49_000 ? null : (Object) (index % 10 == 0 ? rareKey : 7), index);
+        });
         List<List<Object>> probe = TestRows.createRows(
                 3000, index -> TestRows.createRow(index == 5 ? null : (Object) index, index * 7001 % 60_000));
         for (boolean hasResidual : new boolean[] {false, true}) {
@@ -189,6 +190,38 @@ class JoinTest {
 
         assertThat(results.getFirst()).isNotEmpty();
         TestRows.assertSameRowsInAnyOrder(results.getFirst(), results.getLast());
+    }
+
+    /** The 9 million probe rows exceed the memory that the tables leave, so they are joined in several rounds. */
+    @Test
+    void probesPartitionedTablesWheneverMemoryIsRefused() {
+        TestHost host = new TestHost(TestHost.Mode.THREE_DRIVERS);
+        host.memory.softLimit = 26 << 20;
+        PlanNode fewNumbers =
+                host.addTable(List.of(DataType.BIGINT), TestRows.createRows(520, index -> List.of(5 * index)));
+        PlanNode numbers = host.addTable(List.of(DataType.BIGINT), TestRows.createRows(3000, List::of));
+        PlanNode join = createJoin(
+                JoinType.ANTI,
+                createJoin(JoinType.INNER, numbers, numbers, List.of(), false),
+                createJoin(JoinType.INNER, fewNumbers, fewNumbers, List.of(), false),
+                List.of(new JoinKey(0, 0, false), new JoinKey(1, 1, false)),
+                false);
+
+        assertThat(host.runPlan(AggregationTest.createSingleStep(join, List.of(), List.of(AggregationTest.COUNT_ROWS))))
+                .containsExactly(List.of(3000L * 3000 - 520 * 520));
+        assertThat(host.spilledBytes).isZero();
+    }
+
+    @Test
+    void buildsATableOfDenseKeysInFortyBytesPerRow() {
+        int rowCount = 100_000;
+        TestHost host = new TestHost(TestHost.Mode.ONE_DRIVER);
+        host.memory.softLimit = 40L * rowCount;
+        PlanNode table = host.addTable(PAIR_TYPES, TestRows.createRows(rowCount, index -> List.of(index, index % 7)));
+
+        assertThat(host.runPlan(createJoin(JoinType.INNER, table, table, FIRST_COLUMNS, false)))
+                .hasSize(rowCount);
+        assertThat(host.spilledBytes).isZero();
     }
 
     @Test

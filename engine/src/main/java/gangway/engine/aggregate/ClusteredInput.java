@@ -118,7 +118,7 @@ final class ClusteredInput {
             narrowSpanSum += span;
         }
         isAbandoned |= range.isNullable()
-                || 4 * narrowBatchCount < 3 * (pages.size() + 1)
+                || 2 * narrowBatchCount <= pages.size()
                 || totalRange.getSpan() < 0
                 || totalRange.getSpan() - narrowSpanSum / narrowBatchCount
                         < (rowCount - TRIAL_ROW_COUNT) / MAX_ROWS_PER_VALUE;
@@ -190,8 +190,15 @@ final class ClusteredInput {
         }
 
         private void measureKeys(Batch batch) {
+            LongVector keys = (LongVector) batch.getColumn(keyColumn);
+            boolean[] nulls = keys.nulls();
+            if (nulls != null) {
+                // A filter or a join may have removed every NULL and left the flags.
+                selection.selectAll(batch.rowCount()).retainFlags(nulls, true);
+                keys = selection.getCount() == 0 ? keys.withNulls(null) : keys;
+            }
             range.clear();
-            range.includeCodes((LongVector) batch.getColumn(keyColumn), batch.rowCount());
+            range.includeCodes(keys, batch.rowCount());
         }
 
         private RowSelection selectKeys(Batch batch, long lower, long upper) {
