@@ -16,6 +16,7 @@ import gangway.columnar.TextVector;
 import gangway.columnar.ValueCodec;
 import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes the selected rows of one column into vectors, each valid until the next call. Not thread-safe. */
@@ -131,7 +132,8 @@ final class ColumnReader {
                 offset += lengths.isNull(rowIndex) ? 0 : (int) lengths.values()[rowIndex];
                 offsets[rowIndex + 1] = offset;
             }
-            if (offset > 0 && offset != source.extent().length()) {
+            // Version 0.1.0 could store bytes for a NULL, which shift the values after it.
+            if (offset != source.extent().length() && findOffsetOfFirstNull(lengths, blockRowCount) != offset) {
                 throw new SqlException(
                         SqlState.DATA_CORRUPTED,
                         "a text block of column id %s in %s has %s bytes, but the lengths of its values add up to %s"
@@ -150,6 +152,15 @@ final class ColumnReader {
         return selection.isWholeBatch()
                 ? values
                 : (TextVector) payloadGatherer.gather(values, selection.getRows(), selection.getCount());
+    }
+
+    /** Returns -1 if no row is NULL. */
+    private int findOffsetOfFirstNull(LongVector lengths, int rowCount) {
+        return IntStream.range(0, rowCount)
+                .filter(lengths::isNull)
+                .map(rowIndex -> offsets[rowIndex])
+                .findFirst()
+                .orElse(-1);
     }
 
     private static void fillMultiples(int[] target, int count, int factor) {

@@ -3,6 +3,7 @@ package gangway.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.Resources;
 import com.google.common.primitives.Longs;
 import gangway.columnar.Batch;
 import gangway.columnar.DataType;
@@ -366,6 +367,25 @@ class SegmentStoreTest {
         store.deleteSegment(new SegmentId(TABLE_ID, SHARD, 2));
         assertThat(mappingPermits.availablePermits()).isOne();
         assertThatThrownBy(() -> readRows(unmappedCursor, List.of(KEY))).isInstanceOf(UnreadableSegmentException.class);
+    }
+
+    /** Version 0.1.0 wrote the numbers 0 to 1099 as text, and kept the bytes of the one row that is NULL. */
+    @Test
+    void refusesReleasedBlockOnlyIfItsValuesAreShifted() throws IOException {
+        installResource(1, "0.1.0-null-last.segment");
+        installResource(2, "0.1.0-null-first.segment");
+
+        assertThat(scanRows(List.of(NAME), List.of(), 1)).hasSize(1100).endsWith(List.of("1098"), Arrays.asList((Object)
+                null));
+        assertThatThrownBy(() -> scanRows(List.of(NAME), List.of(), 2))
+                .hasMessageContaining("the lengths of its values add up to");
+    }
+
+    private void installResource(long writeId, String name) throws IOException {
+        try (PendingSegment segment = store.createSegment(new SegmentId(TABLE_ID, SHARD, writeId))) {
+            segment.appendBytes(Resources.toByteArray(Resources.getResource(getClass(), name)));
+            segment.commit();
+        }
     }
 
     private static Object pickValue(Random random, Object... values) {
