@@ -13,6 +13,7 @@ import gangway.plan.node.PlanNode;
 import gangway.plan.node.SortKey;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -175,6 +176,19 @@ class AggregationTest {
         TestRows.assertSameRowsInAnyOrder(
                 host.runPlan(createSingleStep(host.addTable(PAIR_TYPES, rows), keys, calls)),
                 computeExpected(rows, keys, calls));
+    }
+
+    @Test
+    void spillsTheGroupsOfASliceThatExceedsMemory() {
+        TestHost host = new TestHost(TestHost.Mode.ONE_DRIVER);
+        host.memory.softLimit = 3 << 20; // Enough for the held-back pages, but not for a slice's table beside them.
+        List<List<Object>> rows = createAdvancingRows(7L);
+        List<AggregateCall> calls = Collections.nCopies(12, COUNT_ROWS);
+
+        TestRows.assertSameRowsInAnyOrder(
+                host.runPlan(createSingleStep(host.addTable(PAIR_TYPES, rows), List.of(0, 1), calls)),
+                computeExpected(rows, List.of(0, 1), calls));
+        assertThat(host.spilledBytes).isPositive();
     }
 
     /** Returns rows in which three runs of advancing keys alternate, until the last rows have {@code lastKey}. */
