@@ -15,6 +15,7 @@ One file per decision, with its options, measurements and wrong guesses. Unlike 
 - [Reduce the workers' CPU time on month-end](engine-speed.md)
 - [Evaluate expressions densely, and define each function once](expression-evaluation.md)
 - [Check the promises on real processes](fault-harness.md)
+- [Time every SQL feature on an unfamiliar schema, and close the worst gaps](feature-speed.md)
 - [Keep other teams fast during one team's flood](flood-fairness.md)
 - [Make a wide grant cheap in the ledger](grant-rate.md)
 - [Choose join order, distribution and early aggregation in one search](join-planning.md)
@@ -28,6 +29,7 @@ One file per decision, with its options, measurements and wrong guesses. Unlike 
 - [Review of the control plane](review-control.md)
 - [Store one integer per row, and verify every read](segment-format.md)
 - [Replicate a write by letting replicas pull the finished file](segment-replication.md)
+- [Keep the cost per row level when operators spill](spill-scaling.md)
 - [Parse and analyze SQL ourselves, and use Calcite only for relational algebra](sql-parser-and-analyzer.md)
 - [Keep the vector as small as the work](stage-scheduling.md)
 - [Version the rules that replay the Raft log](stored-formats.md)
