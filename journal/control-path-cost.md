@@ -74,3 +74,65 @@ memory. Each worker allocates about 15 GB per replay and grows to 4.4 GB, so les
 - **Coordinators waste much time on idle carriers.** Four carriers in place of 16 saved 1 s each, under 1% of a replay,
   and would limit parallel `COPY`. Platform threads as socket pollers saved nothing measurable.
 - **Time slices of 2 ms evict the caches.** Slices of 16 ms saved 4% of the drivers' time, which is within the noise.
+
+## Version 0.2.0 against 0.1.0
+
+d0da908 and b6c3193 alternated three times on 16 cores of an otherwise unused virtual machine, with seed 8233. Each round
+restarted a loaded cluster and replayed a warm-up trace, then the trace twice. The second of these three runs used the
+brief's replay client, and all its answers were right. The other rows are from a JDBC client that did not check answers.
+b6c3193 also has faster operators, so this is the sum of all changes. [JVM options](jvm-options.md) and
+[driver scheduling](driver-scheduling.md) have the single ones.
+
+| Measure | d0da908 | b6c3193 |
+| --- | --- | --- |
+| First run: time to finish (s) | 11.9, 10.8, 11.1 | 8.6, 8.8, 8.1 |
+| Second run: time to finish (s) | 7.08, 6.28, 6.20 | 5.09, 5.61, 5.40 |
+| Second run: p99 (s) | 4.82, 4.19, 3.95 | 3.12, 3.40, 3.24 |
+| Second run: narrow p99 (s) | 4.54, 4.02, 3.85 | 2.91, 3.17, 3.00 |
+| Third run: time to finish (s) | 5.53, 5.46, 5.37 | 4.45, 4.81, 4.63 |
+| Third run: p99 (s) | 3.54, 3.43, 3.30 | 2.55, 2.66, 2.62 |
+| Four-key lookup, median of 300 (ms) | 3.21, 4.08, 3.94 | 2.89, 3.13, 3.62 |
+
+CPU seconds, as medians of the three rounds:
+
+| Process or threads | First run, d0da908 | First run, b6c3193 | Third run, d0da908 | Third run, b6c3193 |
+| --- | --- | --- | --- | --- |
+| Client | 6.7 | 6.5 | 3.4 | 3.7 |
+| Coordinators | 19.1 | 14.7 | 8.4 | 6.4 |
+| Managers | 6.0 | 5.7 | 3.1 | 3.1 |
+| Workers | 139.9 | 102.1 | 67.7 | 56.9 |
+| Of which drivers | 89.9 | 67.2 | 61.1 | 51.5 |
+| Of which I/O threads | 5.6 | 4.2 | 3.4 | 2.6 |
+| Of which collection | 6.6 | 2.9 | 0.9 | 0.5 |
+| The workers' rest, mostly compilers | 37.8 | 27.8 | 2.3 | 2.3 |
+
+Shares of the samples in a warm run, on 6 cores of a shared machine:
+
+| Process | Profile |
+| --- | --- |
+| Worker | Operators 68%, receiving 7%, collection 6%, compilers 6%, sending 5%, scheduler and wake-ups 4%, task set-up 2%, plan decoding 1% |
+| Coordinator | Node I/O 14%, client I/O 13%, wake-ups 12%, connecting (before the clock starts) 11%, commands to managers 9%, binding 7%, session 7%, start messages 7%, query events 5%, parsing and plan cache 5%, stage scheduling 4% |
+| Manager | State machine 23%, log writes and fsync 23%, codec 12%; the rest is MicroRaft, sockets and wake-ups |
+
+A query costs the coordinators 1.1 ms and each manager 0.2 ms. That is far above the 20 µs of [planning](plan-cache.md) in
+a hot loop. The profiles are flat, and their top Java frames are call stubs, which suggests cache misses after each wake-up.
+A minimum of 8 ms between log entries, or between a coordinator's bursts of commands, left the managers at 4.3 and 4.4 s
+against 4.0 s, because one entry in flight already batches them.
+
+### The lookup misses 3 ms
+
+One of three runs met the goal. A lookup passes about 13 thread wake-ups and one round of fsync, and uses 4 to 5 ms of CPU
+time over all processes, part of it in parallel or after the reply. The fastest tenth of `fdatasync` calls took 0.75 ms on
+the shared machine, so the roofline is an estimated 1.5 ms. Polling on a platform thread removed one wake-up. `O_DIRECT`
+with `O_DSYNC` was 0.1 to 0.3 ms faster in isolation, and was not built. Three hand-overs inside the coordinator remain:
+to the control thread, and to the query's event thread for the grant and for the end.
+
+### Two cores
+
+b6c3193 with the heaps of a 24 GiB machine, on two cores of the shared machine, with the brief's client on the same cores.
+One run: the start took 14 s, the load 55 s, and month-end 82 s and then 54 s, with a p99 of 64 and 38 s. All answers were
+right, no node logged a warning, and the nodes' resident memory was 11 GiB.
+
+In the second run, workers used 71 CPU seconds, coordinators 18 and managers 13. Managers take four times as much as on 16
+cores, probably because commands arrive too slowly to share commits. Sharing them would need delays of 20 ms or more,
+which every lookup under load would pay, so this was left.

@@ -67,3 +67,7 @@ within the range of the runs without it.
 
 Carriers get nice 5, not the measured 10, so that they keep a quarter of a core that another busy program shares. Only
 carriers change, so the worker's own I/O, timer and compiler threads gain too.
+
+In [three alternating runs](control-path-cost.md#version-020-against-010), the ratio was 2.18, 1.95 and 1.92 for d0da908,
+and 1.60, 1.42 and 1.47 for b6c3193, whose p99 grew from 16 or 17 ms to 24 or 25 ms. The median meets the goal narrowly. A
+wide query now slows by 30%, but the median query still doubles, from 4 to 8 ms.

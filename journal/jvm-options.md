@@ -66,7 +66,8 @@ The parallel collector and its adaptive sizes stay. Compact headers make no meas
 
 Huge pages have a cost on a virtual machine that returns free memory to its host: each new one must be backed first. There,
 a worker's cold run had 7 to 11 s in the kernel instead of 3. Its totals in one trial were 34.5 and 18.5 s, against 33.2
-and 20.7 s without them.
+and 20.7 s without them. In another they were 46.4 and 19.1 s, against 43.8 and 19.1 s. Touching 1 GiB took 1.1 to 3.7 s
+there, against 0.5 s in small pages. Nodes with the serial collector do not use them.
 
 A cold run still costs the workers about twice as much as a warm one, because four JVMs compile the same engine.
 

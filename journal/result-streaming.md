@@ -26,6 +26,9 @@ Both. Rows are encoded ahead from a preview of the spool, which neither consumes
 other statement runs first, so `FETCH`, `SET TIME ZONE`, cancellation and errors behave as without it. Each page is
 decoded twice, at 9 ns per row. An idle cursor holds about 2 MiB at most, through a soft reference.
 
+In [three alternating runs](control-path-cost.md#version-020-against-010) on a quiet machine, d0da908 took 5.85, 6.43 and
+6.57 s, and b6c3193 4.13, 4.22 and 4.29 s, with equal checksums. The client's thread was then busy for 90% of the time.
+
 Formatting on the workers was not built. It would multiply the bytes in the network and the spool, and cannot help a client
 that is already the bottleneck.
 

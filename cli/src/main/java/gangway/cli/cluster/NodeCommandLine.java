@@ -71,12 +71,14 @@ final class NodeCommandLine {
             addWords("@" + configDirectory.resolve("engine-jvm.options"));
             addWords("@" + configDirectory.resolve(node.role() + "-jvm.options"));
         }
+        boolean isParallel = resources.coreCount() > 2;
         addWords(
                 "-XX:ActiveProcessorCount=" + Math.max(2, resources.coreCount()),
-                resources.coreCount() > 2 ? "-XX:+UseParallelGC" : "-XX:+UseSerialGC",
+                isParallel ? "-XX:+UseParallelGC" : "-XX:+UseSerialGC",
                 "-Xms" + formatSize(Math.min(resources.heapBytes() / 4, MAX_INITIAL_HEAP_BYTES)),
                 "-Xmx" + formatSize(resources.heapBytes()));
-        if (resources.heapBytes() >= MIN_HUGE_PAGE_HEAP_BYTES) {
+        // A huge page can take milliseconds to allocate, which would lengthen the serial collector's pauses most.
+        if (isParallel && resources.heapBytes() >= MIN_HUGE_PAGE_HEAP_BYTES) {
             addWords("-XX:+UseTransparentHugePages");
         }
         addRoleOptions(configDirectory);
