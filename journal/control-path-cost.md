@@ -122,7 +122,7 @@ against 4.0 s, because one entry in flight already batches them.
 ### The lookup misses 3 ms
 
 One of three runs met the goal. A lookup passes about 13 thread wake-ups and one round of fsync, and uses 4 to 5 ms of CPU
-time over all processes, part of it in parallel or after the reply. The fastest tenth of `fdatasync` calls took 0.75 ms on
+time over all processes, without compilers, part of it in parallel or after the reply. The fastest tenth of `fdatasync` calls took 0.75 ms on
 the shared machine, so the roofline is an estimated 1.5 ms. Polling on a platform thread removed one wake-up. `O_DIRECT`
 with `O_DSYNC` was 0.1 to 0.3 ms faster in isolation, and was not built. Three hand-overs inside the coordinator remain:
 to the control thread, and to the query's event thread for the grant and for the end.
