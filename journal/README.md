@@ -15,6 +15,9 @@ One file per decision, with its options, measurements and wrong guesses. Unlike 
 - [Reduce the workers' CPU time on month-end](engine-speed.md)
 - [Evaluate expressions densely, and define each function once](expression-evaluation.md)
 - [Check the promises on real processes](fault-harness.md)
+- [Audit of the promises](promise-audit.md)
+- [Choose JVM options for a cluster that warms up once](jvm-options.md)
+- [Keep a client with a cursor busy](result-streaming.md)
 - [Time every SQL feature on an unfamiliar schema, and close the worst gaps](feature-speed.md)
 - [Keep other teams fast during one team's flood](flood-fairness.md)
 - [Make a wide grant cheap in the ledger](grant-rate.md)

@@ -35,8 +35,8 @@ class CheckReportTest {
     private static final String TEAM = "finance";
     private static final String HOLDER = Event.getHolderTeam("coordinator-0");
     private static final String WORKER = "worker-0";
-    private static final BatchRows CONFIRMED_BATCH = new BatchRows(1, 12, 12, 1, 1);
-    private static final BatchRows UNCONFIRMED_BATCH = new BatchRows(2, 12, 12, 1, 1);
+    private static final BatchRows CONFIRMED_BATCH = new BatchRows(1, 12, 12, 1, 1, 0);
+    private static final BatchRows UNCONFIRMED_BATCH = new BatchRows(2, 12, 12, 1, 1, 0);
 
     private final List<Event> events = new ArrayList<>(List.of(
             new Event.Limits(List.of(TEAM, HOLDER), 2, 4),
@@ -107,13 +107,14 @@ class CheckReportTest {
                         new Query(new Call(TEAM, 0, 72_001, Call.SUCCESS, ""), "REVENUE", "")),
                 plantEvents("lost write", Promise.P6, createRead(5000, UNCONFIRMED_BATCH)),
                 plantEvents("write that was read and then lost", Promise.P6, createRead(5000, CONFIRMED_BATCH)),
-                plantEvents("partial insert", Promise.P6, createRead(2000, new BatchRows(1, 6, 6, 1, 1))),
-                plantEvents("partial update", Promise.P6, createRead(2000, new BatchRows(1, 12, 12, 1, 2))),
-                plantEvents("repeated insert", Promise.P6, createRead(2000, new BatchRows(1, 24, 12, 1, 1))),
+                plantEvents("partial insert", Promise.P6, createRead(2000, new BatchRows(1, 6, 6, 1, 1, 0))),
+                plantEvents("partial update", Promise.P6, createRead(2000, new BatchRows(1, 12, 12, 1, 2, 0))),
+                plantEvents("corrupt value", Promise.P6, createRead(2000, new BatchRows(1, 12, 12, 1, 1, 1))),
+                plantEvents("repeated insert", Promise.P6, createRead(2000, new BatchRows(1, 24, 12, 1, 1, 0))),
                 plantEvents(
                         "visible failed write",
                         Promise.P6,
-                        createRead(2000, CONFIRMED_BATCH, new BatchRows(3, 12, 12, 1, 1))),
+                        createRead(2000, CONFIRMED_BATCH, new BatchRows(3, 12, 12, 1, 1, 0))),
                 plantEvents("lost delete", Promise.P6, createWrite(createSuccess(2500), 1, BatchState.DELETED)),
                 plantEvents(
                         "lost increment",

@@ -35,10 +35,10 @@ record WriteCheck(History history, CheckReport report) {
         for (BatchWrite write : history.listEvents(BatchWrite.class)) {
             Timeline timeline = timelinesByBatch.computeIfAbsent(write.batchId(), _ -> new Timeline());
             if (write.commitRequested() && write.call().mayHaveCommitted()) {
-                timeline.possibleMillis().put(write.state(), write.call().startMillis());
+                timeline.possibleMillis().merge(write.state(), write.call().startMillis(), Math::min);
             }
             if (write.commitRequested() && write.call().hasSucceeded()) {
-                timeline.certainMillis().put(write.state(), write.call().endMillis());
+                timeline.certainMillis().merge(write.state(), write.call().endMillis(), Math::min);
                 if (write.rowCount() != ROWS_PER_WRITE) {
                     report.addViolation(Promise.P6, "wrong number of affected rows: " + write);
                 }
@@ -64,12 +64,12 @@ record WriteCheck(History history, CheckReport report) {
         BatchState state;
         if (rows == null) {
             state = minState == BatchState.ABSENT ? BatchState.ABSENT : BatchState.DELETED;
-        } else if (rows.equals(new BatchRows(batchId, ROWS_PER_WRITE, ROWS_PER_WRITE, 1, 1))) {
+        } else if (rows.equals(new BatchRows(batchId, ROWS_PER_WRITE, ROWS_PER_WRITE, 1, 1, 0))) {
             state = BatchState.INSERTED;
-        } else if (rows.equals(new BatchRows(batchId, ROWS_PER_WRITE, ROWS_PER_WRITE, 2, 2))) {
+        } else if (rows.equals(new BatchRows(batchId, ROWS_PER_WRITE, ROWS_PER_WRITE, 2, 2, 0))) {
             state = BatchState.UPDATED;
         } else {
-            report.addViolation(Promise.P6, "a write is partial or repeated: %s in %s".formatted(rows, read));
+            report.addViolation(Promise.P6, "a write is partial, repeated or corrupt: %s in %s".formatted(rows, read));
             return;
         }
         if (state.compareTo(minState) < 0 || state.compareTo(maxState) > 0) {

@@ -43,8 +43,9 @@ public sealed interface Event {
     /** A read of all batches from {@code firstBatchId} on. */
     record BatchRead(Call call, long firstBatchId, List<BatchRows> batches) implements Request {}
 
-    /** The visible rows of a batch. A row's version is 1 when inserted, and 2 when updated. */
-    record BatchRows(long batchId, int rowCount, int distinctRowCount, int minVersion, int maxVersion) {}
+    /** The visible rows of a batch. A row's version is 1 when inserted, and 2 when updated. {@code wrongNoteCount} counts the rows whose nullable text differs from the written value. */
+    record BatchRows(
+            long batchId, int rowCount, int distinctRowCount, int minVersion, int maxVersion, int wrongNoteCount) {}
 
     /** An update that adds 1 to every counter. Several clients send these at once. */
     record Increment(Call call) implements Request {}

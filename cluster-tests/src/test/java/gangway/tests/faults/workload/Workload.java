@@ -137,6 +137,7 @@ public final class Workload implements AutoCloseable {
                 new Client("http_reader", anyCoordinator, 100, _ -> reads.runTicketBurst("http_reader")),
                 new Client("http_reader", anyCoordinator, 100, _ -> reads.runTicketBurst("http_reader")),
                 new Client("http_writer", anyCoordinator, 500, _ -> writes.writeBatchOverHttp("http_writer")),
+                new Client("merger", anyCoordinator, 500, writes::mergeBatch),
                 new Client("reader", anyCoordinator, 5000, session -> writes.readBatches(session, 0)),
                 new Client(
                         "admin",

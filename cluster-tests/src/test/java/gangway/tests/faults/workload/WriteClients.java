@@ -17,6 +17,7 @@ import gangway.tests.faults.workload.SqlSession.Reply;
 import java.io.StringReader;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.postgresql.PGConnection;
@@ -27,16 +28,30 @@ import org.postgresql.PGConnection;
  */
 final class WriteClients {
     static final List<String> SCHEMA = List.of(
-            "CREATE TABLE entries (batch_id bigint, row_index int, version int) WITH (shards = 6) DISTRIBUTED BY (row_index)",
-            "CREATE TABLE replicated_entries (batch_id bigint, row_index int, version int) DISTRIBUTED REPLICATED",
+            "CREATE TABLE entries (batch_id bigint, row_index int, version int, note text) WITH (shards = 6) DISTRIBUTED BY (row_index)",
+            "CREATE TABLE replicated_entries (batch_id bigint, row_index int, version int, note text) DISTRIBUTED REPLICATED",
             "CREATE TABLE counters (id int, total bigint) WITH (shards = 6) DISTRIBUTED BY (id)",
             "INSERT INTO counters SELECT n, 0 FROM generate_series(1, " + ROWS_PER_WRITE + ") n");
 
     private static final int RECENT_BATCH_COUNT = 20;
+    /**
+     * The first notes have about 1 KiB, so that compaction soon turns their dictionaries into plain text. The count falls by one with each batch, which keeps the tables of a long run small.
+     */
+    private static final int MAX_NOTE_REPEAT_COUNT = 300;
+    /** A row's {@code note}, which is NULL in a third of the rows. {@link #formatCopyRow} computes the same value. */
+    private static final String NOTE_SQL = "CASE WHEN mod(batch_id + row_index, 3) > 0"
+            + " THEN repeat(batch_id || ':' || row_index || ' ', greatest(1, " + MAX_NOTE_REPEAT_COUNT
+            + " - batch_id::int)) END";
+
+    private static final List<String> INCREMENT_STATEMENTS = List.of(
+            "UPDATE counters SET total = total + 1",
+            "MERGE INTO counters USING generate_series(1, " + ROWS_PER_WRITE + ") n ON id = n"
+                    + " WHEN MATCHED THEN UPDATE SET total = total + 1");
 
     private final HistoryFile history;
     private final TicketClient tickets;
     private final AtomicLong nextBatchId = new AtomicLong();
+    private final AtomicInteger incrementCount = new AtomicInteger();
 
     WriteClients(HistoryFile history, TicketClient tickets) {
         this.history = history;
@@ -69,6 +84,22 @@ final class WriteClients {
         }
     }
 
+    /** Advances a new batch by one to three states, each with the same {@code MERGE}, which is not idempotent. */
+    void mergeBatch(SqlSession session) {
+        long batchId = nextBatchId.getAndIncrement();
+        String sql = """
+                MERGE INTO entries e USING (%s) s ON e.batch_id = s.batch_id AND e.row_index = s.row_index
+                WHEN NOT MATCHED THEN INSERT VALUES (s.batch_id, s.row_index, s.version, s.note)
+                WHEN MATCHED AND e.version = 1 THEN UPDATE SET version = e.version + 1
+                WHEN MATCHED THEN DELETE""".formatted(formatRowQuery(batchId, 1, ROWS_PER_WRITE));
+        for (BatchState state : List.of(BatchState.INSERTED, BatchState.UPDATED, BatchState.DELETED)
+                .subList(0, 1 + (int) (batchId % 3))) {
+            if (!sendStatementTwice(session, batchId, state, sql)) {
+                return;
+            }
+        }
+    }
+
     /** Inserts a batch over HTTP, and submits the request twice. */
     void writeBatchOverHttp(String team) throws InterruptedException {
         long batchId = nextBatchId.getAndIncrement();
@@ -91,16 +122,18 @@ final class WriteClients {
     void readBatches(SqlSession session, long firstBatchId) {
         Reply<List<BatchRows>> reply = session.queryRows(
                 """
-                SELECT batch_id, count(*), count(DISTINCT row_index), min(version), max(version)
+                SELECT batch_id, count(*), count(DISTINCT row_index), min(version), max(version),
+                       count(*) FILTER (WHERE note IS DISTINCT FROM %s)
                 FROM (SELECT * FROM entries UNION ALL SELECT * FROM replicated_entries) e
-                WHERE batch_id >= %s GROUP BY batch_id""".formatted(firstBatchId),
-                row -> new BatchRows(row.getLong(1), row.getInt(2), row.getInt(3), row.getInt(4), row.getInt(5)));
+                WHERE batch_id >= %s GROUP BY batch_id""".formatted(NOTE_SQL, firstBatchId),
+                row -> new BatchRows(
+                        row.getLong(1), row.getInt(2), row.getInt(3), row.getInt(4), row.getInt(5), row.getInt(6)));
         history.appendEvent(new BatchRead(reply.call(), firstBatchId, reply.value()));
     }
 
     void incrementCounters(SqlSession session) {
-        history.appendEvent(new Increment(session.sendRequest(
-                        0L, connection -> executeUpdate(connection, "UPDATE counters SET total = total + 1"))
+        String sql = INCREMENT_STATEMENTS.get(incrementCount.getAndIncrement() % INCREMENT_STATEMENTS.size());
+        history.appendEvent(new Increment(session.sendRequest(0L, connection -> executeUpdate(connection, sql))
                 .call()));
     }
 
@@ -126,9 +159,23 @@ final class WriteClients {
         return recordWrite(reply, batchId, state, "statement", true);
     }
 
+    /** Sends {@code sql} on two connections with one request id. Returns whether either reply confirmed the write. */
+    private boolean sendStatementTwice(SqlSession session, long batchId, BatchState state, String sql) {
+        boolean isConfirmed = false;
+        for (int sendCount = 0; sendCount < 2; sendCount++) {
+            Reply<Long> reply = session.sendRequest(0L, connection -> {
+                executeUpdate(connection, "SET gangway.request_id = '%s-%s'".formatted(batchId, state));
+                return executeUpdate(connection, sql);
+            });
+            isConfirmed |= recordWrite(reply, batchId, state, "request id", true);
+            session.close();
+        }
+        return isConfirmed;
+    }
+
     private boolean sendCopy(SqlSession session, long batchId) {
         String rows = IntStream.rangeClosed(1, ROWS_PER_WRITE)
-                .mapToObj(rowIndex -> batchId + "\t" + rowIndex + "\t1\n")
+                .mapToObj(rowIndex -> formatCopyRow(batchId, rowIndex))
                 .collect(joining());
         Reply<Long> reply = session.sendRequest(
                 0L,
@@ -170,7 +217,18 @@ final class WriteClients {
     }
 
     private static String formatInsert(String table, long batchId, int firstRowIndex, int lastRowIndex) {
-        return "INSERT INTO %s SELECT %s, n, 1 FROM generate_series(%s, %s) n"
-                .formatted(table, batchId, firstRowIndex, lastRowIndex);
+        return "INSERT INTO " + table + " " + formatRowQuery(batchId, firstRowIndex, lastRowIndex);
+    }
+
+    private static String formatRowQuery(long batchId, int firstRowIndex, int lastRowIndex) {
+        return """
+                SELECT batch_id, row_index, 1 AS version, %s AS note
+                FROM (SELECT %s AS batch_id, n AS row_index FROM generate_series(%s, %s) n) row_keys""".formatted(NOTE_SQL, batchId, firstRowIndex, lastRowIndex);
+    }
+
+    private static String formatCopyRow(long batchId, int rowIndex) {
+        int repeatCount = (int) Math.max(1, MAX_NOTE_REPEAT_COUNT - batchId);
+        String note = (batchId + rowIndex) % 3 > 0 ? (batchId + ":" + rowIndex + " ").repeat(repeatCount) : "\\N";
+        return batchId + "\t" + rowIndex + "\t1\t" + note + "\n";
     }
 }
