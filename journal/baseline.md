@@ -38,7 +38,7 @@ the baseline's range, so it shows no gain.
 
 ## Warm-up
 
-Every system ran the same 6,000 queries with other literals. The reference figures that came with the project's brief
+Every system ran the same 6,000 queries with other literals. The reference figures that were supplied with the requirements
 (Trino 144 / 134 / 132 s, DuckDB 15.6 / 14.9 / 14.9 s) followed at least 9,000. Ours is shorter to save machine time, and
 for the same reason Trino warmed up on all 32 cores, with its pools sized for 16. Both peers were faster here than in the
 reference figures. Neither Trino nor Gangway had stopped improving by the third run. The three runs repeat one trace, so
@@ -46,7 +46,7 @@ Trino could reuse generated code and Gangway its plans.
 
 ## An earlier measurement
 
-`56a896b`, an earlier candidate for the tag that failed one test, was measured with the brief's own generator and replay
+`56a896b`, an earlier candidate for the tag that failed one test, was measured with the reference generator and replay
 client, on another guest (EPYC family 25), with seed 270108 and a warm-up of 9,000 queries. DuckDB's warm-up was in a
 separate process. Gangway and Trino were restarted and warmed up again before the third round. All answers were right.
 
@@ -72,9 +72,9 @@ Trino did not run. All answers were right.
 | `bin/benchmark`, seed 90417 | `9e306d1` | 6.11 / 5.59 / 5.67 | 4.15 / 3.54 / 3.67 |
 | | Baseline | 7.69 / 7.23 / 6.39 | 5.34 / 4.69 / 4.17 |
 | | DuckDB | 16.9 / 17.9 / 17.0 | 8.19 / 8.55 / 8.28 |
-| The brief's, seed 270108, two coordinators | `9e306d1` | 5.16 / 6.31 / 5.68 | 3.35 / 4.12 / 3.69 |
+| The reference, seed 270108, two coordinators | `9e306d1` | 5.16 / 6.31 / 5.68 | 3.35 / 4.12 / 3.69 |
 | | DuckDB, a new process for each run | 15.3 / 15.6 / 15.8 | 7.34 / 7.61 / 7.54 |
 
 We suspected that our port of the generator and client favoured Gangway. It explains little: the ratio to DuckDB is 3.0x
-with ours and 2.7x with the brief's. Other teams' p99 during a flood was 2.2 / 2.1 / 2.1 times that without it; see
+with ours and 2.7x with the reference harness. Other teams' p99 during a flood was 2.2 / 2.1 / 2.1 times that without it; see
 [flood fairness](flood-fairness.md).

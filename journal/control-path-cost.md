@@ -79,7 +79,7 @@ memory. Each worker allocates about 15 GB per replay and grows to 4.4 GB, so les
 
 d0da908 and b6c3193 alternated three times on 16 cores of an otherwise unused virtual machine, with seed 8233. Each round
 restarted a loaded cluster and replayed a warm-up trace, then the trace twice. The second of these three runs used the
-brief's replay client, and all its answers were right. The other rows are from a JDBC client that did not check answers.
+reference replay client, and all its answers were right. The other rows are from a JDBC client that did not check answers.
 b6c3193 also has faster operators, so this is the sum of all changes. [JVM options](jvm-options.md) and
 [driver scheduling](driver-scheduling.md) have the single ones.
 
@@ -129,7 +129,7 @@ to the control thread, and to the query's event thread for the grant and for the
 
 ### Two cores
 
-b6c3193 with the heaps of a 24 GiB machine, on two cores of the shared machine, with the brief's client on the same cores.
+b6c3193 with the heaps of a 24 GiB machine, on two cores of the shared machine, with the reference client on the same cores.
 One run: the start took 14 s, the load 55 s, and month-end 82 s and then 54 s, with a p99 of 64 and 38 s. All answers were
 right, no node logged a warning, and the nodes' resident memory was 11 GiB.
 

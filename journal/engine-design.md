@@ -3,7 +3,7 @@
 ## Problem and evidence
 
 Month-end has both extremes: 70% of its queries give a task a few rows or a few thousand, and 2% join or group millions.
-Reserved threads outnumber cores, so a driver can be without a core for a long time. Issue 4 adds data larger than memory.
+Reserved threads outnumber cores, so a driver can be without a core for a long time. Data can also be larger than memory.
 
 ## Options
 

@@ -3,7 +3,7 @@
 ## Problem and evidence
 
 The simulator runs the protocol's state machines, but not sockets, files, sessions or the query path. The harness was
-written from the brief and the documents by a model that wrote none of the product. Its findings:
+written from the requirements and the documents by a model that wrote none of the product. Its findings:
 
 | Defect | Found by | Status |
 |---|---|---|

@@ -22,7 +22,7 @@ causes 1,000 syncs.
 
 ## Decision
 
-Blocks of 64 workers. No decision changed: `bin/simulate compare` prints the same figures, and the released logs replay.
+Blocks of 64 workers (4e261bd). No decision changed: `bin/simulate compare` prints the same figures, and the released logs replay.
 
 The leader now uses about one core, or 27 µs for each grant, and a grant's two commands and three events share one lock.
 The state machine alone makes 40,000 to 70,000 grants per second on a loaded machine, and most of its time goes to

@@ -16,7 +16,7 @@ block was shifted, under a valid checksum. After 40 inserts of 1,000 distinct va
   dictionary-encoded, and the output too diverse for a dictionary.
 - **Fix.** The encoder drops those bytes. Clearing them in `VectorBuilder` would have slowed every join and exchange.
 - **Old files.** The lengths of the NULL rows were not stored, so there is no repair. A payload that is longer than its
-  values is now error XX001. This also refuses a correct block whose NULLs all follow its last value, and it cannot
+  values is now error XX001. A block whose NULLs all follow its last value is intact, and is read (052635d). The check cannot
   detect wrong values that were written again.
 - **Other consumers.** With `appendNull` temporarily changed to store arbitrary bytes and numbers, the unit tests of
   `columnar`, `expression`, `formats`, `plan`, `planner` and `engine` still passed.

@@ -24,7 +24,8 @@ ambiguity test as large as a matcher, so we wrote the matcher: a lazy DFA finds 
 automata divide it. Random patterns from a grammar (about 11,000) and from random syntax characters (about 4,000), each on
 four texts, gave no difference other than 0A000 for back references and collating elements. The cost is that lookaround
 and repeated searches can take quadratic time. On 4 million URLs, in single runs on a noisy machine, `~` took 1.8 CPU
-seconds against 20.8 with RE2/J, and `regexp_replace` with a group 8.9 against 23.3.
+seconds against 20.8 with RE2/J, and `regexp_replace` with a group 8.9 against 23.3. The RE2/J design is in d0da908, and
+eccd9ea removes it.
 
 ## `jsonb` equality
 
