@@ -113,6 +113,9 @@ public final class CopyReader {
         });
         reader.expectsHeader = false;
         reader.scanner.skipPreamble();
+        for (VectorBuilder builder : reader.builders) {
+            builder.reserveRows(Math.min(Batch.MAX_ROW_COUNT, bytes.length / columns.size()));
+        }
         try {
             reader.readChunk(bytes, 0, bytes.length);
         } catch (SqlException _) {

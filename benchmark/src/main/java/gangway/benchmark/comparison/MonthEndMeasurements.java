@@ -122,7 +122,7 @@ final class MonthEndMeasurements {
         recorder.recordValue("duration (s)", report.getElapsedSeconds());
     }
 
-    /** Each run starts a new cluster, loads CSV, replays the trace without a warm-up, and loads Parquet. */
+    /** Each run starts a new cluster, loads CSV, replays the trace without a warm-up, and loads Parquet and CSV. */
     void measureColdStart() throws Exception {
         dataset.writeParquetFiles();
         Dataset csvFiles = dataset.writeCsvFiles();
@@ -136,7 +136,7 @@ final class MonthEndMeasurements {
 
                     LinuxProcesses.CpuTimes csvStart = LinuxProcesses.readCpuTimes();
                     cluster.loadDataset(csvFiles);
-                    recordLoadRate("CSV", csvStart, cluster, recorder);
+                    recordLoadRate("cold CSV", csvStart, cluster, recorder);
 
                     ReplayReport report = checkOutcomes(cluster.replayTrace(trace), recorder);
                     recorder.recordValue("first month-end (s)", report.getElapsedSeconds());
@@ -145,6 +145,11 @@ final class MonthEndMeasurements {
                     LinuxProcesses.CpuTimes parquetStart = LinuxProcesses.readCpuTimes();
                     cluster.loadParquetFiles(dataset);
                     recordLoadRate("Parquet", parquetStart, cluster, recorder);
+
+                    dropTables(cluster);
+                    LinuxProcesses.CpuTimes warmCsvStart = LinuxProcesses.readCpuTimes();
+                    cluster.loadDataset(csvFiles);
+                    recordLoadRate("warm CSV", warmCsvStart, cluster, recorder);
                 }
             }
         }
