@@ -35,7 +35,8 @@ that, even with release 0.1.0, so both causes below are probable and neither is 
 
 Two runs of 400 workers and 50 coordinators on 32 cores then had no expiry, with pauses of up to 1.4 s. `nice` has a cost.
 In the second run, other work left the workers 11 cores. After it increased, workers missed heartbeats for 18 s, the managers
-held ten elections, and the run was stopped at 230 s with about three quarters of its queries answered.
+held ten elections, and the run was stopped at 230 s with about three quarters of its queries answered. A third
+run, on an idle machine, finished in 91 s with no expiry, false death or second election.
 
 Coordinators are now probed in parallel; its gain at 50 coordinators was not measured. A worker held 14 MB of live data
 in a 90 MB heap. Eager shrinking cut 50 workers from 4.5 to 4.2 GB at equal CPU time.
