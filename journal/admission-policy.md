@@ -55,6 +55,19 @@ Caching each team's share and the blocked thread count, and dropping blocked hea
 no decision in `bin/simulate compare`. In three alternating pairs of `bin/simulate benchmark`, at a load average near
 100, the medians rose from 11,800, 18,400 and 15,300 to 17,700, 22,100 and 16,400 grants per CPU second.
 
+## On real machines
+
+`3f26d35` has first-come retry, one global FIFO and fixed vectors, and `5a430ad` removes them.
+[Benchmarks](../docs/benchmarks.md#admission-policies) has the runs, on 32 workers with tight capacity. The shipped policy
+stays: it finishes as soon as the others, and more than halves the median team's p99. Its cost is the overall p99, which the
+largest teams determine, and which is 11 to 18% above that of the other two orders.
+
+| The model predicted | Measured |
+|---|---|
+| A global FIFO has a tenth of the throughput | Wrong: 10% slower in the median. Threads share cores, so a blocked head leaves few of them idle. The median query took 2.5 times as long. |
+| First-come retry starves wide queries | Right, as far as a finite trace can show: in two of three runs, a query waited until the close had nearly ended. |
+| Shrinking raises throughput, but makes giant queries 2 to 4 times slower | Throughput rose by 35%. The giants' p99 fell, from 11.3 to 8.8 s, since further threads had found no free core. |
+
 ## Wrong guesses
 
 - **"Leave room for the head" can mean the same in backfill as in the earmark.** A head that waits for its team's limit

@@ -56,15 +56,59 @@ in a 90 MB heap. Eager shrinking cut 50 workers from 4.5 to 4.2 GB at equal CPU 
 For a slow worker, restarting its running queries was rejected without a trial: skewed data or a saturated cluster would
 cause restarts that add load. Only new plans avoid it.
 
+## Exchanges in two steps
+
+In 0.1.0, month-end with 333 million rows on 400 workers never finished. Shuffles connected nearly all pairs, a cap of 32,768
+streams forced joins to move both tables onto 81 workers, and 32 fixed workers merged every gather.
+
+`a26e51e` routes wide exchanges along the rows and columns of a fixed grid. The forwarders are an ordinary stage, so credit,
+completeness checks and admission needed no new rule. Routing frames in the transport was rejected without a trial: it would
+keep 160,000 streams with their small pages, and could not merge aggregates.
+
+A test build switched each feature on one cluster of 400 workers with 333 million rows. Each cell is one run, and the JVMs
+were still getting faster.
+
+| Variant | Month-end (s) | Giant queries per second | Scans per second |
+| --- | --- | --- | --- |
+| Two steps, load-aware replicas, 2 MiB of credit per task | 16.9, 15.4, 14.7 | 6.8 | 366, 393 |
+| Direct streams, without a cap | 29.7 | 3.5 | 303 while connecting, then 433 |
+| Replica choice ignores load | 16.2 | | 329 |
+| Shards move three times as readily | | | 413 |
+| 8 MiB of credit | 13.2 | | |
+
+Forwarded exchanges got 4 MiB, since 8 MiB for 50 concurrent shuffles would exceed a small worker's exchange memory. Three
+changes of that commit were not measured alone: backpressure from the connection, six TLS records per system call, and a Zipf
+estimate that moves a partial aggregation below a join. With the last, the revenue report shuffles 21 million rows of the
+185 million that it scans, and no worker receives all rows of the largest customer.
+
+`4d9961a` lets a worker scan all three of its replicas while the cluster is busy. It cut the mean width from 276 to 174.
+Against one run without it, the median scan rate changed by -1%, 8% and 9% on 25, 100 and 400 workers.
+
+Efficiency was 74% in the first session (393 against 531 scans per second) and 65% in the last, on other machines and a
+faster engine. Month-end on 400 workers was slower in the last, 16 to 21 s. Whether the machines or a commit in between
+caused that is unknown. The 44% of 0.1.0 was measured with 64 clients; the last session had 64% with those.
+
+## Ten billion rows
+
+| Symptom | Probable cause | Fix, not run again at this size |
+| --- | --- | --- |
+| Nine `COPY` statements fail after 8 to 12 s: "the query's grant is no longer valid" | A coordinator's first 1,000 TLS handshakes delayed start messages beyond the 6 s for which workers kept early pages | `85f8219`: 60 s |
+| One `COPY` has too few replicas | A congested replica missed a probe of 6 s | `85f8219`: the query's keep-alive timeout |
+| The cluster idles for 3 minutes, and one query uses all 8 attempts | One machine could not reach some peers, but answered the managers and the probes. Each retry avoided only one of its 8 workers. | `aec2bab`: a query avoids a host after two failures |
+
 ## Open problems
 
-- **Shuffles have no bound on bytes in flight per machine.** With 333 million rows on 400 workers, 235 tickets were still
-  queued or running when the run was stopped after about two minutes. It was not repeated after the placement fix.
-- **Large shuffles still connect nearly all pairs of 400 workers**, most of them twice, because both ends connect at once.
-  The receiver subset bounds this only on larger clusters. A two-step shuffle would solve both.
+- **A partly connected machine stalls every wide query for 60 s per attempt.** Coordinators do not share their suspicions.
+- **Under saturation, a coordinator's heartbeat can be 6 s late.** That cost two attempts in the warm close of 10 billion rows.
+- **Exchanges of up to 64 tasks still connect arbitrary pairs**, idle connections are never closed, and two ends that connect
+  at once keep both connections. Kernel socket buffers are bounded only by credit.
+- **p99 stayed near 6 s for 20 s after a partition had healed.** The cause was not found.
 
 ## Wrong guesses
 
 - Threads were expected to limit one machine. 453 JVMs had at most 11,600; memory and JIT warm-up were the limits.
 - Handshakes were taken for the whole cause of the closed connections. With them fixed, more connections closed than before.
 - A producer's timeout was first scaled by its own peer count. It has one peer in a gather, and that peer has 400.
+- A merge tree was expected to speed up scans. Once connected, direct gathers to random workers were as fast. The tree only
+  bounds the connections.
+- Combining short tasks was expected to nearly halve their cost. Their CPU time per scan fell by 14%, engine changes included.

@@ -27,5 +27,5 @@ lowers any plan: with a limit of 1, every stage has its own phase. 53400 can the
 
 A tiny stage takes a greedy set cover of its shards' replicas. With 3 replicas on 4 workers, a four-key lookup needs at
 most two workers, and with one it is a single task without an exchange. A large stage is balanced by augmenting paths,
-because with one shard per worker any greedy collision doubles the stage's duration. Replica choice ignores the workers'
-current load.
+because with one shard per worker any greedy collision doubles the stage's duration. `large-clusters.md` covers the
+later choice by load.
