@@ -53,7 +53,7 @@ final class PlannerWarmUp {
     static void planStatements(Planner planner) {
         Catalog catalog = createCatalog();
         for (String sql : STATEMENTS) {
-            planner.prepareQuery(sql, List.of(), catalog, List.of("public"))
+            planner.prepareQuery(sql, List.of(), catalog, List.of("public"), () -> SessionValues.DEFAULT)
                     .bindParameters(List.of(), () -> SessionValues.DEFAULT, catalog, _ -> List.of())
                     .planDistributed(new ExecutionTarget(catalog, THREAD_COUNT));
         }

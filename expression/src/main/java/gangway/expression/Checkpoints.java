@@ -4,8 +4,8 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.function.Supplier;
 
 /**
- * Lets one long function call be canceled. Any loop whose work can grow faster than its input reports that work here. The
- * context is bound per thread, because text codecs and scanners also run outside queries and take none.
+ * Lets planning, or one long function call, be canceled. Any loop whose work can grow faster than its input reports that
+ * work here. The context is bound per thread, because text codecs and scanners also run outside queries and take none.
  */
 public final class Checkpoints {
     /** In steps of about one compared or copied byte. */
@@ -29,9 +29,13 @@ public final class Checkpoints {
         if (stepCount < CHECKPOINT_STEP_COUNT) {
             return stepCount;
         }
+        passCheckpoint();
+        return 0;
+    }
+
+    public static void passCheckpoint() {
         if (CONTEXT.isBound()) {
             CONTEXT.get().checkpoint();
         }
-        return 0;
     }
 }

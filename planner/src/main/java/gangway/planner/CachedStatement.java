@@ -34,8 +34,10 @@ final class CachedStatement {
     BoundPlan bindPlan(Bindings bindings, DataLayout layout, boolean assumesColocation) {
         return (assumesColocation ? colocatedTemplates : fallbackTemplates)
                 .findOrCreate(
+                        bindings.context(),
                         template -> template.bindIfSuitable(bindings, layout),
                         () -> pool.runTask(
+                                bindings.context(),
                                 () -> PhysicalPlanner.planStatement(analysis, bindings, layout, assumesColocation)),
                         template -> template.bindPlannedValues(bindings));
     }

@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import gangway.columnar.Batch;
 import gangway.columnar.DataType;
+import gangway.expression.EvaluationContext;
 import gangway.plan.DistributedPlan;
 import gangway.plan.catalog.RelationResolver;
 import gangway.plan.catalog.TableDefinition;
@@ -41,25 +42,31 @@ public final class Planner implements AutoCloseable {
     private record CacheKey(String normalizedSql, List<DataType> parameterTypes, List<String> searchPath) {}
 
     /**
-     * Analyzes one query, {@code INSERT}, {@code UPDATE} or {@code DELETE}. A cache hit costs one pass of the lexer.
+     * Analyzes one query or write. A cache hit costs one pass of the lexer.
      *
      * @param parameterTypes the declared types of the leading parameters; {@code UNKNOWN} requests inference
+     * @param context cancels the analysis at its checkpoints
      */
     public PreparedQuery prepareQuery(
-            String sql, List<DataType> parameterTypes, RelationResolver relations, List<String> searchPath) {
+            String sql,
+            List<DataType> parameterTypes,
+            RelationResolver relations,
+            List<String> searchPath,
+            EvaluationContext context) {
         NormalizedStatement normalized = SqlText.normalizeStatement(sql);
         CacheKey key = new CacheKey(normalized.key(), List.copyOf(parameterTypes), List.copyOf(searchPath));
         if (normalized.occurrences().size() > MAX_CACHED_LITERAL_COUNT) {
-            return new PreparedQuery(analyzeStatement(sql, null, key, relations), normalized);
+            return new PreparedQuery(analyzeStatement(sql, null, key, relations, context), normalized);
         }
         CachedStatement statement = statements
                 .get(key)
                 .findOrCreate(
+                        context,
                         cached -> cached.getAnalysis().literals().matchesStatement(normalized)
                                         && cached.isCurrent(relations)
                                 ? cached
                                 : null,
-                        () -> analyzeStatement(sql, normalized, key, relations),
+                        () -> analyzeStatement(sql, normalized, key, relations, context),
                         Function.identity());
         return new PreparedQuery(statement, normalized);
     }
@@ -88,8 +95,12 @@ public final class Planner implements AutoCloseable {
     }
 
     private CachedStatement analyzeStatement(
-            String sql, @Nullable NormalizedStatement normalized, CacheKey key, RelationResolver relations) {
-        return pool.runTask(() -> {
+            String sql,
+            @Nullable NormalizedStatement normalized,
+            CacheKey key,
+            RelationResolver relations,
+            EvaluationContext context) {
+        return pool.runTask(context, () -> {
             RecordingResolver resolver = new RecordingResolver(relations);
             AnalyzedStatement analysis = Analyzer.analyzeStatement(
                     SqlParser.parseStatement(sql), normalized, key.parameterTypes, resolver, key.searchPath);

@@ -5,12 +5,14 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Throwables;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
-import java.util.concurrent.Callable;
+import gangway.expression.Checkpoints;
+import gangway.expression.EvaluationContext;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 
 /**
  * Runs analysis and optimization on a bounded number of platform threads. On the callers' virtual threads, a burst of
@@ -20,13 +22,17 @@ final class PlanningPool implements AutoCloseable {
     /** The tree algorithms are recursive. */
     private static final long STACK_BYTES = 32L << 20;
 
+    private static final int THREAD_COUNT = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8);
+
     private final ExecutorService executor = Executors.newFixedThreadPool(
-            Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8),
+            THREAD_COUNT,
             Thread.ofPlatform()
                     .name("planner-", 0)
                     .daemon()
                     .stackSize(STACK_BYTES)
                     .factory());
+
+    private final CancelablePermits threads = new CancelablePermits(THREAD_COUNT);
 
     private final LongAdder taskCount = new LongAdder();
 
@@ -34,10 +40,14 @@ final class PlanningPool implements AutoCloseable {
         return taskCount.sum();
     }
 
-    /** Returns the result of {@code task}, or rethrows its exception. */
-    <T> T runTask(Callable<T> task) {
+    /** Returns the result of {@code task}, or rethrows its exception. Its checkpoints are those of {@code context}. */
+    <T> T runTask(EvaluationContext context, Supplier<T> task) {
         taskCount.increment();
-        Future<T> future = executor.submit(task);
+        return threads.callWithPermit(
+                context, () -> awaitResult(executor.submit(() -> Checkpoints.callWithContext(context, task))));
+    }
+
+    private static <T> T awaitResult(Future<T> future) {
         try {
             return future.get();
         } catch (InterruptedException exception) {

@@ -1,7 +1,7 @@
 package gangway.planner;
 
+import gangway.expression.EvaluationContext;
 import java.util.List;
-import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -14,33 +14,30 @@ import org.jspecify.annotations.Nullable;
 final class Variants<T> {
     private static final int MAX_VARIANT_COUNT = 16;
 
-    private final ReentrantLock creationLock = new ReentrantLock();
+    private final CancelablePermits creationLock = new CancelablePermits(1);
     private volatile List<T> variants = List.of();
 
     /**
      * Returns the first result of {@code matcher} that is not null. If there is none, adds the variant that
      * {@code creator} returns, and returns the result of {@code adapter} for it.
      */
-    <R> R findOrCreate(Function<T, @Nullable R> matcher, Supplier<T> creator, Function<T, R> adapter) {
+    <R> R findOrCreate(
+            EvaluationContext context, Function<T, @Nullable R> matcher, Supplier<T> creator, Function<T, R> adapter) {
         R match = findMatch(matcher);
         if (match != null) {
             return match;
         }
-        T created;
-        creationLock.lock();
-        try {
-            match = findMatch(matcher);
-            if (match != null) {
-                return match;
+        return creationLock.callWithPermit(context, () -> {
+            R laterMatch = findMatch(matcher);
+            if (laterMatch != null) {
+                return laterMatch;
             }
-            created = creator.get();
+            T created = creator.get();
             variants = Stream.concat(Stream.of(created), variants.stream())
                     .limit(MAX_VARIANT_COUNT)
                     .toList();
-        } finally {
-            creationLock.unlock();
-        }
-        return adapter.apply(created);
+            return adapter.apply(created);
+        });
     }
 
     private <R> @Nullable R findMatch(Function<T, @Nullable R> matcher) {

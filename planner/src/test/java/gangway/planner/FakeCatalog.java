@@ -128,7 +128,7 @@ final class FakeCatalog implements RelationResolver, DataLayout {
 
     /** Binds {@code sql}. Each virtual table has the single row (1). */
     BoundQuery bindQuery(Planner planner, String sql, Object... values) {
-        return planner.prepareQuery(sql, List.of(), this, List.of("public"))
+        return planner.prepareQuery(sql, List.of(), this, List.of("public"), CONTEXT)
                 .bindParameters(List.of(values), CONTEXT, this, _ -> List.of(List.of(1L)));
     }
 

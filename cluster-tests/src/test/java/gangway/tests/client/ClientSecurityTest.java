@@ -200,6 +200,37 @@ class ClientSecurityTest {
     }
 
     @Test
+    void requiresThePrivilegeOfEachActionAndInputOfMerge() throws SQLException {
+        admin.execute(
+                "CREATE SCHEMA prices",
+                "CREATE TABLE prices.list AS SELECT n AS id, 10 AS price FROM generate_series(1, 2) n",
+                "CREATE TABLE prices.changes AS SELECT n AS id, nullif(n, 1) AS price FROM generate_series(1, 3) n",
+                "CREATE TABLE prices.defaults AS SELECT 7 AS price",
+                "GRANT SELECT, INSERT, UPDATE, DELETE ON ALL TABLES IN SCHEMA prices TO sales");
+        String prefix = "MERGE INTO prices.list l USING prices.changes c ON l.id = c.id ";
+        String merge = prefix + """
+                WHEN MATCHED AND c.price IS NULL THEN DELETE
+                WHEN MATCHED THEN UPDATE SET price = c.price
+                WHEN NOT MATCHED THEN INSERT VALUES (c.id, (SELECT min(price) FROM prices.defaults))""";
+        for (String privilege : List.of(
+                "SELECT ON prices.list",
+                "INSERT ON prices.list",
+                "UPDATE ON prices.list",
+                "DELETE ON prices.list",
+                "SELECT ON prices.changes",
+                "SELECT ON prices.defaults")) {
+            admin.execute("REVOKE " + privilege + " FROM sales");
+            sam.assertError("42501", merge);
+            admin.execute("GRANT " + privilege + " TO sales");
+        }
+        sam.execute(merge);
+
+        admin.execute("REVOKE INSERT, DELETE ON prices.list FROM sales");
+        sam.execute(prefix + "WHEN MATCHED THEN UPDATE SET price = l.price + 1");
+        sam.assertRows("TABLE prices.list ORDER BY id", "2|3", "3|8");
+    }
+
+    @Test
     void appliesGrantsAndRevocationsToOpenSessionsAndViews() throws SQLException {
         admin.execute(
                 "CREATE SCHEMA rates",

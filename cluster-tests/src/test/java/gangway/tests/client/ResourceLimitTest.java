@@ -122,6 +122,7 @@ class ResourceLimitTest {
                 Arguments.argumentSet("string", "54000", "SELECT repeat('ab', 1000000000 * n) FROM one_row"),
                 Arguments.argumentSet(
                         "array", "54000", "SELECT string_to_array(repeat('a', 9000000 * n), NULL) FROM one_row"),
+                Arguments.argumentSet("format number", "22003", "SELECT format('%9999999999s', n) FROM one_row"),
                 Arguments.argumentSet("format width", "54000", "SELECT format('%900000000s', n) FROM one_row"),
                 Arguments.argumentSet(
                         "regular expression", "2201B", "SELECT n::text ~ '((a{255}){255}){255}' FROM one_row"),

@@ -36,7 +36,12 @@ final class LargeTableTest {
         DifferentialReport report = new DifferentialReport();
         try (PostgresServer postgres = PostgresServer.start();
                 TestCluster cluster = TestCluster.start(
-                        "--managers=1", "--coordinators=1", "--workers", workerCount, "--worker-memory", workerMemory)) {
+                        "--managers=1",
+                        "--coordinators=1",
+                        "--workers",
+                        workerCount,
+                        "--worker-memory",
+                        workerMemory)) {
             for (long seed = firstSeed; seed < firstSeed + roundCount; seed++) {
                 runRound(postgres::openConnection, () -> cluster.openConnection(0, "admin"), seed, report);
             }
@@ -88,7 +93,8 @@ final class LargeTableTest {
         }
         grammar.defineRule("comparison", comparisons);
         for (String column : List.of("p0", "p1", "p2")) {
-            grammar.defineConstant(column + "_value", grammar.expandTemplate("<payload_value>").replace("#", column));
+            grammar.defineConstant(
+                    column + "_value", grammar.expandTemplate("<payload_value>").replace("#", column));
         }
         return grammar;
     }

@@ -7,6 +7,7 @@ import gangway.control.catalog.CatalogChange;
 import gangway.coordinator.pgcatalog.Identifiers;
 import gangway.coordinator.state.SessionState;
 import gangway.coordinator.state.Transaction;
+import gangway.expression.SessionValues;
 import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.ViewDefinition;
 import gangway.planner.OutputColumn;
@@ -57,7 +58,8 @@ final class DependentViews {
                             "TABLE " + Identifiers.quoteName(view.name()),
                             List.of(),
                             session.getCatalogView(),
-                            List.of())
+                            List.of(),
+                            () -> SessionValues.DEFAULT)
                     .getColumns();
         } catch (SqlException _) {
             return List.of();

@@ -18,7 +18,6 @@ import gangway.coordinator.state.CatalogView;
 import gangway.coordinator.state.SessionState;
 import gangway.coordinator.state.Transaction;
 import gangway.expression.Expression;
-import gangway.expression.Volatility;
 import gangway.expression.evaluation.Evaluator;
 import gangway.expression.function.FunctionRegistry;
 import gangway.plan.catalog.ColumnDefinition;
@@ -132,7 +131,7 @@ final class RelationEditor {
         }
         ColumnDefinition column = TableDefinitions.createColumn(table.nextColumnId(), action.column());
         Expression defaultValue = TableDefinitions.analyzeDefault(column);
-        if (FunctionRegistry.getVolatility(defaultValue) == Volatility.VOLATILE) {
+        if (FunctionRegistry.isVolatile(defaultValue)) {
             throw new SqlException(
                     SqlState.FEATURE_NOT_SUPPORTED,
                     "adding a column with a volatile default is not supported",

@@ -65,7 +65,11 @@ public final class QueryRunner {
     private AnalyzedQuery analyzeQuery(String sql, List<DataType> parameterTypes, CatalogView view) {
         List<String> searchPath = view.getSearchPath();
         return new AnalyzedQuery(
-                sql, session.getServices().planner().prepareQuery(sql, parameterTypes, view, searchPath), searchPath);
+                sql,
+                session.getServices()
+                        .planner()
+                        .prepareQuery(sql, parameterTypes, view, searchPath, createContext(view)),
+                searchPath);
     }
 
     /** Authorizes and binds {@code query}, after analyzing it again if the catalog has changed under it. */

@@ -28,15 +28,4 @@ public final class Selections {
     public static int selectNegative(int[] values, int rowCount, int[] selection) {
         return SelectionLoops.selectBetween(values, IDENTITY, rowCount, Integer.MIN_VALUE, -1, selection, 0);
     }
-
-    /** Selects the rows whose flag equals {@code expected}. */
-    public static int selectFlags(boolean[] flags, int rowCount, boolean expected, int[] selection) {
-        int inversion = expected ? 0 : 1;
-        int selectedCount = 0;
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            selection[selectedCount] = rowIndex;
-            selectedCount += (flags[rowIndex] ? 1 : 0) ^ inversion;
-        }
-        return selectedCount;
-    }
 }

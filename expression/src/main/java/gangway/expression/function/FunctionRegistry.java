@@ -1,7 +1,6 @@
 package gangway.expression.function;
 
 import com.google.common.base.Ascii;
-import com.google.common.collect.Comparators;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
@@ -11,12 +10,10 @@ import gangway.expression.AggregateFunction;
 import gangway.expression.ComparisonOperator;
 import gangway.expression.Expression;
 import gangway.expression.Expression.Call;
-import gangway.expression.Expression.Cast;
 import gangway.expression.Expression.Comparison;
 import gangway.expression.Expressions;
 import gangway.expression.Volatility;
 import gangway.expression.WindowFunction;
-import gangway.expression.kernel.Casts;
 import gangway.expression.library.FunctionCatalog;
 import gangway.expression.library.FunctionDefinition;
 import gangway.expression.library.FunctionSignature;
@@ -118,17 +115,12 @@ public final class FunctionRegistry {
         return new ResolvedCall<>(function, call.arguments(), call.type());
     }
 
-    /** Returns the greatest volatility of any node of {@code expression}. */
-    public static Volatility getVolatility(Expression expression) {
-        Volatility volatility = switch (expression) {
-            case Call call -> FunctionCatalog.getDefinition(call.signature()).getVolatility();
-            case Cast cast -> Casts.getVolatility(cast.operand().type(), cast.type());
-            default -> Volatility.IMMUTABLE;
-        };
-        for (Expression child : Expressions.getChildren(expression)) {
-            volatility = Comparators.max(volatility, getVolatility(child));
-        }
-        return volatility;
+    /** Returns whether {@code expression} calls a volatile function. */
+    public static boolean isVolatile(Expression expression) {
+        return Expressions.containsNode(
+                expression,
+                node -> node instanceof Call call
+                        && FunctionCatalog.getDefinition(call.signature()).getVolatility() == Volatility.VOLATILE);
     }
 
     /** Returns whether {@code call} is NULL whenever one of its arguments is. */

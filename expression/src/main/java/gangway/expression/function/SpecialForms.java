@@ -61,6 +61,11 @@ public final class SpecialForms {
             // The result has the type of the operator's left operand, and PostgreSQL compares varchar as text.
             return createNullIf(TypeCoercion.coerceToKind(equality.left(), DataType.TEXT), equality.right());
         }
+        TypeKind leftKind = left.type().kind();
+        if (leftKind != type.kind() && (leftKind == TypeKind.DATE || leftKind == TypeKind.TIMESTAMP)) {
+            // PostgreSQL has operators between these types, so the result keeps the type of the left operand.
+            return createCase(List.of(new Case.Branch(equality, new Constant(null, left.type()))), left);
+        }
         if (equality.left() instanceof ColumnReference) {
             return new Case(List.of(new Case.Branch(equality, new Constant(null, type))), equality.left(), type);
         }

@@ -1,5 +1,6 @@
 package gangway.expression.library;
 
+import com.google.common.primitives.Ints;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** One evaluation of {@code format}, whose specifiers are {@code %[position$][-][width]type}. */
 final class FormatCall {
     private static final Pattern SPECIFIER =
-            Pattern.compile("(?s)%(?:(\\d{1,9})\\$)?(-*)(?:(\\d{1,9})|(\\*)(?:(\\d{1,9})\\$)?)?(.?)");
+            Pattern.compile("(?s)%(?:(\\d+)\\$)?(-*)(?:(\\d+)|(\\*)(?:(\\d+)\\$)?)?(.?)");
 
     private final Row row;
     private int lastArgumentIndex;
@@ -36,7 +37,7 @@ final class FormatCall {
         if (specifier.group().equals("%%")) {
             return "%";
         }
-        long width = specifier.group(3) == null ? 0 : Integer.parseInt(specifier.group(3));
+        long width = specifier.group(3) == null ? 0 : parseNumber(specifier.group(3));
         String widthArgument = specifier.group(4) == null ? null : readArgument(specifier.group(5));
         if (widthArgument != null) {
             width = (Long) TextCodec.forType(DataType.INTEGER, row.getSession()).parseValue(widthArgument);
@@ -46,6 +47,16 @@ final class FormatCall {
         Texts.checkResultLength(totalLength);
         String padding = " ".repeat((int) Math.max(Math.abs(width) - Texts.getLength(text), 0));
         return width < 0 || !specifier.group(2).isEmpty() ? text + padding : padding + text;
+    }
+
+    private static int parseNumber(String digits) {
+        Integer number = Ints.tryParse(digits);
+        if (number == null) {
+            throw new SqlException(
+                    SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+                    "format() width or position %s is out of range".formatted(digits));
+        }
+        return number;
     }
 
     private static String convertArgument(String type, @Nullable String value) {
@@ -59,6 +70,7 @@ final class FormatCall {
                 }
                 yield SqlQuoting.quoteIdentifier(value);
             }
+            case "" -> throw ValueErrors.createInvalidParameter("unterminated format() type specifier");
             default ->
                 throw ValueErrors.createInvalidParameter("unrecognized format() type specifier \"%s\"".formatted(type));
         };
@@ -66,7 +78,7 @@ final class FormatCall {
 
     /** Returns the text of the argument at {@code position}, or of the next one if that is null. */
     private @Nullable String readArgument(@Nullable String position) {
-        lastArgumentIndex = position == null ? lastArgumentIndex + 1 : Integer.parseInt(position);
+        lastArgumentIndex = position == null ? lastArgumentIndex + 1 : parseNumber(position);
         if (lastArgumentIndex == 0 || lastArgumentIndex >= row.getCount()) {
             throw ValueErrors.createInvalidParameter("format() has no argument at position " + lastArgumentIndex);
         }

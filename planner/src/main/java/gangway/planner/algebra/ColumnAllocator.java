@@ -16,7 +16,7 @@ public final class ColumnAllocator {
         return new Definition<>(createColumn(value.type()), value);
     }
 
-    public Definition<Aggregation> defineAggregate(Aggregation value) {
+    public Definition<AggregateComputation> defineAggregate(AggregateComputation value) {
         return new Definition<>(createColumn(value.type()), value);
     }
 }

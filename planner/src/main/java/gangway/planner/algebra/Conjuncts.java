@@ -3,6 +3,7 @@ package gangway.planner.algebra;
 import gangway.expression.Expression;
 import gangway.expression.Expression.Or;
 import gangway.expression.Expressions;
+import gangway.expression.function.FunctionRegistry;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
@@ -17,7 +18,7 @@ public final class Conjuncts {
     public static List<Expression> factorConjuncts(Expression condition) {
         List<Expression> conjuncts = new ArrayList<>();
         for (Expression conjunct : Expressions.splitConjuncts(condition)) {
-            if (!(conjunct instanceof Or or) || QueryNodes.isVolatile(conjunct)) {
+            if (!(conjunct instanceof Or or) || FunctionRegistry.isVolatile(conjunct)) {
                 conjuncts.add(conjunct);
                 continue;
             }

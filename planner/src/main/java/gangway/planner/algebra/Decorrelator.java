@@ -12,6 +12,7 @@ import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expression.Comparison;
 import gangway.expression.Expression.Constant;
 import gangway.expression.Expressions;
+import gangway.expression.function.FunctionRegistry;
 import gangway.planner.algebra.QueryNode.Aggregate;
 import gangway.planner.algebra.QueryNode.Expand;
 import gangway.planner.algebra.QueryNode.Extend;
@@ -317,7 +318,7 @@ final class Decorrelator {
 
     /** The rewritten operator no longer runs once for each outer row, which a volatile function would reveal. */
     private static void rejectVolatile(QueryNode node) {
-        if (QueryNodes.getExpressions(node).stream().anyMatch(QueryNodes::isVolatile)) {
+        if (QueryNodes.getExpressions(node).stream().anyMatch(FunctionRegistry::isVolatile)) {
             throw SqlException.createUnsupported("a volatile function in this correlated subquery");
         }
     }

@@ -84,9 +84,9 @@ public final class DependentJoins {
 
     /** Applies {@code outerJoin} to {@code aggregate}, and makes each count 0 in the rows that the join pads with NULL. */
     public QueryNode joinGroups(Aggregate aggregate, Function<Aggregate, QueryNode> outerJoin) {
-        List<Definition<Aggregation>> calls = new ArrayList<>();
+        List<Definition<AggregateComputation>> calls = new ArrayList<>();
         List<Definition<Expression>> counts = new ArrayList<>();
-        for (Definition<Aggregation> call : aggregate.aggregates()) {
+        for (Definition<AggregateComputation> call : aggregate.aggregates()) {
             calls.add(call.value().isCount() ? allocator.defineAggregate(call.value()) : call);
             if (call.value().isCount()) {
                 counts.add(new Definition<>(

@@ -2,6 +2,7 @@ package gangway.planner.algebra;
 
 import gangway.columnar.SqlException;
 import gangway.expression.Expressions;
+import gangway.expression.function.FunctionRegistry;
 import gangway.planner.algebra.QueryNode.Aggregate;
 import gangway.planner.algebra.QueryNode.Expand;
 import gangway.planner.algebra.QueryNode.Extend;
@@ -42,8 +43,8 @@ final class DomainSources {
                 yield QueryNodes.addFilter(
                         input,
                         Expressions.splitConjuncts(filter.condition()).stream()
-                                .filter(conjunct ->
-                                        Conjuncts.usesOnly(conjunct, availableIds) && !QueryNodes.isVolatile(conjunct))
+                                .filter(conjunct -> Conjuncts.usesOnly(conjunct, availableIds)
+                                        && !FunctionRegistry.isVolatile(conjunct))
                                 .toList());
             }
             case Extend extend -> {

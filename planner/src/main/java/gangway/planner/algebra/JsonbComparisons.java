@@ -65,20 +65,20 @@ public final class JsonbComparisons {
 
     private QueryNode rewriteAggregate(Aggregate aggregate) {
         List<Definition<Expression>> keys = new ArrayList<>();
-        List<Definition<Aggregation>> calls = new ArrayList<>();
+        List<Definition<AggregateComputation>> calls = new ArrayList<>();
         for (Definition<Expression> key : aggregate.keys()) {
             DataType type = key.column().type();
             if (JsonbSortKeys.isRequiredFor(type)) {
                 keys.add(allocator.defineColumn(convertValue(key.value())));
-                calls.add(
-                        new Definition<>(key.column(), Aggregation.of(AggregateFunction.ANY_VALUE, type, key.value())));
+                calls.add(new Definition<>(
+                        key.column(), AggregateComputation.of(AggregateFunction.ANY_VALUE, type, key.value())));
             } else {
                 keys.add(key);
             }
         }
         QueryNode input = aggregate.input();
-        for (Definition<Aggregation> definition : aggregate.aggregates()) {
-            Aggregation call = rewriteCall(definition.value());
+        for (Definition<AggregateComputation> definition : aggregate.aggregates()) {
+            AggregateComputation call = rewriteCall(definition.value());
             if (call.isDistinct() && containsJsonb(call.arguments())) {
                 // The call needs the values themselves, so it reads the first row of each key.
                 ColumnReference rowNumber = allocator.createColumn(DataType.BIGINT);
@@ -87,14 +87,15 @@ public final class JsonbComparisons {
                 partitionBy.add(call.filter());
                 input = RankFilters.numberRows(input, partitionBy, List.of(), rowNumber);
                 Expression filter = new And(List.of(call.filter(), RankFilters.createFirstRowTest(rowNumber)));
-                call = new Aggregation(call.function(), call.arguments(), false, filter, call.orderBy(), call.type());
+                call = new AggregateComputation(
+                        call.function(), call.arguments(), false, filter, call.orderBy(), call.type());
             }
             calls.add(new Definition<>(definition.column(), call));
         }
         return new Aggregate(input, keys, calls);
     }
 
-    private static Aggregation rewriteCall(Aggregation call) {
+    private static AggregateComputation rewriteCall(AggregateComputation call) {
         List<Expression> arguments = switch (call.function()) {
             case COUNT -> call.isDistinct() ? convertValues(call.arguments()) : call.arguments();
             case ANY_VALUE, ARRAY_AGG -> call.arguments();
@@ -105,7 +106,7 @@ public final class JsonbComparisons {
                 yield call.arguments();
             }
         };
-        return new Aggregation(
+        return new AggregateComputation(
                 call.function(),
                 arguments,
                 call.isDistinct(),

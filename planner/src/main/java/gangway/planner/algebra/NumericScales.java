@@ -14,6 +14,7 @@ import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expressions;
 import gangway.expression.WindowFunction;
 import gangway.expression.function.CoercionContext;
+import gangway.expression.function.FunctionRegistry;
 import gangway.expression.function.TypeCoercion;
 import gangway.planner.algebra.QueryNode.Aggregate;
 import gangway.planner.algebra.QueryNode.Expand;
@@ -55,7 +56,7 @@ public final class NumericScales {
         QueryNode withInputs = QueryNodes.mapNode(original, this::rewriteNode, UnaryOperator.identity());
         QueryNode node = QueryNodes.mapNode(withInputs, UnaryOperator.identity(), this::rewriteExpression);
         if (QueryNodes.getExpressions(node).stream()
-                .anyMatch(value -> value.type().hasFixedScale() && QueryNodes.isVolatile(value))) {
+                .anyMatch(value -> value.type().hasFixedScale() && FunctionRegistry.isVolatile(value))) {
             return node; // The two forms of a volatile value could differ.
         }
         return switch (node) {
@@ -159,25 +160,26 @@ public final class NumericScales {
     }
 
     private QueryNode rewriteAggregate(Aggregate aggregate) {
-        List<Definition<Aggregation>> calls = addCounterparts(aggregate.aggregates(), this::removeAggregatePadding);
+        List<Definition<AggregateComputation>> calls =
+                addCounterparts(aggregate.aggregates(), this::removeAggregatePadding);
         for (Definition<Expression> key : aggregate.keys()) {
             Expression unpadded = removePadding(key.value());
             if (!unpadded.equals(key.value())) {
                 calls.add(new Definition<>(
                         getCounterpart(key.column()),
-                        Aggregation.of(AggregateFunction.ANY_VALUE, DataType.NUMERIC, unpadded)));
+                        AggregateComputation.of(AggregateFunction.ANY_VALUE, DataType.NUMERIC, unpadded)));
             }
         }
         return new Aggregate(aggregate.input(), aggregate.keys(), calls);
     }
 
-    private Aggregation removeAggregatePadding(Aggregation call) {
+    private AggregateComputation removeAggregatePadding(AggregateComputation call) {
         return call.function() != AggregateFunction.ANY_VALUE
                 ? call
                 : rebuildUnpadded(
                         call,
                         call.arguments(),
-                        arguments -> new Aggregation(
+                        arguments -> new AggregateComputation(
                                 call.function(), arguments, false, call.filter(), call.orderBy(), DataType.NUMERIC));
     }
 

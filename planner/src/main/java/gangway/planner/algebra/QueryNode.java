@@ -33,7 +33,8 @@ public sealed interface QueryNode {
     record Expand(QueryNode input, List<ColumnReference> columns, List<List<Expression>> rows) implements Unary {}
 
     /** Emits only its keys and aggregates. Without keys it emits exactly one row. */
-    record Aggregate(QueryNode input, List<Definition<Expression>> keys, List<Definition<Aggregation>> aggregates)
+    record Aggregate(
+            QueryNode input, List<Definition<Expression>> keys, List<Definition<AggregateComputation>> aggregates)
             implements Unary {}
 
     record Window(

@@ -2,10 +2,10 @@ package gangway.planner.algebra;
 
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.expression.Checkpoints;
 import gangway.expression.Expression;
 import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expressions;
-import gangway.expression.Volatility;
 import gangway.expression.function.FunctionRegistry;
 import gangway.planner.algebra.QueryNode.Aggregate;
 import gangway.planner.algebra.QueryNode.Expand;
@@ -195,15 +195,12 @@ public final class QueryNodes {
     public static boolean isVolatile(QueryNode tree) {
         return listNodes(tree).stream()
                 .flatMap(node -> getExpressions(node).stream())
-                .anyMatch(QueryNodes::isVolatile);
-    }
-
-    public static boolean isVolatile(Expression expression) {
-        return FunctionRegistry.getVolatility(expression) == Volatility.VOLATILE;
+                .anyMatch(FunctionRegistry::isVolatile);
     }
 
     /** Returns the nodes of {@code tree}, parents first, or throws 54001 if there are more than {@link #MAX_NODE_COUNT}. */
     public static List<QueryNode> listNodes(QueryNode tree) {
+        Checkpoints.passCheckpoint();
         List<QueryNode> nodes = new ArrayList<>(List.of(tree));
         for (int index = 0; index < nodes.size(); index++) {
             nodes.addAll(getInputs(nodes.get(index)));

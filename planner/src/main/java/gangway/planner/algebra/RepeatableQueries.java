@@ -45,7 +45,7 @@ public final class RepeatableQueries {
     }
 
     /** Orders the input of an aggregate whose result depends on it, as the rounding of a floating-point sum does. */
-    private static Aggregation orderArguments(Aggregation call) {
+    private static AggregateComputation orderArguments(AggregateComputation call) {
         boolean dependsOnOrder = switch (call.function()) {
             case STRING_AGG, ARRAY_AGG, ANY_VALUE -> true;
             case MIN, MAX, MODE, PERCENTILE_CONT, PERCENTILE_DISC -> false;
@@ -55,7 +55,8 @@ public final class RepeatableQueries {
             return call;
         }
         List<OrderKey> keys = appendKeys(call.orderBy(), call.arguments());
-        return new Aggregation(call.function(), call.arguments(), call.isDistinct(), call.filter(), keys, call.type());
+        return new AggregateComputation(
+                call.function(), call.arguments(), call.isDistinct(), call.filter(), keys, call.type());
     }
 
     private QueryNode rewriteWindow(Window window) {

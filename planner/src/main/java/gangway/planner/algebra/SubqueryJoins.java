@@ -114,13 +114,14 @@ public final class SubqueryJoins {
             case GREATER, GREATER_OR_EQUAL -> List.of(AggregateFunction.MIN);
             default -> List.of(AggregateFunction.MIN, AggregateFunction.MAX);
         };
-        Definition<Aggregation> rowCount = allocator.defineAggregate(Aggregation.ofCount());
-        Definition<Aggregation> valueCount = allocator.defineAggregate(Aggregation.ofCount(test.right()));
-        List<Definition<Aggregation>> aggregates = new ArrayList<>(List.of(rowCount, valueCount));
+        Definition<AggregateComputation> rowCount = allocator.defineAggregate(AggregateComputation.ofCount());
+        Definition<AggregateComputation> valueCount =
+                allocator.defineAggregate(AggregateComputation.ofCount(test.right()));
+        List<Definition<AggregateComputation>> aggregates = new ArrayList<>(List.of(rowCount, valueCount));
         List<Expression> disjuncts = new ArrayList<>();
         for (AggregateFunction function : functions) {
             aggregates.add(allocator.defineAggregate(
-                    Aggregation.of(function, test.right().type(), test.right())));
+                    AggregateComputation.of(function, test.right().type(), test.right())));
             disjuncts.add(new Comparison(
                     test.operator(), test.left(), aggregates.getLast().column()));
         }

@@ -15,7 +15,7 @@ import gangway.expression.function.FunctionRegistry;
 import gangway.expression.function.ResolvedCall;
 import gangway.expression.function.SpecialForms;
 import gangway.expression.function.TypeCoercion;
-import gangway.planner.algebra.Aggregation;
+import gangway.planner.algebra.AggregateComputation;
 import gangway.planner.algebra.JsonbComparisons;
 import gangway.planner.algebra.OrderKey;
 import gangway.planner.algebra.QueryNodes;
@@ -104,7 +104,7 @@ final class AggregateAnalyzer {
                     SqlState.INVALID_COLUMN_REFERENCE,
                     "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
         }
-        Aggregation aggregation = new Aggregation(
+        AggregateComputation aggregation = new AggregateComputation(
                         resolved.function(),
                         resolved.arguments(),
                         call.isDistinct(),
@@ -119,7 +119,7 @@ final class AggregateAnalyzer {
         List<Expression> operands =
                 ImmutableList.copyOf(Iterables.concat(resolved.arguments(), sortValues, List.of(aggregation.filter())));
         operands.forEach(context.parameters::recordInferredTypes);
-        Map<Aggregation, ColumnReference> aggregates =
+        Map<AggregateComputation, ColumnReference> aggregates =
                 findAggregatingScope(operands).calls().aggregates;
         // Equal calls are computed once, unless their operands are volatile.
         return aggregates.computeIfAbsent(

@@ -12,7 +12,7 @@ import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expression.Comparison;
 import gangway.expression.Expression.Constant;
 import gangway.expression.Expressions;
-import gangway.planner.algebra.Aggregation;
+import gangway.planner.algebra.AggregateComputation;
 import gangway.planner.algebra.Definition;
 import gangway.planner.algebra.OrderKey;
 import gangway.planner.algebra.QueryNode;
@@ -49,14 +49,15 @@ final class AggregationBuilder {
         for (Expression key : Iterables.concat(sets)) {
             keyColumns.computeIfAbsent(builder.prepareExpression(key), _ -> context.allocator.createColumn(key.type()));
         }
-        List<Definition<Aggregation>> calls = new ArrayList<>();
+        List<Definition<AggregateComputation>> calls = new ArrayList<>();
         scope.calls().aggregates.forEach((call, column) -> {
-            Aggregation ordered = call.orderBy().isEmpty() ? call.withOrder(getDefaultOrder(call, inputOrder)) : call;
+            AggregateComputation ordered =
+                    call.orderBy().isEmpty() ? call.withOrder(getDefaultOrder(call, inputOrder)) : call;
             calls.add(new Definition<>(column, ordered.mapExpressions(builder::prepareExpression)));
         });
         GroupedColumns groupedColumns =
                 new GroupedColumns(keyColumns, QueryNodes.getOutputIds(builder.getNode()), scope.namespace());
-        for (Definition<Aggregation> call : calls) {
+        for (Definition<AggregateComputation> call : calls) {
             if (call.value().function().isOrderedSet()) {
                 // A percentile's fraction must be constant within a group.
                 call.value().arguments().stream().skip(1).forEach(groupedColumns::rewriteExpression);
@@ -73,7 +74,7 @@ final class AggregationBuilder {
     }
 
     /** PostgreSQL removes duplicates by sorting, and queries rely on the resulting order. */
-    private static List<OrderKey> getDefaultOrder(Aggregation call, List<OrderKey> inputOrder) {
+    private static List<OrderKey> getDefaultOrder(AggregateComputation call, List<OrderKey> inputOrder) {
         return call.isDistinct()
                 ? call.arguments().stream()
                         .map(argument -> new OrderKey(argument, false, false))
@@ -82,7 +83,7 @@ final class AggregationBuilder {
     }
 
     /** Adds the operators for several grouping sets, and returns the index of each result row's set. */
-    private Expression addGroupingSets(List<Definition<Aggregation>> calls) {
+    private Expression addGroupingSets(List<Definition<AggregateComputation>> calls) {
         ColumnReference setColumn = context.allocator.createColumn(DataType.INTEGER);
         List<ColumnReference> expandedColumns = new ArrayList<>();
         List<Definition<Expression>> keys = new ArrayList<>();

@@ -2,15 +2,16 @@ package gangway.planner.analysis;
 
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.expression.Checkpoints;
 import gangway.expression.Expression;
 import gangway.expression.Expressions;
+import gangway.expression.function.FunctionRegistry;
 import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.Relation;
 import gangway.planner.OutputColumn;
 import gangway.planner.algebra.ColumnAllocator;
 import gangway.planner.algebra.Definition;
 import gangway.planner.algebra.DependentJoins;
-import gangway.planner.algebra.QueryNodes;
 import gangway.planner.algebra.Subquery;
 import gangway.planner.syntax.QueryBody;
 import java.util.BitSet;
@@ -65,8 +66,23 @@ final class AnalysisContext {
         this.parameters = parameters;
     }
 
-    void countExpression() {
-        checkLimit(++expressionCount, MAX_EXPRESSION_COUNT, "expressions");
+    void countExpressions(int count) {
+        Checkpoints.passCheckpoint();
+        expressionCount += count;
+        checkLimit(expressionCount, MAX_EXPRESSION_COUNT, "expressions");
+    }
+
+    /** Counts one more use of {@code values}. Nested repetition multiplies the size of the tree. */
+    void countRepetition(List<Expression> values) {
+        values.forEach(value -> countExpressions(countNodes(value)));
+    }
+
+    private static int countNodes(Expression expression) {
+        int nodeCount = 1;
+        for (Expression child : Expressions.getChildren(expression)) {
+            nodeCount += countNodes(child);
+        }
+        return nodeCount;
     }
 
     /** Runs the analysis of one query body within the limits on their number and nesting. */
@@ -80,9 +96,8 @@ final class AnalysisContext {
 
     /** Returns an expression that can be used several times in a row and has the same value each time. */
     Expression shareIfVolatile(Expression value) {
-        // Nested sharing multiplies the size of the tree, so each use counts toward the limit.
-        Expressions.visitNodes(value, _ -> countExpression());
-        if (!QueryNodes.isVolatile(value)) {
+        countRepetition(List.of(value));
+        if (!FunctionRegistry.isVolatile(value)) {
             return value;
         }
         Definition<Expression> definition = allocator.defineColumn(value);

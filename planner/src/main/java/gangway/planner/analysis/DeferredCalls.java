@@ -4,7 +4,7 @@ import gangway.expression.Expression;
 import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expressions;
 import gangway.expression.function.FunctionKind;
-import gangway.planner.algebra.Aggregation;
+import gangway.planner.algebra.AggregateComputation;
 import gangway.planner.algebra.OrderKey;
 import gangway.planner.algebra.WindowComputation;
 import gangway.planner.syntax.WindowSpecification;
@@ -19,7 +19,7 @@ final class DeferredCalls {
     record WindowOrder(List<Expression> partitionBy, List<OrderKey> orderBy) {}
 
     final Map<String, WindowSpecification> namedWindows;
-    final Map<Aggregation, ColumnReference> aggregates = new LinkedHashMap<>();
+    final Map<AggregateComputation, ColumnReference> aggregates = new LinkedHashMap<>();
     /** The calls of {@code GROUPING}, by their arguments. */
     final Map<List<Expression>, ColumnReference> groupings = new LinkedHashMap<>();
 

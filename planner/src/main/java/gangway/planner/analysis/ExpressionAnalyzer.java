@@ -75,7 +75,7 @@ final class ExpressionAnalyzer {
     }
 
     Expression analyzeExpression(SqlExpression expression) {
-        context.countExpression();
+        context.countExpressions(1);
         Expression result = AnalysisContext.locateErrors(expression.position(), () -> resolveExpression(expression));
         context.parameters.recordInferredTypes(result);
         return result;
@@ -144,6 +144,7 @@ final class ExpressionAnalyzer {
             case NullTest test -> resolveNullTest(test);
             case BooleanTest test -> resolveBooleanTest(test);
             case DistinctTest test -> resolveDistinctTest(test);
+            case SqlExpression.RangeTest test -> resolveRangeTest(test);
             case InValues in -> resolveInValues(in);
             case QuantifiedArray comparison ->
                 SpecialForms.createArrayComparison(
@@ -264,13 +265,37 @@ final class ExpressionAnalyzer {
         return new Coalesce(List.of(value ? operand : negateCondition(operand), Constant.FALSE), DataType.BOOLEAN);
     }
 
+    private Expression resolveRangeTest(SqlExpression.RangeTest test) {
+        List<Expression> operand = analyzeRow(test.operand());
+        List<Expression> start = analyzeRowOrSubquery(test.start(), operand.size());
+        Expression isAfterStart = RowComparisons.compareRows(">=", operand, start);
+        if (test.operand() instanceof ParameterReference) {
+            // The first comparison decides the type of the parameter.
+            context.parameters.recordInferredTypes(isAfterStart);
+            operand = analyzeRow(test.operand());
+        }
+        context.countRepetition(operand);
+        List<Expression> end = analyzeRowOrSubquery(test.end(), operand.size());
+        Expression isInRange = new And(List.of(isAfterStart, RowComparisons.compareRows("<=", operand, end)));
+        if (!test.isSymmetric()) {
+            return isInRange;
+        }
+        context.countRepetition(List.of(isInRange));
+        Expression isInReversedRange = new And(List.of(
+                RowComparisons.compareRows(">=", operand, end), RowComparisons.compareRows("<=", operand, start)));
+        return new Or(List.of(isInRange, isInReversedRange));
+    }
+
     private Expression resolveInValues(InValues in) {
         List<Expression> operand = analyzeRow(in.operand());
         if (!(in.operand() instanceof RowValue)) {
             return SpecialForms.createInList(operand.getFirst(), analyzeExpressions(in.values()));
         }
         List<Expression> disjuncts = in.values().stream()
-                .map(value -> RowComparisons.compareRows("=", operand, analyzeRow(value)))
+                .map(value -> {
+                    context.countRepetition(operand);
+                    return RowComparisons.compareRows("=", operand, analyzeRow(value));
+                })
                 .toList();
         return disjuncts.size() == 1 ? disjuncts.getFirst() : new Or(disjuncts);
     }

@@ -2,7 +2,7 @@ package gangway.planner.analysis;
 
 import gangway.columnar.SqlException;
 import gangway.expression.Expression;
-import gangway.planner.algebra.Aggregation;
+import gangway.planner.algebra.AggregateComputation;
 import gangway.planner.algebra.ColumnAllocator;
 import gangway.planner.algebra.Definition;
 import gangway.planner.algebra.OrderKey;
@@ -25,7 +25,7 @@ record QueryResult(QueryNode node, List<Field> fields, List<OrderKey> ordering) 
     }
 
     /** Returns one row for each distinct row. The ordering must use only the fields. */
-    QueryResult groupByFields(ColumnAllocator allocator, List<Definition<Aggregation>> aggregates) {
+    QueryResult groupByFields(ColumnAllocator allocator, List<Definition<AggregateComputation>> aggregates) {
         Map<Expression, Expression.ColumnReference> keys = new LinkedHashMap<>();
         UnaryOperator<Expression> addKey =
                 value -> keys.computeIfAbsent(value, _ -> allocator.createColumn(value.type()));

@@ -11,7 +11,7 @@ import gangway.expression.Expression.Constant;
 import gangway.expression.function.CoercionContext;
 import gangway.expression.function.FunctionRegistry;
 import gangway.expression.function.TypeCoercion;
-import gangway.planner.algebra.Aggregation;
+import gangway.planner.algebra.AggregateComputation;
 import gangway.planner.algebra.Definition;
 import gangway.planner.algebra.QueryNode;
 import gangway.planner.algebra.QueryNode.Filter;
@@ -92,8 +92,9 @@ final class SetOperationAnalyzer {
                 QueryNodes.concatenate(union.rows().getLast(), List.of(new Constant(null, DataType.BOOLEAN))));
         Union marked =
                 new Union(union.inputs(), QueryNodes.concatenate(union.columns(), List.of(leftMarker)), markedRows);
-        Definition<Aggregation> left = context.allocator.defineAggregate(Aggregation.ofCount(leftMarker));
-        Definition<Aggregation> total = context.allocator.defineAggregate(Aggregation.ofCount());
+        Definition<AggregateComputation> left =
+                context.allocator.defineAggregate(AggregateComputation.ofCount(leftMarker));
+        Definition<AggregateComputation> total = context.allocator.defineAggregate(AggregateComputation.ofCount());
         QueryResult groups =
                 new QueryResult(marked, fields, List.of()).groupByFields(context.allocator, List.of(left, total));
 

@@ -14,7 +14,7 @@ import gangway.expression.Expressions;
 import gangway.expression.function.FunctionRegistry;
 import gangway.expression.function.ResolvedCall;
 import gangway.expression.function.SpecialForms;
-import gangway.planner.algebra.Aggregation;
+import gangway.planner.algebra.AggregateComputation;
 import gangway.planner.algebra.Definition;
 import gangway.planner.algebra.DependentJoins;
 import gangway.planner.algebra.QueryNode;
@@ -64,13 +64,13 @@ final class SubqueryAnalyzer {
             return registerSingleRow(result.node(), values);
         }
         // The check is part of the expression, so it fails only for an outer row that evaluates the subquery.
-        Definition<Aggregation> rowCount = context.allocator.defineAggregate(Aggregation.ofCount());
+        Definition<AggregateComputation> rowCount = context.allocator.defineAggregate(AggregateComputation.ofCount());
         Expression check = FunctionRegistry.resolveFunction("assert_single_row", List.of(rowCount.column()));
-        List<Definition<Aggregation>> aggregates = new ArrayList<>(List.of(rowCount));
+        List<Definition<AggregateComputation>> aggregates = new ArrayList<>(List.of(rowCount));
         List<Expression> checkedValues = new ArrayList<>();
         for (Expression value : values) {
             aggregates.add(context.allocator.defineAggregate(
-                    Aggregation.of(AggregateFunction.ANY_VALUE, value.type(), value)));
+                    AggregateComputation.of(AggregateFunction.ANY_VALUE, value.type(), value)));
             checkedValues.add(new Case(
                     List.of(new Case.Branch(check, aggregates.getLast().column())),
                     new Constant(null, value.type()),
@@ -83,7 +83,7 @@ final class SubqueryAnalyzer {
         QueryResult result = analyzeQuery(query, 1);
         ResolvedCall<AggregateFunction> call =
                 FunctionRegistry.resolveAggregate("array_agg", Field.getValues(result.fields()));
-        Definition<Aggregation> array = context.allocator.defineAggregate(new Aggregation(
+        Definition<AggregateComputation> array = context.allocator.defineAggregate(new AggregateComputation(
                 call.function(), call.arguments(), false, Constant.TRUE, result.ordering(), call.type()));
         Expression value = new Coalesce(List.of(array.column(), new Constant(List.of(), call.type())), call.type());
         return registerSingleRow(new Aggregate(result.node(), List.of(), List.of(array)), List.of(value))

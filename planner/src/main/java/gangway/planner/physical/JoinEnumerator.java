@@ -1,6 +1,7 @@
 package gangway.planner.physical;
 
 import gangway.columnar.Batch;
+import gangway.expression.Checkpoints;
 import gangway.expression.Expression;
 import gangway.expression.Expression.ColumnReference;
 import gangway.planner.cost.Cardinality;
@@ -142,6 +143,7 @@ final class JoinEnumerator {
 
     /** All splits have the same result. Taking their least estimate makes it independent of the order of the inputs. */
     private JoinedSet joinSets(List<Split> splits) {
+        Checkpoints.passCheckpoint();
         Split smallest = Collections.min(splits, Comparator.comparingDouble(Split::rowCount));
         JoinedSet set = createSet(smallest.left.inputs | smallest.right.inputs, smallest.rowCount);
         for (Split split : splits) {

@@ -9,6 +9,7 @@ import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expression.Comparison;
 import gangway.expression.Expression.Or;
 import gangway.expression.Expressions;
+import gangway.expression.function.FunctionRegistry;
 import gangway.plan.node.JoinType;
 import gangway.planner.rewrite.Predicates;
 import java.util.ArrayList;
@@ -158,7 +159,7 @@ final class JoinGraph {
         return attachedInputs.values().stream()
                 .map(AttachedInput::attachment)
                 .noneMatch(attachment -> attachment.type == JoinType.FULL
-                        || attachment.conjuncts.stream().anyMatch(Predicates::isVolatile));
+                        || attachment.conjuncts.stream().anyMatch(FunctionRegistry::isVolatile));
     }
 
     boolean isAttachedInput(long set) {

@@ -5,8 +5,8 @@ import gangway.expression.ComparisonOperator;
 import gangway.expression.Expression;
 import gangway.expression.Expression.Comparison;
 import gangway.expression.function.CoercionContext;
+import gangway.expression.function.FunctionRegistry;
 import gangway.expression.function.TypeCoercion;
-import gangway.planner.rewrite.Predicates;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +16,7 @@ record KeyPair(Expression probe, Expression build, boolean nullsEqual) {
     static @Nullable KeyPair fromConjunct(Expression conjunct) {
         if (conjunct instanceof Comparison(ComparisonOperator operator, Expression left, Expression right)
                 && (operator == ComparisonOperator.EQUAL || operator == ComparisonOperator.NOT_DISTINCT)
-                && !Predicates.isVolatile(conjunct)) {
+                && !FunctionRegistry.isVolatile(conjunct)) {
             return coerceOperands(left, right, operator == ComparisonOperator.NOT_DISTINCT);
         }
         return null;

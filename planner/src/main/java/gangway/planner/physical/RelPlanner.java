@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.expression.Checkpoints;
 import gangway.expression.Expression;
 import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expression.Constant;
@@ -72,6 +73,7 @@ final class RelPlanner {
 
     /** Returns a plan whose columns are exactly the requested fields of {@code rel}, in ascending order. */
     PlannedRel planFields(RelNode rel, BitSet requestedFields) {
+        Checkpoints.passCheckpoint();
         if (isRecursiveTerm && RecursionPlanner.findEnclosingRecursions(rel).isEmpty()) {
             PlannedRel invariant = new RelPlanner(context, sources).planFields(rel, requestedFields);
             return invariant.withPlan(invariant.plan().gatherRows());

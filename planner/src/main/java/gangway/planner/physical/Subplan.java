@@ -7,6 +7,7 @@ import gangway.expression.Expression;
 import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expression.Constant;
 import gangway.expression.Expressions;
+import gangway.expression.function.FunctionRegistry;
 import gangway.plan.Partitioning;
 import gangway.plan.node.PlanNode;
 import gangway.plan.node.PlanNode.ExchangeSource;
@@ -194,7 +195,7 @@ record Subplan(
     }
 
     Subplan prepareToEvaluate(List<? extends Expression> expressions) {
-        return expressions.stream().anyMatch(Predicates::isVolatile) ? forbidReplication() : this;
+        return expressions.stream().anyMatch(FunctionRegistry::isVolatile) ? forbidReplication() : this;
     }
 
     /** Brings all rows to one task. */
@@ -270,7 +271,7 @@ record Subplan(
     private static PlanNode createProject(PlanNode input, List<Expression> expressions) {
         boolean isSelection = areColumns(expressions) && new HashSet<>(expressions).size() == expressions.size();
         if (input instanceof Project(PlanNode source, List<Expression> inner)
-                && (areColumns(inner) || (isSelection && inner.stream().noneMatch(Predicates::isVolatile)))) {
+                && (areColumns(inner) || (isSelection && inner.stream().noneMatch(FunctionRegistry::isVolatile)))) {
             return new Project(
                     source,
                     expressions.stream()

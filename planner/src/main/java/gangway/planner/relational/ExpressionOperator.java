@@ -8,7 +8,6 @@ import gangway.expression.Expression.Comparison;
 import gangway.expression.Expression.Constant;
 import gangway.expression.Expression.Parameter;
 import gangway.expression.Expressions;
-import gangway.expression.Volatility;
 import gangway.expression.function.FunctionRegistry;
 import java.util.List;
 import java.util.function.Supplier;
@@ -59,7 +58,7 @@ final class ExpressionOperator extends SqlOperator {
 
     @Override
     public boolean isDeterministic() {
-        return FunctionRegistry.getVolatility(template) != Volatility.VOLATILE;
+        return !FunctionRegistry.isVolatile(template);
     }
 
     @Override

@@ -6,12 +6,12 @@ import gangway.expression.Expression;
 import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expression.Constant;
 import gangway.expression.WindowFunction;
+import gangway.expression.function.FunctionRegistry;
 import gangway.plan.node.AggregateCall;
 import gangway.plan.node.SortKey;
 import gangway.plan.node.WindowCall;
-import gangway.planner.algebra.Aggregation;
+import gangway.planner.algebra.AggregateComputation;
 import gangway.planner.algebra.OrderKey;
-import gangway.planner.algebra.QueryNodes;
 import gangway.planner.algebra.WindowComputation;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -47,7 +47,7 @@ final class OperandProjection {
                 .toList();
     }
 
-    AggregateCall addAggregate(Aggregation call) {
+    AggregateCall addAggregate(AggregateComputation call) {
         AggregateCall result = new AggregateCall(
                 call.function(),
                 call.arguments().stream().map(this::addArgument).toList(),
@@ -71,7 +71,7 @@ final class OperandProjection {
     }
 
     private void removeIfVolatile(Expression operand) {
-        if (QueryNodes.isVolatile(operand)) {
+        if (FunctionRegistry.isVolatile(operand)) {
             indexesByExpression.remove(operand);
             indexesByFilter.remove(operand);
         }
@@ -80,8 +80,8 @@ final class OperandProjection {
     WindowCall addWindowCall(WindowComputation call) {
         if (call.function() instanceof AggregateFunction function) {
             return new WindowCall.Aggregated(
-                    addAggregate(
-                            new Aggregation(function, call.arguments(), false, call.filter(), List.of(), call.type())),
+                    addAggregate(new AggregateComputation(
+                            function, call.arguments(), false, call.filter(), List.of(), call.type())),
                     call.frame());
         }
         return new WindowCall.Builtin(

@@ -3,6 +3,7 @@ package gangway.planner.rewrite;
 import gangway.expression.Expression;
 import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expressions;
+import gangway.expression.function.FunctionRegistry;
 import gangway.planner.relational.ExpandRel;
 import gangway.planner.relational.MarkJoin;
 import gangway.planner.relational.ProjectSetRel;
@@ -50,7 +51,7 @@ final class FilterPushdownRule extends RelOptRule {
 
     private static boolean canPush(Expression conjunct, RelNode node) {
         Set<ColumnReference> columns = Predicates.findColumns(List.of(conjunct));
-        if (Predicates.isVolatile(conjunct)
+        if (FunctionRegistry.isVolatile(conjunct)
                 || columns.stream().anyMatch(column -> Rels.findSourceColumn(node, column.index()) == Rels.NO_SOURCE)) {
             return false;
         }

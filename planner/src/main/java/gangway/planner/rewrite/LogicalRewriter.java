@@ -1,7 +1,9 @@
 package gangway.planner.rewrite;
 
+import gangway.expression.Checkpoints;
 import gangway.expression.Expression;
 import gangway.expression.Expressions;
+import gangway.expression.function.FunctionRegistry;
 import gangway.planner.algebra.Conjuncts;
 import gangway.planner.relational.RexBridge;
 import java.util.List;
@@ -68,7 +70,12 @@ public final class LogicalRewriter {
     }
 
     private static RelNode pushPredicates(RelNode root) {
-        HepPlanner planner = new HepPlanner(PUSHDOWN);
+        HepPlanner planner = new HepPlanner(PUSHDOWN) {
+            @Override
+            public void checkCancel() {
+                Checkpoints.passCheckpoint();
+            }
+        };
         planner.setRoot(root);
         return planner.findBestExp();
     }
@@ -87,11 +94,11 @@ public final class LogicalRewriter {
                 RelNode filtered = Rels.addFilter(
                         inputs.getFirst(),
                         conjuncts.stream()
-                                .filter(Predicate.not(Predicates::isVolatile))
+                                .filter(Predicate.not(FunctionRegistry::isVolatile))
                                 .toList());
                 yield Rels.addFilter(
                         filtered,
-                        conjuncts.stream().filter(Predicates::isVolatile).toList());
+                        conjuncts.stream().filter(FunctionRegistry::isVolatile).toList());
             }
             case LogicalJoin join -> {
                 RexNode condition =

@@ -13,7 +13,6 @@ import gangway.expression.Expression.Constant;
 import gangway.expression.Expression.InList;
 import gangway.expression.Expression.Or;
 import gangway.expression.Expressions;
-import gangway.expression.Volatility;
 import gangway.expression.function.CoercionContext;
 import gangway.expression.function.FunctionRegistry;
 import gangway.expression.function.TypeCoercion;
@@ -28,13 +27,10 @@ import org.jspecify.annotations.Nullable;
 public final class Predicates {
     private Predicates() {}
 
-    public static boolean isVolatile(Expression expression) {
-        return FunctionRegistry.getVolatility(expression) == Volatility.VOLATILE;
-    }
-
     /** Returns whether {@code expression} has one value for a whole execution. */
     public static boolean isInvariant(Expression expression) {
-        return !Expressions.containsNode(expression, ColumnReference.class::isInstance) && !isVolatile(expression);
+        return !Expressions.containsNode(expression, ColumnReference.class::isInstance)
+                && !FunctionRegistry.isVolatile(expression);
     }
 
     /** Returns whether {@code expression} has a value for any row, so that it may be evaluated for unneeded rows. */

@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableSet;
 import gangway.expression.Expression;
 import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expressions;
+import gangway.expression.function.FunctionRegistry;
 import gangway.planner.relational.ExpandRel;
 import gangway.planner.relational.MarkJoin;
 import gangway.planner.relational.ProjectSetRel;
@@ -42,8 +43,8 @@ public final class Rels {
             case LogicalJoin join -> RexUtil.isDeterministic(join.getCondition());
             case LogicalProject project -> project.getProjects().stream().allMatch(RexUtil::isDeterministic);
             case MarkJoin join ->
-                !Predicates.isVolatile(join.getCondition())
-                        && (join.getMembershipTest() == null || !Predicates.isVolatile(join.getMembershipTest()));
+                !FunctionRegistry.isVolatile(join.getCondition())
+                        && (join.getMembershipTest() == null || !FunctionRegistry.isVolatile(join.getMembershipTest()));
             default -> true;
         };
     }

@@ -250,22 +250,9 @@ final class ExpressionParser {
 
     private SqlExpression parseBetween(SqlExpression operand, int position) {
         boolean isSymmetric = !tokens.accept("asymmetric") && tokens.accept("symmetric");
-        SqlExpression lower = parseAbove(Precedence.IS);
+        SqlExpression start = parseAbove(Precedence.IS);
         tokens.expect("and");
-        SqlExpression upper = parseOperand();
-        SqlExpression test = createRangeTest(operand, lower, upper, position);
-        return isSymmetric
-                ? new Disjunction(List.of(test, createRangeTest(operand, upper, lower, position)), position)
-                : test;
-    }
-
-    private static SqlExpression createRangeTest(
-            SqlExpression operand, SqlExpression start, SqlExpression end, int position) {
-        return new Conjunction(
-                List.of(
-                        new OperatorCall(">=", List.of(operand, start), position),
-                        new OperatorCall("<=", List.of(operand, end), position)),
-                position);
+        return new SqlExpression.RangeTest(operand, start, parseOperand(), isSymmetric, position);
     }
 
     private static SqlExpression negateIf(boolean isNegated, SqlExpression operand) {

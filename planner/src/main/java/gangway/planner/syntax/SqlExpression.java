@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A scalar expression as written. The parser reduces keyword syntax to PostgreSQL's operators and functions:
- * {@code LIKE} is {@code ~~}, {@code BETWEEN} is two comparisons, and {@code AT TIME ZONE} is {@code timezone}.
+ * {@code LIKE} is {@code ~~}, and {@code AT TIME ZONE} is {@code timezone}.
  */
 public sealed interface SqlExpression {
     int position();
@@ -46,6 +46,10 @@ public sealed interface SqlExpression {
     record BooleanTest(SqlExpression operand, @Nullable Boolean value, int position) implements SqlExpression {}
 
     record DistinctTest(SqlExpression left, SqlExpression right, int position) implements SqlExpression {}
+
+    /** {@code operand BETWEEN [SYMMETRIC] start AND end}. */
+    record RangeTest(SqlExpression operand, SqlExpression start, SqlExpression end, boolean isSymmetric, int position)
+            implements SqlExpression {}
 
     record InValues(SqlExpression operand, List<SqlExpression> values, int position) implements SqlExpression {}
 

@@ -21,7 +21,7 @@ final class SqlParserTest {
             a<-1 => a < (-1)
             NOT a = b IS NULL OR c AND d => (NOT ((a = b) IS NULL)) OR (c AND d)
             x ISNULL => x IS NULL
-            a BETWEEN 1 AND 2 AND b => (a >= 1 AND a <= 2) AND b
+            a BETWEEN 1 AND 2 AND b => (a BETWEEN 1 AND 2) AND b
             a NOT LIKE b || c => a !~~ (b || c)
             a * b OPERATOR(pg_catalog.*) c + d => (a * b) * (c + d)
             a + b AT TIME ZONE 'UTC' => a + timezone('UTC', b)

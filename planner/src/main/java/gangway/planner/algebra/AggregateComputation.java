@@ -8,23 +8,23 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 
 /** A call of an aggregate function. {@code filter} is TRUE if the call has none. */
-public record Aggregation(
+public record AggregateComputation(
         AggregateFunction function,
         List<Expression> arguments,
         boolean isDistinct,
         Expression filter,
         List<OrderKey> orderBy,
         DataType type) {
-    public static Aggregation of(AggregateFunction function, DataType type, Expression... arguments) {
-        return new Aggregation(function, List.of(arguments), false, Constant.TRUE, List.of(), type);
+    public static AggregateComputation of(AggregateFunction function, DataType type, Expression... arguments) {
+        return new AggregateComputation(function, List.of(arguments), false, Constant.TRUE, List.of(), type);
     }
 
-    public static Aggregation ofCount(Expression... arguments) {
+    public static AggregateComputation ofCount(Expression... arguments) {
         return of(AggregateFunction.COUNT, DataType.BIGINT, arguments);
     }
 
-    public Aggregation mapExpressions(UnaryOperator<Expression> mapper) {
-        return new Aggregation(
+    public AggregateComputation mapExpressions(UnaryOperator<Expression> mapper) {
+        return new AggregateComputation(
                 function,
                 arguments.stream().map(mapper).toList(),
                 isDistinct,
@@ -39,10 +39,10 @@ public record Aggregation(
     }
 
     /** Returns this call with the input order {@code keys}, or unchanged if its result does not depend on the order. */
-    public Aggregation withOrder(List<OrderKey> keys) {
+    public AggregateComputation withOrder(List<OrderKey> keys) {
         boolean isOrderSensitive = function == AggregateFunction.STRING_AGG
                 || function == AggregateFunction.ARRAY_AGG
                 || function.isOrderedSet();
-        return isOrderSensitive ? new Aggregation(function, arguments, isDistinct, filter, keys, type) : this;
+        return isOrderSensitive ? new AggregateComputation(function, arguments, isDistinct, filter, keys, type) : this;
     }
 }
