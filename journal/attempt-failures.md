@@ -31,7 +31,7 @@ Month-end trace, scale 1, 64 shards, 3,000 clients, 16 workers, 2 coordinators, 
 
 No query needed a third attempt. Over the last two runs, one worker's live heap went from 49.83 to 49.83 MB and one coordinator's from 48.83 to 48.86 MB, with unchanged thread and file handle counts.
 
-A worker that is slow but sends keep-alives is not avoided.
+Avoiding a worker that is slow but sends keep-alives was added with [large clusters](large-clusters.md).
 
 ## Wrong guesses
 

@@ -32,8 +32,8 @@ flight, and about half of the samples fall outside the burst, so the maximum is 
 | All of `gangway.tickets`, with 18,000 to 30,000 finished | 541 | 3,892 |
 
 In the three runs before these, from a cold start, the maxima were 944 ms for a table and 1,006 ms for `/metrics`. The
-scan of the whole history misses the target. It reads pages of 2,000 tickets one after another; reading several at once
-is untried.
+scan of the whole history misses the target. It reads pages of 2,000 tickets one after another; [later work](ticket-history-scan.md)
+reads several at once.
 
 The CPU time of all nodes for one trace was 99.9, 90.8 and 93.4 s without the overview's requests, and 99.1, 100.9 and
 91.9 s with them, in the order off, on, on, off, off, on. The means differ by 2.8%, but the spread is 10%, so this can't

@@ -15,7 +15,7 @@ maintainable.
 | Overflow | `Math.addExact` per row | Kept only as the second pass, because a loop that can throw is not vectorized. |
 | | Wrap, and reduce the sign or magnitude bits with OR | Chosen. A batch that may have overflowed is checked row by row, and then boxed. |
 | Regular expressions | `java.util.regex` | Not built. It backtracks, and prefers the first alternative where PostgreSQL prefers the longest match. |
-| | RE2/J with longest match | Chosen. It costs back references and lookaround, which are refused. |
+| | RE2/J with longest match | Chosen at first, without back references and lookaround. eccd9ea replaced it with [our matcher](review-sql.md#regular-expressions). |
 
 Nanoseconds per row on one thread, as the range of three runs. Gangway: `EvaluatorBenchmark` in the `expression` tests, on
 batches in the cache. DuckDB 1.5.1: an in-memory table of 4 million rows with the same distributions, CPU time of the query
@@ -47,7 +47,7 @@ compacting the batch between conjuncts.
 ## Wrong guesses
 
 - RE2's longest-match mode was expected to give PostgreSQL's groups too. It does not: for `(a|ab)(b?)` on `ab`, PostgreSQL's
-  first group is `ab` and RE2's is `a`. Literal alternatives are now sorted by length; the rest is a documented difference.
+  first group is `ab` and RE2's is `a`. Sorting literal alternatives by length fixed only some cases.
 - big-math's `pow` was expected to accept any exponent. The test that calls every function with extreme arguments made it
   overflow the stack for -2^63, so huge exponents go through `exp` and `log`.
 

@@ -18,7 +18,7 @@ only rank the options. The workload loads month-end at scale 0.05 and replays 40
 ## Decision
 
 The cache saves about 0.9 s of CPU and 17 MiB per worker, and its training run takes about 14 s. They break even at about
-16 workers per core, so `cluster start` trains from that density on. The training run is a real two-worker cluster
+16 workers per core, so `cluster start` at first trained from that density on; the threshold is now 8. The training run is a real two-worker cluster
 that runs `training.sql`, which has its own schema. The cache is kept in the cluster directory.
 
 Restricting C2 to the data path when workers outnumber cores comes from the earlier measurements of a minimal server
