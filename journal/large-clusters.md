@@ -84,9 +84,9 @@ estimate that moves a partial aggregation below a join. With the last, the reven
 `4d9961a` lets a worker scan all three of its replicas while the cluster is busy. It cut the mean width from 276 to 174.
 Against one run without it, the median scan rate changed by -1%, 8% and 9% on 25, 100 and 400 workers.
 
-Efficiency was 74% in the first session (393 against 531 scans per second) and 65% in the last, on other machines and a
-faster engine. Month-end on 400 workers was slower in the last, 16 to 21 s. Whether the machines or a commit in between
-caused that is unknown. The 44% of 0.1.0 was measured with 64 clients; the last session had 64% with those.
+Efficiency was 74% on the first cluster (393 against 531 scans per second) and 65% on the last, with other machines and a
+faster engine. Month-end on 400 workers was slower on the last, 16 to 21 s. Whether the machines or a commit in between
+caused that is unknown. The 44% of 0.1.0 was measured with 64 clients; the last cluster had 64% with those.
 
 ## Ten billion rows
 

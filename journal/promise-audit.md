@@ -3,7 +3,7 @@
 ## Problem
 
 The fault harness was written before several features. A model that wrote neither the product nor the harness listed
-what the brief, the README and `docs/` promise, and compared the list with what the harness records and checks.
+what the requirements, the README and `docs/` promise, and compared the list with what the harness records and checks.
 
 ## Promises and their checks
 
