@@ -47,13 +47,12 @@ record NodeResources(int coreCount, long heapBytes) {
     }
 
     /**
-     * Returns how many drivers a worker runs at once: a quarter above its share of cores, so that it can use those that
-     * another worker leaves idle. More would wait in the kernel, which does not know teams. A small share is doubled,
-     * because its load varies more. See journal/flood-fairness.md.
+     * Returns how many drivers a worker runs at once. Drivers beyond its exact share would wait in the kernel, which
+     * does not know teams. A small share is still doubled, because its load varies more. See journal/flood-fairness.md.
      */
     static int computeDriverCount(ClusterSettings settings, Machine machine) {
         return Math.max(
-                Math.ceilDiv(5 * machine.coreCount(), 4 * settings.workerCount()),
+                Math.ceilDiv(machine.coreCount(), settings.workerCount()),
                 Math.min(compute(NodeRole.WORKER, settings, machine).coreCount(), 4));
     }
 
