@@ -46,7 +46,7 @@ longer prunes shards.
 Kernels passed a checkpoint every 16 rows, but `strpos` or `replace` with a 3 MB text and a 300 kB target still held its
 thread 15 s after a cancellation. Loops with superlinear work now report to `Checkpoints`, a scoped value, because JSON
 and text scanners have no evaluation context. A single `BigInteger` operation inside the JDK still cannot be interrupted.
-Neither can analysis: 60 nested `BETWEEN` tests took 9.5 s on a busy machine to reach the expression limit.
+Neither could analysis, until d974921: 60 nested `BETWEEN` tests took 9.5 s on a busy machine to reach the expression limit.
 
 ## SQL of analysts and tools
 
