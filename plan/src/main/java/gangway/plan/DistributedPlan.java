@@ -7,6 +7,7 @@ import gangway.plan.catalog.TableDefinition;
 import gangway.plan.node.PlanNode.TableWrite;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param vector for each worker, the greatest sum of its tasks' threads in one phase
  * @param tables the definitions of the tables that the plan reads or writes
  * @param skippedShards the shards of unkeyed tables that no task scans because they were empty during planning
+ * @param writtenShardsByWorker the shards that each table writer may store; empty for a read
  * @param estimatedCpuNanos the estimated CPU time of all tasks, or 0 if it is unknown
  */
 public record DistributedPlan(
@@ -26,6 +28,7 @@ public record DistributedPlan(
         ResourceVector vector,
         List<TableDefinition> tables,
         List<ScanAssignment> skippedShards,
+        Map<Integer, int[]> writtenShardsByWorker,
         long estimatedCpuNanos)
         implements ExecutablePlan {
     public Stage getRootStage() {
@@ -43,8 +46,8 @@ public record DistributedPlan(
     }
 
     /**
-     * Returns whether the plan can run against {@code layout}: its tables are unchanged, its replicas are readable and
-     * its skipped shards are still empty. The caller checks this at the catalog version of the grant.
+     * Returns whether the plan can run against {@code layout}: its tables are unchanged, its scans and writers have
+     * in-sync replicas, and its skipped shards are still empty. The caller checks this at the grant's catalog version.
      */
     public boolean isValid(DataLayout layout) {
         for (TableDefinition table : tables) {
@@ -60,11 +63,22 @@ public record DistributedPlan(
         }
         for (Task task : tasks) {
             for (ScanAssignment scan : task.scans()) {
-                for (int shard : scan.shards()) {
-                    if (!Ints.contains(layout.getReadableReplicas(scan.tableId(), shard), task.worker())) {
-                        return false;
-                    }
+                if (!hasReplicas(layout, task.worker(), scan.tableId(), scan.shards())) {
+                    return false;
                 }
+            }
+        }
+        TableWrite write = findWrite();
+        return write == null
+                || writtenShardsByWorker.entrySet().stream()
+                        .allMatch(entry -> hasReplicas(
+                                layout, entry.getKey(), write.table().id(), entry.getValue()));
+    }
+
+    private static boolean hasReplicas(DataLayout layout, int worker, long tableId, int[] shards) {
+        for (int shard : shards) {
+            if (!Ints.contains(layout.getReadableReplicas(tableId, shard), worker)) {
+                return false;
             }
         }
         return true;

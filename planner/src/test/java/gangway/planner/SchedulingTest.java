@@ -283,6 +283,19 @@ class SchedulingTest {
         assertThat(plan.isValid(catalog)).isFalse();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {4, 400})
+    void invalidatesPlanWhenWriterLosesItsReplica(int workerCount) {
+        FakeCatalog catalog = FakeCatalog.createFreight(workerCount);
+        catalog.setReplicas("charges", 5, 1);
+        DistributedPlan plan = catalog.planQuery(planner, "INSERT INTO charges SELECT trip_id, delay FROM events");
+        assertThat(plan.isValid(catalog)).isTrue();
+
+        catalog.setReplicas("charges", 5, 2);
+
+        assertThat(plan.isValid(catalog)).isFalse();
+    }
+
     @Test
     void writesOnlyToShardsOfAffectedRows() {
         FakeCatalog catalog = FakeCatalog.createFreight(64);

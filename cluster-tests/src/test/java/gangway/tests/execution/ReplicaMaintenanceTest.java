@@ -7,10 +7,13 @@ import gangway.tests.fixture.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.Statement;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -76,6 +79,29 @@ class ReplicaMaintenanceTest {
                 "SELECT count(DISTINCT table_name) FROM gangway.shards WHERE worker = 'worker-4' AND state = 'in_sync'",
                 "2");
         assertThat(nodes.queryRows(ExecutionCluster.CHECKSUM_SQL)).containsExactly(ExecutionCluster.EXPECTED_CHECKSUM);
+    }
+
+    @Test
+    void replansQueuedWriteWhoseWriterHasLostItsReplica() throws Exception {
+        nodes.executeSql(
+                "CREATE TEAM loading",
+                "CREATE TABLE charges (id int) WITH (shards = 64) DISTRIBUTED BY (id)",
+                "GRANT ALL ON charges TO loading",
+                "ALTER TEAM loading PAUSE");
+        Future<Integer> write = BackgroundClients.startTask(() -> {
+            try (Connection connection = nodes.openConnection(0, "loading");
+                    Statement statement = connection.createStatement()) {
+                return statement.executeUpdate("INSERT INTO charges SELECT generate_series(1, 100000)");
+            }
+        });
+        cluster.waitForRows("SELECT state FROM gangway.tickets WHERE team = 'loading'", "queued");
+        nodes.runClusterCommand("start", "--workers", 5);
+        cluster.waitForRows(
+                "SELECT count(*) > 30 FROM gangway.shards WHERE table_name = 'charges' AND worker = 'worker-4'", "t");
+        nodes.executeSql("ALTER TEAM loading RESUME");
+
+        assertThat(write.get()).isEqualTo(100_000);
+        assertThat(nodes.queryRows("SELECT sum(id) FROM charges")).containsExactly("5000050000");
     }
 
     @Test

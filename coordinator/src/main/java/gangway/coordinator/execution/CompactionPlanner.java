@@ -67,7 +67,7 @@ record CompactionPlanner(long tableId) implements Function<ExecutionTarget, Dist
         StreamGroup results = new StreamGroup(workers, new int[] {Stage.COORDINATOR}, new Partitioning.Result());
         Stage stage = new Stage(0, 0, root, List.of(results), Stage.COORDINATOR, workers, 0, false);
         return new DistributedPlan(
-                List.of(stage), tasks, ResourceVector.of(threadsByWorker), List.of(table), List.of(), 0);
+                List.of(stage), tasks, ResourceVector.of(threadsByWorker), List.of(table), List.of(), Map.of(), 0);
     }
 
     /** Returns the shards that need compaction; none if the table was dropped. */

@@ -12,6 +12,7 @@ import gangway.rpc.query.QueryReport;
 import gangway.rpc.query.StreamId;
 import gangway.rpc.query.TaskReport;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class CompletenessCheckTest {
@@ -22,6 +23,7 @@ class CompletenessCheckTest {
             ResourceVector.of(1),
             List.of(),
             List.of(),
+            Map.of(),
             0);
 
     @Test

@@ -10,7 +10,9 @@ import gangway.planner.template.StageTemplate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * A stage while it is being scheduled.
@@ -39,6 +41,7 @@ final class StageDraft {
     /** The scans of each task, in the order of {@link #workers}. */
     final List<List<ScanAssignment>> scansByTask = new ArrayList<>();
 
+    final Map<Integer, int[]> writtenShardsByWorker = new HashMap<>();
     final List<StreamGroup> streamGroups = new ArrayList<>();
 
     int id;
@@ -68,9 +71,11 @@ final class StageDraft {
             scansByTask.add(new ArrayList<>(accesses.size()));
         }
         for (ShardAccess access : accesses) {
-            if (access.scanId() != ShardAccess.WRITE) {
-                int[][] shardsByTask = divideShards(access, workerByPartition);
-                for (int taskIndex = 0; taskIndex < workers.length; taskIndex++) {
+            int[][] shardsByTask = divideShards(access, workerByPartition);
+            for (int taskIndex = 0; taskIndex < workers.length; taskIndex++) {
+                if (access.scanId() == ShardAccess.WRITE) {
+                    writtenShardsByWorker.put(workers[taskIndex], shardsByTask[taskIndex]);
+                } else {
                     scansByTask
                             .get(taskIndex)
                             .add(new ScanAssignment(

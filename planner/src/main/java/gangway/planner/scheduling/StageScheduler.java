@@ -184,6 +184,7 @@ public final class StageScheduler {
                         allocation.vector(),
                         List.copyOf(tablesById.values()),
                         skippedShards,
+                        fusedDrafts.getLast().writtenShardsByWorker,
                         (long) fusedDrafts.stream()
                                 .mapToDouble(draft -> draft.work)
                                 .sum()),
