@@ -29,6 +29,7 @@ One file per decision, with its options, measurements and wrong guesses. Unlike 
 - [Replicate the manager with a library, and survive stale disks](raft.md)
 - [Run a recursive query under one grant](recursive-queries.md)
 - [Review of the planner and the expression module](review-sql.md)
+- [Review of the engine, the physical planner and the kernels](review-engine.md)
 - [Review of the control plane](review-control.md)
 - [Store one integer per row, and verify every read](segment-format.md)
 - [Replicate a write by letting replicas pull the finished file](segment-replication.md)

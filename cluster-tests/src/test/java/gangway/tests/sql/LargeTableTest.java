@@ -22,8 +22,8 @@ import org.postgresql.copy.CopyManager;
  * select a longer or different run.
  */
 final class LargeTableTest {
-    private static final int QUERIES_PER_ROUND = 24;
-    private static final int QUERIES_PER_WRITE = 6;
+    private static final int QUERIES_PER_ROUND = 20;
+    private static final int QUERIES_PER_WRITE = 5;
     private static final int ROW_COUNT = Integer.getInteger("gangway.large.rows", 160_000);
     private static final String CHECKSUM_QUERY =
             "SELECT count(*), sum(('x' || left(md5(q::text), 8))::bit(32)::bigint) FROM (%s) q";

@@ -87,7 +87,8 @@ final class PredicateNormalizer {
     private static @Nullable Floor findFloor(Cast cast, Constant constant, SessionValues session) {
         DataType source = cast.operand().type();
         DataType target = cast.type();
-        if (target.precision() != DataType.UNSPECIFIED) {
+        // A boolean has the vector of an integer, but a different boxed value.
+        if (target.precision() != DataType.UNSPECIFIED || source.kind() == TypeKind.BOOLEAN) {
             return null;
         }
         if (constant.value() instanceof BigDecimal number && Integers.isInteger(source.kind())) {
