@@ -50,6 +50,18 @@ class TransactionTest extends ClientTestBase {
     }
 
     @Test
+    void reportsAConflictAgainForTheSameRequestId() throws SQLException {
+        String setRequestId = "SET gangway.request_id = 'conflict'";
+        client.execute("CREATE TABLE balance AS SELECT 0 AS n", "BEGIN", setRequestId, "UPDATE balance SET n = 1");
+        otherClient.execute("UPDATE balance SET n = 10");
+        client.assertError("40001", "TABLE balance");
+
+        client.execute("ROLLBACK", setRequestId);
+        client.assertError("40001", "UPDATE balance SET n = 1");
+        client.assertRows("TABLE balance", "10");
+    }
+
+    @Test
     void refusesANotNullConstraintThatAConcurrentInsertViolates() throws SQLException {
         client.execute("CREATE TABLE guarded AS SELECT 1 AS n", "BEGIN", "ALTER TABLE guarded ALTER n SET NOT NULL");
         otherClient.execute("INSERT INTO guarded VALUES (NULL)");

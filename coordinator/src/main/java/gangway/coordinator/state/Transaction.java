@@ -162,9 +162,12 @@ public final class Transaction {
 
     /** Undoes the work since the last savepoint. A block then accepts only a rollback. */
     public void fail(SqlError cause) {
+        // A repeated request id reports the ticket's error, and a conflict must remain recognizable as retryable.
+        SqlState state = cause.state() == SqlState.SERIALIZATION_FAILURE ? cause.state() : ROLLED_BACK.state();
         // A ticket is visible to its whole team, and the message of another statement may quote a password.
-        restoreLastSavepoint(ROLLED_BACK.withDetail(
-                "A statement failed with SQLSTATE %s.".formatted(cause.state().getCode())));
+        restoreLastSavepoint(new SqlError(state, ROLLED_BACK.message())
+                .withDetail("A statement failed with SQLSTATE %s."
+                        .formatted(cause.state().getCode())));
         if (status == TransactionStatus.IDLE) {
             startNextTransaction();
         } else {

@@ -28,6 +28,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Plants one violation at a time in a valid history, and expects a report of exactly that promise. */
@@ -177,6 +178,29 @@ class CheckReportTest {
 
         events.add(createLedgerRead(11_001, new Reservation(1, 8, "coordinator-1", HOLDER, WORKER, 2)));
         assertThat(listViolatedPromises()).isEmpty();
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @CsvSource({
+        "restarted by faults, 25000, 24000, true, false",
+        "restarted without a fault, 25000, 24000, false, true",
+        "grants exceed max_run_time, 35000, 34000, true, true",
+        "waits between the grants, 25000, 6000, true, true",
+        "not running at the timeout, 26000, 23000, true, true"
+    })
+    void acceptsAHolderTimeoutOnlyIfFaultsKeptRestartingIt(
+            String scenario, long periodMillis, long runMillis, boolean hasFaults, boolean expectsViolation) {
+        events.add(new Query(new Call(HOLDER, 15_000, 195_000, Call.CLIENT_TIMEOUT, scenario), "HOLD", ""));
+        for (long startMillis = 15_000; startMillis < 195_000; startMillis += periodMillis) {
+            long endMillis = startMillis + runMillis;
+            auditLog.add(new AuditEntry("reserve", 20, startMillis, HOLDER, 2, startMillis));
+            auditLog.add(new AuditEntry("release", 20, startMillis, HOLDER, 2, endMillis));
+            if (hasFaults) {
+                events.add(new Fault(FaultKind.KILL, List.of("worker-1"), endMillis - 1, endMillis + 1, ""));
+            }
+        }
+
+        assertThat(listViolatedPromises().contains(Promise.P5)).isEqualTo(expectsViolation);
     }
 
     private List<Promise> listViolatedPromises() {

@@ -1,6 +1,8 @@
 package gangway.tests.faults.checker;
 
+import com.google.common.collect.Range;
 import com.google.common.io.MoreFiles;
+import gangway.tests.faults.history.Call;
 import gangway.tests.faults.history.Event;
 import gangway.tests.faults.history.Event.Fault;
 import gangway.tests.faults.history.HistoryFile;
@@ -59,6 +61,26 @@ final class History {
         return listEvents(type).stream()
                 .filter(request -> request.call().hasSucceeded())
                 .toList();
+    }
+
+    /** Returns, for each grant that the team of {@code call} got during it, the time until its first release. */
+    List<Range<Long>> listGrantIntervals(Call call) {
+        Map<Long, Long> releaseMillisByGrant = findFirstTimes(call.team(), "release");
+        return findFirstTimes(call.team(), "reserve").entrySet().stream()
+                .filter(start -> start.getValue() >= call.startMillis() && start.getValue() <= call.endMillis())
+                .map(start -> Range.closed(
+                        start.getValue(), releaseMillisByGrant.getOrDefault(start.getKey(), Long.MAX_VALUE)))
+                .toList();
+    }
+
+    /** Returns the time of the first audit entry with {@code event} for each grant of {@code team}, in grant order. */
+    private Map<Long, Long> findFirstTimes(String team, String event) {
+        Map<Long, Long> millisByGrant = new TreeMap<>();
+        auditLogsByWorker.values().stream()
+                .flatMap(List::stream)
+                .filter(entry -> entry.event().equals(event) && entry.team().equals(team))
+                .forEach(entry -> millisByGrant.merge(entry.grantIndex(), entry.timeMs(), Math::min));
+        return millisByGrant;
     }
 
     /** Returns the faults that overlap an interval. */

@@ -19,8 +19,10 @@ record OutcomeCheck(History history, CheckReport report) {
     private static final Set<String> FAULT_SQL_STATES = Set.of("40001", "53100", "57014", "57P01", "57P03", "58030");
     /** For how long after its end a fault explains errors. A silent connection is closed after 10 s. */
     private static final long FAULT_EFFECT_MILLIS = 15_000;
-    /** The workload's {@code max_run_time} twice: once to wait and once to run. The proven bound is far longer. */
-    static final long MAX_FAULT_FREE_MILLIS = 60_000;
+    /** The workload's {@code max_run_time}. */
+    private static final long MAX_RUN_MILLIS = 30_000;
+    /** {@link #MAX_RUN_MILLIS} twice: once to wait and once to run. The proven bound is far longer. */
+    static final long MAX_FAULT_FREE_MILLIS = 2 * MAX_RUN_MILLIS;
 
     void checkHistory() {
         for (Request request : history.listEvents(Request.class)) {
@@ -37,11 +39,13 @@ record OutcomeCheck(History history, CheckReport report) {
                     report.addViolation(Promise.P2, "error without a fault: " + request);
                 }
             }
-            long faultFreeMillis = computeFaultFreeMillis(call);
+            long faultFreeMillis = computeFaultFreeMillis(call, List.of());
             if (!isHolder(request)) {
                 report.addSample("request time outside faults, ms", faultFreeMillis);
             }
-            if (faultFreeMillis > MAX_FAULT_FREE_MILLIS || call.sqlState().equals(Call.CLIENT_TIMEOUT)) {
+            boolean isLate =
+                    faultFreeMillis > MAX_FAULT_FREE_MILLIS || call.sqlState().equals(Call.CLIENT_TIMEOUT);
+            if (isLate && !(isHolder(request) && isDelayedOnlyByRetries(call))) {
                 report.addViolation(
                         Promise.P5, "unanswered for %s ms outside faults: %s".formatted(faultFreeMillis, request));
             }
@@ -60,11 +64,33 @@ record OutcomeCheck(History history, CheckReport report) {
         return request instanceof Query query && query.name().equals("HOLD");
     }
 
-    private long computeFaultFreeMillis(Call call) {
+    /**
+     * A holder's query ends only when one grant lasts for {@code max_run_time}, so frequent faults can restart it until
+     * the client's timeout. Returns whether {@code call} meets the limit without the grants that faults interrupted,
+     * and, if the client timed out, was then running under a grant that had not exceeded that time.
+     */
+    private boolean isDelayedOnlyByRetries(Call call) {
+        List<Range<Long>> grants = history.listGrantIntervals(call);
+        if (grants.isEmpty()) {
+            return false;
+        }
+        List<Range<Long>> interruptedGrants = grants.subList(0, grants.size() - 1).stream()
+                .filter(grant -> grant.upperEndpoint() - grant.lowerEndpoint() < MAX_RUN_MILLIS
+                        && !history.listFaults(grant.upperEndpoint(), grant.upperEndpoint())
+                                .isEmpty())
+                .toList();
+        boolean isRunning = grants.getLast().contains(call.endMillis())
+                && call.endMillis() - grants.getLast().lowerEndpoint() < MAX_RUN_MILLIS;
+        return computeFaultFreeMillis(call, interruptedGrants) <= MAX_FAULT_FREE_MILLIS
+                && (isRunning || !call.sqlState().equals(Call.CLIENT_TIMEOUT));
+    }
+
+    private long computeFaultFreeMillis(Call call, List<Range<Long>> interruptedGrants) {
         RangeSet<Long> intervals = TreeRangeSet.create(List.of(Range.closed(call.startMillis(), call.endMillis())));
         for (Fault fault : history.listFaults(call.startMillis(), call.endMillis())) {
             intervals.remove(Range.closed(fault.startMillis(), fault.endMillis()));
         }
+        intervals.removeAll(interruptedGrants);
         return intervals.asRanges().stream()
                 .mapToLong(range -> range.upperEndpoint() - range.lowerEndpoint())
                 .sum();
