@@ -37,3 +37,26 @@ is one fixed scenario.
   increment of the counters is a `MERGE`.
 - **Nullable text.** Compaction corrupted such columns until b144c76, and hundreds of faults had missed it, because the
   written rows had only integers. Each row now has a text value, NULL in a third, that every read compares.
+  With b144c76 reverted, one minute gives 43 violations. A first draft had 1 KiB values in every batch, and short soaks
+  flagged single samples of a worker's heap: 17 MiB, then 12 again. The values now shrink over the first 300 batches.
+
+## Findings
+
+Each campaign had the same fault seeds: `random` on eight clusters, and 22 faults on separate machines. No run showed a
+wrong answer, a lost or partial write, a lost ticket or an exceeded limit.
+
+| Commit | Random faults | Violations | Violations on separate machines |
+|---|---|---|---|
+| d974921 | 565 | 5 | 3 |
+| 5e56ff5 | 569 | 0 | 0 |
+| b36d8ce | 565 | 0 | 0 |
+
+| Report at d974921 | Cause | Result |
+|---|---|---|
+| XX000 from a write, 5 reports | At its grant, a plan was checked against the replicas that it scans, but not those that it writes. A writer whose shard had moved had no replica. Adding a worker while an `INSERT` is queued reproduces it. | Fixed in 5e56ff5. |
+| 57014 without a fault, twice, and once in the soak | A conflict that the session found before the commit cancelled the write's ticket, so a repeated request id lost the 40001. | Fixed in b36d8ce. The campaign at 5e56ff5 did not report this race, so the evidence is the new case in `TransactionTest`. |
+| A client timeout after 180 s | The test was wrong. The query sleeps until `max_run_time`, which applies to each grant. Faults ended six grants before their 30 s. Outside a 70 s pause of its coordinator, it never waited over 4.4 s. | For that query, b36d8ce excludes grants that a fault ended, and accepts a timeout only under a grant of less than 30 s. The same history then passes. |
+| The soak counted 1,283 segments, with a limit of 1,246, and then 711 | A compaction yields to any open `UPDATE`, `DELETE` or `MERGE` of its table. One table's failed six times in the 23 s around that sample. | Not fixed, and the test is unchanged. Nothing bounds the delay, so a table that always has an open update is never compacted. |
+
+`peak --scale 0.2 --pairs 3` at d974921, on one machine of 8 cores, had no wrong or failed query. Its p99 ratios were
+0.94, 0.69 and 0.82, which shows that noise on so few cores exceeds the cost of the kill.
