@@ -24,6 +24,7 @@ One file per decision, with its options, measurements and wrong guesses. Unlike 
 - [Choose join order, distribution and early aggregation in one search](join-planning.md)
 - [Run 400 and 1,000 workers](large-clusters.md)
 - [One lease per coordinator boot, an exactly-once channel, and fences in log order](leases-and-fencing.md)
+- [Load CSV and Parquet faster](load-speed.md)
 - [Send small messages without waking threads, in one encoding for the wire and the disk](node-messages.md)
 - [Plan once per statement shape, schedule once per execution](plan-cache.md)
 - [Replicate the manager with a library, and survive stale disks](raft.md)

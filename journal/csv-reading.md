@@ -34,7 +34,8 @@ text and binary formats, which FastCSV does not read.
 The loader profiles every value before it loads any, because a sample can miss the one value that decides a convention. It
 parses on the client, so that errors name the file's own line, and sends `COPY` text. That gives 0.4 million CSV rows and
 0.7 million Parquet rows per client CPU second, short of the target of 1 million. Formatting text that the server parses
-again is over a third of the Parquet profile, so binary `COPY` with unboxed codecs is the next thing to try.
+again is over a third of the Parquet profile, so binary `COPY` with unboxed codecs was the next thing to try.
+[The loader now sends columns](load-speed.md).
 
 ## Wrong guesses
 

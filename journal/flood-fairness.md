@@ -71,3 +71,18 @@ carriers change, so the worker's own I/O, timer and compiler threads gain too.
 In [three alternating runs](control-path-cost.md#version-020-against-010), the ratio was 2.18, 1.95 and 1.92 for d0da908,
 and 1.60, 1.42 and 1.47 for b6c3193, whose p99 grew from 16 or 17 ms to 24 or 25 ms. The median meets the goal narrowly. A
 wide query now slows by 30%, but the median query still doubles, from 4 to 8 ms.
+
+## Spare drivers at scale 10
+
+Month-end at scale 10 used only 77 to 79% of 16 cores while other work loaded the machine's other 16. The guess was that
+a worker with exactly its share of drivers cannot use the cores that a slower one leaves idle. Commit 8bded2c gives each
+worker a fifth driver. Alternating runs on an idle machine, with 1,500 clients and unchecked answers:
+
+| Drivers per worker | Time to finish (s) | CPU in use, mean of 2 s samples (%) | Others' p99 during a flood at scale 1 (ms) |
+| --- | --- | --- | --- |
+| 4 | 24.5 / 22.1 / 20.2 | 90 / 95 / 95 | 116 / 32 / 34 |
+| 5 | 20.8 / 20.6 / 19.6 | 97 / 97 / 97 | Not measured |
+| 6 | Not measured | | 43 / 47 / 49 |
+
+The idle cores came mostly from the contended machine. The gain is within the range of the runs, and more drivers cost
+flood latency, so 3ea0fe1 removes the change.

@@ -60,3 +60,6 @@ wrong answer, a lost or partial write, a lost ticket or an exceeded limit.
 
 `peak --scale 0.2 --pairs 3` at d974921, on one machine of 8 cores, had no wrong or failed query. Its p99 ratios were
 0.94, 0.69 and 0.82, which shows that noise on so few cores exceeds the cost of the kill.
+
+The change to the P5 check in b36d8ce had a second reader. It keeps the limits, applies only to the sleeping queries, and
+its four planted violations are caught.

@@ -35,3 +35,9 @@ characters. It ran at low priority on the shared machine, whose load average was
 
 The guess that the texts dominate, because they are about 85% of the bytes, was wrong on loopback. Omitting them saved 12%
 under load and nothing when idle. The rest was not profiled. Sending the whole table to a client still misses the target.
+
+## Decoding on the coordinator
+
+A profile showed that the leader spent 0.66 s of each full scan on decoding and encoding tickets, on the thread that also
+admits queries. Since e7a9628 it sends the compressed blocks, and the coordinator decodes ten pages at once. The change was
+not timed alone; `docs/benchmarks.md` has the figures after it. Sending all 70 MB to psql still takes more than 1 s.
