@@ -25,6 +25,7 @@
     <module>control</module>
     <module>transport</module>
     <module>rpc</module>
+    <module>migration</module>
     <module>manager</module>
     <module>worker</module>
     <module>coordinator</module>

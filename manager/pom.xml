@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>gangway</groupId>
-      <artifactId>gangway-rpc</artifactId>
+      <artifactId>gangway-migration</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

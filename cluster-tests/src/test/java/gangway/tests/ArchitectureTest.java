@@ -33,7 +33,8 @@ final class ArchitectureTest {
             planner,     columnar expression plan
             control,     columnar expression plan
             rpc,         columnar expression plan control transport
-            manager,     control transport rpc
+            migration,   columnar expression plan control rpc
+            manager,     control transport rpc migration
             worker,      columnar expression plan control transport rpc engine storage
             coordinator, columnar expression plan control transport rpc engine formats planner
             """)

@@ -4,11 +4,9 @@ import gangway.control.manager.ManagerController;
 import gangway.control.manager.OutboundMessage;
 import gangway.control.protocol.LogEntry;
 import gangway.control.protocol.ManagerMessage;
-import gangway.control.state.ClusterSnapshot;
 import gangway.manager.raft.RaftHost;
 import gangway.manager.raft.RaftPacket;
 import gangway.rpc.RpcEndpoint;
-import gangway.rpc.codec.Codec;
 import gangway.rpc.node.StartupException;
 import gangway.transport.NodeAddress;
 import java.util.List;
@@ -19,23 +17,27 @@ import org.slf4j.LoggerFactory;
 
 /** Connects a {@link ManagerController} to the network, the clock and the encoded Raft log. */
 final class ControllerHost implements RaftHost {
-    static final Codec<LogEntry> ENTRY_CODEC = Codec.of(LogEntry.class);
-    static final Codec<ClusterSnapshot> SNAPSHOT_CODEC = Codec.of(ClusterSnapshot.class);
-
     private final ManagerController controller;
+    private final LogApplier applier;
     private final RpcEndpoint endpoint;
     private final PeerNetwork peers;
     private final LongSupplier clock;
 
+    /** The term that this manager leads, until the controller has the state and is told; otherwise 0. */
+    private long unreportedTerm;
+
     ControllerHost(String name, RpcEndpoint endpoint, PeerNetwork peers, LongSupplier clock) {
         controller = new ManagerController(name, LoggerFactory.getLogger(ManagerController.class)::warn);
+        applier = new LogApplier(controller);
         this.endpoint = endpoint;
         this.peers = peers;
         this.clock = clock;
     }
 
     void onMessage(NodeAddress sender, ManagerMessage message) {
-        sendMessages(controller.onMessage(sender.toString(), message, clock.getAsLong()));
+        if (!applier.isAwaitingConversion()) {
+            sendMessages(controller.onMessage(sender.toString(), message, clock.getAsLong()));
+        }
     }
 
     void onConnectionLost(NodeAddress peer) {
@@ -48,24 +50,26 @@ final class ControllerHost implements RaftHost {
 
     /** Returns an entry with the commands that have arrived since the last call, or null if there is nothing to log. */
     byte @Nullable [] pollPayload() {
-        LogEntry entry = controller.pollEntry(clock.getAsLong(), System.currentTimeMillis());
-        return entry == null ? null : ENTRY_CODEC.encode(entry);
+        LogEntry entry = applier.isAwaitingConversion()
+                ? new LogEntry(0, System.currentTimeMillis(), List.of())
+                : controller.pollEntry(clock.getAsLong(), System.currentTimeMillis());
+        return entry == null ? null : StateEncoding.encodeEntry(entry);
     }
 
     @Override
     public Supplier<byte[]> captureState() {
-        ClusterSnapshot snapshot = controller.createSnapshot();
-        return () -> SNAPSHOT_CODEC.encode(snapshot);
+        return applier.captureState();
     }
 
     @Override
     public void restoreState(byte[] state) {
-        controller.restoreSnapshot(SNAPSHOT_CODEC.decode(state));
+        applier.restoreState(state);
     }
 
     @Override
     public void applyPayload(byte[] payload) {
-        sendMessages(controller.applyEntry(ENTRY_CODEC.decode(payload), clock.getAsLong()));
+        sendMessages(applier.applyEntry(payload, clock.getAsLong()));
+        reportLeadership();
     }
 
     @Override
@@ -75,11 +79,13 @@ final class ControllerHost implements RaftHost {
 
     @Override
     public void onLeadershipGained(long term) {
-        sendMessages(controller.onLeadershipGained(term, clock.getAsLong()));
+        unreportedTerm = term;
+        reportLeadership();
     }
 
     @Override
     public void onLeadershipLost() {
+        unreportedTerm = 0;
         controller.onLeadershipLost();
     }
 
@@ -87,6 +93,13 @@ final class ControllerHost implements RaftHost {
     public void onGroupReplaced() {
         throw new StartupException("\"gangway recover\" has formed a new manager group without this manager's log;"
                 + " move its data directory away and start it again");
+    }
+
+    private void reportLeadership() {
+        if (unreportedTerm != 0 && !applier.isAwaitingConversion()) {
+            sendMessages(controller.onLeadershipGained(unreportedTerm, clock.getAsLong()));
+            unreportedTerm = 0;
+        }
     }
 
     private void sendMessages(List<OutboundMessage> messages) {

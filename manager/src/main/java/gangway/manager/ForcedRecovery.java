@@ -1,6 +1,6 @@
 package gangway.manager;
 
-import gangway.control.protocol.LogEntry;
+import gangway.control.manager.ManagerController;
 import gangway.control.state.ClusterStateMachine;
 import gangway.manager.raft.HardState;
 import gangway.manager.raft.LogPosition;
@@ -30,17 +30,20 @@ public final class ForcedRecovery {
         if (state.getLastPosition().index() == 0) {
             throw new StartupException("--data-directory " + directory + " has no usable manager log");
         }
-        stateMachine = state.snapshot().position().index() == 0
-                ? new ClusterStateMachine()
-                : new ClusterStateMachine(
-                        ControllerHost.SNAPSHOT_CODEC.decode(state.snapshot().state()));
-        for (RaftEntry raftEntry : state.entries()) {
-            if (raftEntry.payload().length > 0) {
-                LogEntry entry = ControllerHost.ENTRY_CODEC.decode(raftEntry.payload());
-                stateMachine.applyEntry(entry);
-                lastEntryTime = Instant.ofEpochMilli(entry.wallTimeMillis()).toString();
+        ManagerController controller = new ManagerController("recovery", _ -> {});
+        LogApplier applier = new LogApplier(controller);
+        if (state.snapshot().position().index() > 0) {
+            applier.restoreState(state.snapshot().state());
+        }
+        for (RaftEntry entry : state.entries()) {
+            if (entry.payload().length > 0) {
+                applier.applyEntry(entry.payload(), 0);
+                lastEntryTime = Instant.ofEpochMilli(StateEncoding.readWallTimeMillis(entry.payload()))
+                        .toString();
             }
         }
+        applier.convertReleasedState();
+        stateMachine = controller.getState();
     }
 
     public List<NodeAddress> listStoredManagers() {
@@ -59,7 +62,7 @@ public final class ForcedRecovery {
         HardState hardState = contents.state().hardState().startNextGeneration();
         long intervalCount = contents.state().getLastPosition().index() / ManagerReplica.SNAPSHOT_INTERVAL + 1;
         LogPosition position = new LogPosition(hardState.term(), intervalCount * ManagerReplica.SNAPSHOT_INTERVAL);
-        byte[] state = ControllerHost.SNAPSHOT_CODEC.encode(stateMachine.createRecoverySnapshot());
+        byte[] state = StateEncoding.encodeSnapshot(stateMachine.createRecoverySnapshot());
         try (RaftFiles files = new RaftFiles(directory, ManagerGroup.formatMembers(managers))) {
             files.writeSnapshot(new Snapshot(position, state));
             files.replaceLog(hardState, position, List.of());

@@ -2,9 +2,9 @@ package gangway.manager;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gangway.control.protocol.LogEntry;
-import gangway.control.state.ClusterSnapshot;
 import gangway.manager.raft.Snapshot;
+import gangway.migration.v2.state.ClusterSnapshot;
+import gangway.migration.v2.state.LogEntry;
 import gangway.rpc.codec.Codec;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
@@ -17,7 +17,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 
-/** Compares the types in the Raft log and snapshot with {@code stored-format.txt}, which may gain lines but lose none. */
+/** Compares the types that read a released log and snapshot with {@code stored-format.txt}, which may gain lines but lose none. */
 final class StoredFormatTest {
     private static final Path RELEASED_LINES_FILE = Path.of("src/test/resources/stored-format.txt");
 
@@ -73,6 +73,6 @@ final class StoredFormatTest {
     }
 
     private void addLine(Class<?> type, String description) {
-        lines.add((type.getName() + " " + description).replaceAll("\\b[a-z]+\\.", ""));
+        lines.add((type.getName() + " " + description).replaceAll("\\b[a-z][a-z0-9]*\\.", ""));
     }
 }

@@ -1,9 +1,8 @@
 package gangway.control.state;
 
-/** The index, times and format version of the record that is being applied. */
+/** The index and times of the record that is being applied. */
 final class ApplyContext {
     long stateIndex;
     long clusterTimeMillis;
     long wallTimeMillis;
-    int formatVersion;
 }

@@ -80,7 +80,6 @@ public final class ClusterStateMachine {
         }
         context.clusterTimeMillis = Math.max(context.clusterTimeMillis, entry.clusterTimeMillis());
         context.wallTimeMillis = entry.wallTimeMillis();
-        context.formatVersion = entry.formatVersion();
         coordinators.removeObsoleteCoordinators(context.clusterTimeMillis);
         for (LogRecord logRecord : entry.records()) {
             context.stateIndex++;
@@ -257,8 +256,7 @@ public final class ClusterStateMachine {
     private Worker.Membership getMembershipAfterRestart(Worker worker) {
         return switch (worker.membership()) {
             case ACTIVE, DROPPED -> Worker.Membership.ACTIVE;
-            case DRAINING -> Worker.Membership.DRAINING;
-            case DRAINED -> context.formatVersion >= 2 ? Worker.Membership.DRAINED : Worker.Membership.ACTIVE;
+            case DRAINING, DRAINED -> worker.membership();
         };
     }
 

@@ -204,7 +204,7 @@ public final class TicketRegistry {
         List<Long> returnedTicketIds = new ArrayList<>();
         for (LiveTicket ticket :
                 listTickets(candidate -> candidate.clientCoordinatorId == coordinator.getCoordinatorId())) {
-            if (context.formatVersion >= 2 && !ticket.admission.isQueued()) {
+            if (!ticket.admission.isQueued()) {
                 revokeGrant(ticket);
                 tryRequeueTicket(ticket, TicketErrors.TICKET_RETURNED);
             }
@@ -304,7 +304,7 @@ public final class TicketRegistry {
                 >= team.settings().maxQueuedCount()) {
             return TicketErrors.createQueueFull(team);
         }
-        if (context.formatVersion >= 2 && !memory.canAddRequest(request)) {
+        if (!memory.canAddRequest(request)) {
             return TicketErrors.createMemoryFull(team);
         }
         return null;
@@ -344,8 +344,7 @@ public final class TicketRegistry {
 
     /** Returns whether the only client that can read the ticket's result is on a coordinator without a lease. */
     private boolean isUnattended(LiveTicket ticket) {
-        return context.formatVersion >= 2
-                && !ticket.request.isDetached()
+        return !ticket.request.isDetached()
                 && ticket.request.requestId() == null
                 && ticket.ownerId != ticket.clientCoordinatorId;
     }

@@ -4,8 +4,7 @@
  * <p>All state is derived from the log. Replicas must produce identical results, so this package uses no clock, I/O or
  * hash-order iteration, and no command of a correct node makes it throw.
  *
- * <p>Released logs are replayed by this code too, so a changed rule applies only from a new {@link
- * gangway.control.protocol.LogEntry#formatVersion}.
+ * <p>The rules are part of the stored format. Those of earlier releases are in the {@code migration} module.
  *
  * <p>The <em>state index</em> counts the log's records and grants. It orders grants, releases, registrations and
  * reads, and is independent of the consensus library's own log index.

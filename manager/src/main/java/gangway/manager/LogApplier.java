@@ -1,0 +1,66 @@
+package gangway.manager;
+
+import gangway.control.manager.ManagerController;
+import gangway.control.manager.OutboundMessage;
+import gangway.control.state.ClusterSnapshot;
+import gangway.migration.ReleasedState;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies encoded entries and snapshots to a {@link ManagerController}. A log may begin with those of format version 2.
+ * They go to a {@link ReleasedState}, which the first committed entry of the current version converts. Raft orders that
+ * entry like any other, so all managers convert the same state, and a crash before the next snapshot repeats the replay.
+ */
+final class LogApplier {
+    private final ManagerController controller;
+    private @Nullable ReleasedState releasedState;
+
+    LogApplier(ManagerController controller) {
+        this.controller = controller;
+    }
+
+    /** While this is true, the controller lacks the state and must get no message. */
+    boolean isAwaitingConversion() {
+        return releasedState != null;
+    }
+
+    List<OutboundMessage> applyEntry(byte[] entry, long nowMillis) {
+        if (StateEncoding.hasCurrentFormat(entry)) {
+            convertReleasedState();
+            return controller.applyEntry(StateEncoding.decodeEntry(entry), nowMillis);
+        }
+        if (releasedState == null) {
+            releasedState = new ReleasedState();
+        }
+        releasedState.applyEntry(entry);
+        return List.of();
+    }
+
+    void convertReleasedState() {
+        if (releasedState != null) {
+            controller.restoreSnapshot(releasedState.convertState());
+            releasedState = null;
+        }
+    }
+
+    /** Captures the state. The supplier encodes it, and may run on any thread. */
+    Supplier<byte[]> captureState() {
+        if (releasedState != null) {
+            byte[] encoded = releasedState.encodeSnapshot();
+            return () -> encoded;
+        }
+        ClusterSnapshot snapshot = controller.createSnapshot();
+        return () -> StateEncoding.encodeSnapshot(snapshot);
+    }
+
+    void restoreState(byte[] snapshot) {
+        if (StateEncoding.hasCurrentFormat(snapshot)) {
+            controller.restoreSnapshot(StateEncoding.decodeSnapshot(snapshot));
+            releasedState = null;
+        } else {
+            releasedState = new ReleasedState(snapshot);
+        }
+    }
+}

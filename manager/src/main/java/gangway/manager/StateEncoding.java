@@ -1,0 +1,62 @@
+package gangway.manager;
+
+import gangway.control.protocol.LogEntry;
+import gangway.control.state.ClusterSnapshot;
+import gangway.migration.ReleasedState;
+import gangway.rpc.codec.ByteReader;
+import gangway.rpc.codec.ByteWriter;
+import gangway.rpc.codec.Codec;
+import java.util.Arrays;
+
+/**
+ * The encoding of log entries and snapshots. Format version 2 has only the record, whose first byte is never 0.
+ *
+ * <pre>
+ * int8 0 | int8 format version | record
+ * </pre>
+ */
+final class StateEncoding {
+    private static final int HEADER_BYTES = 2;
+    private static final Codec<LogEntry> ENTRY_CODEC = Codec.of(LogEntry.class);
+    private static final Codec<ClusterSnapshot> SNAPSHOT_CODEC = Codec.of(ClusterSnapshot.class);
+
+    private StateEncoding() {}
+
+    static boolean hasCurrentFormat(byte[] bytes) {
+        return bytes[0] == 0;
+    }
+
+    static byte[] encodeEntry(LogEntry entry) {
+        return encodeRecord(ENTRY_CODEC, entry);
+    }
+
+    static byte[] encodeSnapshot(ClusterSnapshot snapshot) {
+        return encodeRecord(SNAPSHOT_CODEC, snapshot);
+    }
+
+    static LogEntry decodeEntry(byte[] bytes) {
+        return ENTRY_CODEC.read(openRecord(bytes));
+    }
+
+    static ClusterSnapshot decodeSnapshot(byte[] bytes) {
+        return SNAPSHOT_CODEC.read(openRecord(bytes));
+    }
+
+    /** Accepts an entry of either format version. */
+    static long readWallTimeMillis(byte[] entry) {
+        return hasCurrentFormat(entry) ? decodeEntry(entry).wallTimeMillis() : ReleasedState.readWallTimeMillis(entry);
+    }
+
+    private static byte[] encodeRecord(Codec<?> codec, Record value) {
+        ByteWriter writer = new ByteWriter(0);
+        writer.writeByte(0);
+        writer.writeByte(LogEntry.CURRENT_FORMAT_VERSION);
+        codec.write(writer, value);
+        return Arrays.copyOf(writer.getArray(), writer.getLength());
+    }
+
+    private static ByteReader openRecord(byte[] bytes) {
+        int offset = hasCurrentFormat(bytes) ? HEADER_BYTES : 0;
+        return new ByteReader(bytes, offset, bytes.length - offset);
+    }
+}

@@ -1,0 +1,23 @@
+package gangway.migration;
+
+import gangway.control.state.ClusterSnapshot;
+import gangway.control.state.CoordinatorRegistry;
+import java.util.List;
+
+/** Converts a snapshot of release 0.2.0 in which every lease has expired. */
+final class SnapshotConverter {
+    private SnapshotConverter() {}
+
+    static ClusterSnapshot convertSnapshot(gangway.migration.v2.state.ClusterSnapshot released) {
+        return new ClusterSnapshot(
+                released.clusterId(),
+                released.stateIndex(),
+                released.clusterTimeMillis(),
+                CatalogConverter.convertCatalog(released.catalog()),
+                released.fences(),
+                new CoordinatorRegistry.Snapshot(released.coordinators().lastCoordinatorId(), List.of()),
+                TicketConverter.convertScheduler(released),
+                TicketConverter.convertTickets(released),
+                List.of());
+    }
+}

@@ -1,0 +1,105 @@
+package gangway.migration.v2.catalog;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** A change of the {@link Catalog}. The issuer checks privileges; the catalog checks existence and conflicts. */
+public sealed interface CatalogChange {
+    /** A change of schemas, tables or views. */
+    sealed interface DefinitionChange extends CatalogChange {}
+
+    /** A change of the writes or replicas of tables. */
+    sealed interface StorageChange extends CatalogChange {}
+
+    /** A change of teams, users or workers. */
+    sealed interface MembershipChange extends CatalogChange {}
+
+    record CreateSchema(String name, String owner) implements DefinitionChange {}
+
+    record RenameSchema(String name, String newName) implements DefinitionChange {}
+
+    /** Drops an empty schema. */
+    record DropSchema(String name) implements DefinitionChange {}
+
+    record AlterSchemaAttributes(String name, AttributeChange change) implements DefinitionChange {}
+
+    /** Creates a table and assigns its shards to workers. */
+    record CreateTable(TableDefinition definition, String owner) implements DefinitionChange {}
+
+    /** Replaces a table's name or columns. {@code definition} has the next {@code schemaVersion}. */
+    record AlterTable(TableDefinition definition) implements DefinitionChange {}
+
+    record CreateView(ViewDefinition definition, String owner) implements DefinitionChange {}
+
+    /** Replaces the name or query of the view with the same id. */
+    record AlterView(ViewDefinition definition) implements DefinitionChange {}
+
+    /** Drops a table or view on which no view depends. */
+    record DropRelation(long relationId) implements DefinitionChange {}
+
+    record AlterRelationAttributes(long relationId, AttributeChange change) implements DefinitionChange {}
+
+    /**
+     * Makes a write's files visible. It fails with SQLSTATE 40001 if the table's definition has changed, if a
+     * concurrent write has deleted or replaced rows in a shard from which this one deletes or replaces rows, or if too
+     * few replicas are durable.
+     *
+     * @param isCompaction whether each file replaces its {@code readWriteIds}, which are consecutive writes
+     * @param statistics the statistics of the added rows by column id; ignored for a compaction
+     */
+    record AppendWrite(
+            long tableId,
+            int schemaVersion,
+            long writeId,
+            boolean isCompaction,
+            List<ShardWrite> shards,
+            Map<Integer, ColumnStatistics> statistics)
+            implements StorageChange {}
+
+    /**
+     * Changes nothing, but fails with SQLSTATE 40001 if the table has a write that is not in {@code writeIds}. It guards
+     * a change that depends on every row, such as {@code SET NOT NULL}.
+     */
+    record RequireWrites(long tableId, Set<Long> writeIds) implements StorageChange {}
+
+    record TruncateTable(long tableId) implements StorageChange {}
+
+    /** Moves a shard to {@code workerIndexes}. Its other replicas stay until these are in sync. */
+    record AssignShard(long tableId, int shard, List<Integer> workerIndexes) implements StorageChange {}
+
+    /** The differences between a worker's disk and version {@code catalogVersion} of the catalog. */
+    record ReportFiles(int workerIndex, long catalogVersion, List<FileId> storedFiles, List<FileId> lostFiles)
+            implements StorageChange {}
+
+    /** Creates a team. Its default {@code thread_limit} is at most the smallest capacity of a worker. */
+    record CreateTeam(String name, TeamOptions options, boolean ifNotExists) implements MembershipChange {}
+
+    record AlterTeam(String name, TeamOptions options) implements MembershipChange {}
+
+    record SetTeamPaused(String name, boolean isPaused) implements MembershipChange {}
+
+    record DropTeam(String name) implements MembershipChange {}
+
+    record CreateUser(User user) implements MembershipChange {}
+
+    record AlterUser(User user) implements MembershipChange {}
+
+    /** Leaves the user's teams as they are at the commit, so that it cannot undo a concurrent revocation. */
+    record SetPassword(String userName, String passwordVerifier) implements MembershipChange {}
+
+    record DropUser(String name) implements MembershipChange {}
+
+    record RegisterWorker(Worker worker) implements MembershipChange {}
+
+    /** Has no effect unless the worker's latest registration is {@code registrationIndex}. */
+    record SetWorkerAlive(int workerIndex, long registrationIndex, boolean isAlive) implements MembershipChange {}
+
+    record DrainWorker(String name) implements MembershipChange {}
+
+    /** Marks a draining worker as drained, if it holds no shard. */
+    record CompleteDrain(int workerIndex) implements MembershipChange {}
+
+    /** Removes a worker, if each of its shards has an in-sync replica elsewhere. */
+    record DropWorker(String name) implements MembershipChange {}
+}

@@ -1,0 +1,86 @@
+package gangway.migration.v2.catalog;
+
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.plan.catalog.QualifiedName;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The next version of a {@link Catalog} while a transaction's changes are applied to it. */
+final class CatalogDraft {
+    final long version;
+    final MapDraft<String, ObjectAttributes> schemas;
+    final MapDraft<QualifiedName, Long> relationIds;
+    final MapDraft<Long, Table> tables;
+    final MapDraft<Long, View> views;
+    final MapDraft<String, Team> teams;
+    final MapDraft<String, User> users;
+
+    private final Catalog base;
+    private @Nullable List<Worker> changedWorkers;
+
+    CatalogDraft(Catalog base) {
+        this.base = base;
+        version = base.version() + 1;
+        schemas = new MapDraft<>(base.schemas());
+        relationIds = new MapDraft<>(base.relationIds());
+        tables = new MapDraft<>(base.tables());
+        views = new MapDraft<>(base.views());
+        teams = new MapDraft<>(base.teams());
+        users = new MapDraft<>(base.users());
+    }
+
+    List<Worker> getWorkers() {
+        return changedWorkers != null ? changedWorkers : base.workers();
+    }
+
+    void putWorker(Worker worker) {
+        if (changedWorkers == null) {
+            changedWorkers = new ArrayList<>(base.workers());
+        }
+        if (worker.index() == changedWorkers.size()) {
+            changedWorkers.add(worker);
+        } else {
+            changedWorkers.set(worker.index(), worker);
+        }
+    }
+
+    /** Returns a table that the transaction has resolved, so its absence means a concurrent drop. */
+    Table requireTable(long tableId) {
+        Table table = tables.get(tableId);
+        if (table == null) {
+            throw createConcurrentDropError(tableId);
+        }
+        return table;
+    }
+
+    void putTable(Table table) {
+        tables.put(table.getId(), table);
+    }
+
+    Catalog build() {
+        int[] liveWorkers = changedWorkers == null
+                ? base.liveWorkers()
+                : changedWorkers.stream()
+                        .filter(Worker::acceptsTasks)
+                        .mapToInt(Worker::index)
+                        .toArray();
+        return new Catalog(
+                version,
+                schemas.build(),
+                relationIds.build(),
+                tables.build(),
+                views.build(),
+                teams.build(),
+                users.build(),
+                List.copyOf(getWorkers()),
+                liveWorkers);
+    }
+
+    static SqlException createConcurrentDropError(long relationId) {
+        return new SqlException(
+                SqlState.SERIALIZATION_FAILURE,
+                "the relation with id %s was dropped by a concurrent transaction".formatted(relationId));
+    }
+}

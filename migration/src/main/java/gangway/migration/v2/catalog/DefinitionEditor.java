@@ -1,0 +1,189 @@
+package gangway.migration.v2.catalog;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.plan.catalog.QualifiedName;
+import java.util.List;
+import java.util.Map;
+
+/** Applies the changes of schemas, tables and views. */
+final class DefinitionEditor {
+    private final CatalogDraft draft;
+
+    DefinitionEditor(CatalogDraft draft) {
+        this.draft = draft;
+    }
+
+    void applyChange(CatalogChange.DefinitionChange change) {
+        switch (change) {
+            case CatalogChange.CreateSchema(String name, String owner) -> addSchema(name, new ObjectAttributes(owner));
+            case CatalogChange.RenameSchema(String name, String newName) -> renameSchema(name, newName);
+            case CatalogChange.DropSchema(String name) -> dropSchema(name);
+            case CatalogChange.AlterSchemaAttributes alter ->
+                draft.schemas.put(alter.name(), requireSchema(alter.name()).applyChange(alter.change()));
+            case CatalogChange.CreateTable(TableDefinition definition, String owner) -> {
+                addName(definition.name(), definition.id());
+                List<Shard> shards =
+                        InitialPlacement.assignShards(
+                                        definition,
+                                        draft.getWorkers(),
+                                        draft.tables.asMap().values())
+                                .stream()
+                                .map(workers -> new Shard(List.of(), List.of()).assignWorkers(workers, draft.version))
+                                .toList();
+                draft.putTable(new Table(definition, new ObjectAttributes(owner), shards, 0, Map.of()));
+            }
+            case CatalogChange.AlterTable(TableDefinition definition) -> alterTable(definition);
+            case CatalogChange.CreateView(ViewDefinition definition, String owner) -> {
+                checkDependencies(definition);
+                addName(definition.name(), definition.id());
+                draft.views.put(definition.id(), new View(definition, new ObjectAttributes(owner)));
+            }
+            case CatalogChange.AlterView(ViewDefinition definition) -> alterView(definition);
+            case CatalogChange.DropRelation(long relationId) -> {
+                View view = draft.views.get(relationId);
+                removeName(
+                        view != null
+                                ? view.definition().name()
+                                : draft.requireTable(relationId).definition().name());
+                draft.views.remove(relationId);
+                draft.tables.remove(relationId);
+            }
+            case CatalogChange.AlterRelationAttributes alter -> alterAttributes(alter.relationId(), alter.change());
+        }
+    }
+
+    private ObjectAttributes requireSchema(String name) {
+        ObjectAttributes schema = draft.schemas.get(name);
+        if (schema == null) {
+            throw new SqlException(SqlState.INVALID_SCHEMA_NAME, "schema \"%s\" does not exist".formatted(name));
+        }
+        return schema;
+    }
+
+    private void addSchema(String name, ObjectAttributes attributes) {
+        if (draft.schemas.get(name) != null) {
+            throw new SqlException(SqlState.DUPLICATE_SCHEMA, "schema \"%s\" already exists".formatted(name));
+        }
+        draft.schemas.put(name, attributes);
+    }
+
+    private void renameSchema(String name, String newName) {
+        addSchema(newName, requireSchema(name));
+        ImmutableMap.copyOf(Maps.filterKeys(
+                        draft.relationIds.asMap(), relation -> relation.schema().equals(name)))
+                .forEach((oldName, id) -> {
+                    QualifiedName movedName = new QualifiedName(newName, oldName.name());
+                    View view = draft.views.get(id);
+                    if (view != null) {
+                        alterView(view.definition().applyRename(oldName, movedName));
+                    } else {
+                        TableDefinition old = draft.requireTable(id).definition();
+                        alterTable(new TableDefinition(
+                                id,
+                                movedName,
+                                old.columns(),
+                                old.distribution(),
+                                old.schemaVersion() + 1,
+                                old.nextColumnId()));
+                    }
+                });
+        draft.schemas.remove(name);
+    }
+
+    private void dropSchema(String name) {
+        requireSchema(name);
+        for (QualifiedName relation : draft.relationIds.asMap().keySet()) {
+            if (relation.schema().equals(name)) {
+                throw new SqlException(
+                        SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                        "cannot drop schema %s because %s depends on it".formatted(name, relation),
+                        "Use DROP ... CASCADE to drop the dependent objects too.");
+            }
+        }
+        draft.schemas.remove(name);
+    }
+
+    private void alterTable(TableDefinition definition) {
+        Table table = draft.requireTable(definition.id());
+        WriteValidator.checkSchemaVersion(table, definition.schemaVersion() - 1);
+        if (!definition.distribution().equals(table.definition().distribution())) {
+            throw SqlException.createUnsupported("changing the distribution of a table");
+        }
+        renameRelation(table.definition().name(), definition.name(), definition.id());
+        draft.putTable(new Table(definition, table.attributes(), table.shards(), table.rowCount(), table.statistics()));
+    }
+
+    private void alterView(ViewDefinition definition) {
+        View view = draft.views.get(definition.id());
+        if (view == null) {
+            throw CatalogDraft.createConcurrentDropError(definition.id());
+        }
+        checkDependencies(definition);
+        renameRelation(view.definition().name(), definition.name(), definition.id());
+        draft.views.put(definition.id(), new View(definition, view.attributes()));
+    }
+
+    private void alterAttributes(long relationId, AttributeChange change) {
+        View view = draft.views.get(relationId);
+        if (view != null) {
+            draft.views.put(
+                    relationId, new View(view.definition(), view.attributes().applyChange(change)));
+        } else {
+            Table table = draft.requireTable(relationId);
+            draft.putTable(new Table(
+                    table.definition(),
+                    table.attributes().applyChange(change),
+                    table.shards(),
+                    table.rowCount(),
+                    table.statistics()));
+        }
+    }
+
+    /** The schemas of virtual tables are not in the catalog, and their tables always exist. */
+    private void checkDependencies(ViewDefinition definition) {
+        for (QualifiedName dependency : definition.dependencies()) {
+            if (draft.schemas.get(dependency.schema()) != null && draft.relationIds.get(dependency) == null) {
+                throw new SqlException(
+                        SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist".formatted(dependency));
+            }
+        }
+    }
+
+    private void renameRelation(QualifiedName oldName, QualifiedName newName, long relationId) {
+        if (!oldName.equals(newName)) {
+            addName(newName, relationId);
+            for (View view : List.copyOf(draft.views.asMap().values())) {
+                if (view.definition().dependencies().contains(oldName)) {
+                    draft.views.put(
+                            view.definition().id(),
+                            new View(view.definition().applyRename(oldName, newName), view.attributes()));
+                }
+            }
+            removeName(oldName);
+        }
+    }
+
+    private void addName(QualifiedName name, long relationId) {
+        requireSchema(name.schema());
+        if (draft.relationIds.get(name) != null) {
+            throw new SqlException(SqlState.DUPLICATE_TABLE, "relation \"%s\" already exists".formatted(name.name()));
+        }
+        draft.relationIds.put(name, relationId);
+    }
+
+    /** A view refers to relations by name, so a name that a view uses must stay. */
+    private void removeName(QualifiedName name) {
+        for (View view : draft.views.asMap().values()) {
+            if (view.definition().dependencies().contains(name)) {
+                throw new SqlException(
+                        SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                        "cannot drop %s because view %s depends on it"
+                                .formatted(name, view.definition().name()));
+            }
+        }
+        draft.relationIds.remove(name);
+    }
+}

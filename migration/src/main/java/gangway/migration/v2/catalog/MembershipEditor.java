@@ -1,0 +1,184 @@
+package gangway.migration.v2.catalog;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import java.util.Comparator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Applies the changes of teams, users and workers. */
+final class MembershipEditor {
+    private final CatalogDraft draft;
+
+    MembershipEditor(CatalogDraft draft) {
+        this.draft = draft;
+    }
+
+    void applyChange(CatalogChange.MembershipChange change) {
+        switch (change) {
+            case CatalogChange.CreateTeam create -> createTeam(create);
+            case CatalogChange.AlterTeam(String name, TeamOptions options) -> {
+                Team team = requireTeam(name);
+                putTeam(new Team(name, options.applyTo(team.settings()), team.isPaused()));
+            }
+            case CatalogChange.SetTeamPaused(String name, boolean isPaused) ->
+                putTeam(new Team(name, requireTeam(name).settings(), isPaused));
+            case CatalogChange.DropTeam(String name) -> dropTeam(name);
+            case CatalogChange.CreateUser(User user) -> {
+                if (draft.users.get(user.name()) != null) {
+                    throw new SqlException(
+                            SqlState.DUPLICATE_OBJECT, "user \"%s\" already exists".formatted(user.name()));
+                }
+                putUser(user);
+            }
+            case CatalogChange.AlterUser(User user) -> {
+                checkUserExists(user.name());
+                putUser(user);
+            }
+            case CatalogChange.SetPassword(String name, String passwordVerifier) -> {
+                checkUserExists(name);
+                User user = requireNonNull(draft.users.get(name));
+                putUser(new User(name, passwordVerifier, user.teams(), user.isAdministrator()));
+            }
+            case CatalogChange.DropUser(String name) -> {
+                checkUserExists(name);
+                draft.users.remove(name);
+            }
+            case CatalogChange.RegisterWorker(Worker worker) -> draft.putWorker(worker);
+            case CatalogChange.SetWorkerAlive(int workerIndex, long registrationIndex, boolean isAlive) -> {
+                Worker worker = draft.getWorkers().get(workerIndex);
+                if (worker.registrationIndex() == registrationIndex
+                        && worker.membership() != Worker.Membership.DROPPED) {
+                    updateWorker(worker, isAlive, worker.membership());
+                }
+            }
+            case CatalogChange.DrainWorker(String name) -> {
+                Worker worker = requireWorker(name);
+                updateWorker(worker, worker.isAlive(), Worker.Membership.DRAINING);
+                checkActiveWorkerRemains(name);
+            }
+            case CatalogChange.CompleteDrain(int workerIndex) -> {
+                Worker worker = draft.getWorkers().get(workerIndex);
+                if (worker.membership() == Worker.Membership.DRAINING && !holdsShards(worker)) {
+                    updateWorker(worker, worker.isAlive(), Worker.Membership.DRAINED);
+                }
+            }
+            case CatalogChange.DropWorker(String name) -> {
+                Worker worker = requireWorker(name);
+                new StorageEditor(draft).removeReplicas(worker);
+                updateWorker(worker, false, Worker.Membership.DROPPED);
+                checkActiveWorkerRemains(name);
+            }
+        }
+    }
+
+    private void createTeam(CatalogChange.CreateTeam create) {
+        if (draft.teams.get(create.name()) == null) {
+            Worker smallest = findSmallestWorker();
+            int defaultLimit = Math.min(
+                    TeamSettings.DEFAULT.threadLimit(),
+                    smallest == null ? Integer.MAX_VALUE : smallest.identity().threadCapacity());
+            TeamSettings defaults = new TeamOptions(defaultLimit, null, null, null, null).applyTo(TeamSettings.DEFAULT);
+            putTeam(new Team(create.name(), create.options().applyTo(defaults), false));
+        } else if (!create.ifNotExists()) {
+            throw new SqlException(SqlState.DUPLICATE_OBJECT, "team \"%s\" already exists".formatted(create.name()));
+        }
+    }
+
+    private void putTeam(Team team) {
+        Worker smallest = findSmallestWorker();
+        if (smallest != null
+                && team.settings().threadLimit() > smallest.identity().threadCapacity()) {
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "thread_limit %s exceeds the capacity of worker \"%s\", which is %s threads"
+                            .formatted(
+                                    team.settings().threadLimit(),
+                                    smallest.getName(),
+                                    smallest.identity().threadCapacity()));
+        }
+        draft.teams.put(team.name(), team);
+    }
+
+    private void dropTeam(String name) {
+        requireTeam(name);
+        if (draft.users.asMap().values().stream().anyMatch(user -> user.teams().contains(name))) {
+            throw new SqlException(
+                    SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                    "cannot drop team \"%s\" because it has users".formatted(name));
+        }
+        Iterable<ObjectAttributes> objects = Iterables.concat(
+                draft.schemas.asMap().values(),
+                Iterables.transform(draft.tables.asMap().values(), Table::attributes),
+                Iterables.transform(draft.views.asMap().values(), View::attributes));
+        if (Iterables.any(objects, attributes -> attributes.namesRole(name))) {
+            throw new SqlException(
+                    SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                    "cannot drop team \"%s\" because it owns objects or has privileges".formatted(name));
+        }
+        draft.teams.remove(name);
+    }
+
+    private Team requireTeam(String name) {
+        Team team = draft.teams.get(name);
+        if (team == null) {
+            throw createUndefinedError("team", name);
+        }
+        return team;
+    }
+
+    private void checkUserExists(String name) {
+        if (draft.users.get(name) == null) {
+            throw createUndefinedError("user", name);
+        }
+    }
+
+    private void putUser(User user) {
+        user.teams().forEach(this::requireTeam);
+        draft.users.put(user.name(), user);
+    }
+
+    private Worker requireWorker(String name) {
+        return streamMembers()
+                .filter(worker -> worker.getName().equals(name))
+                .findFirst()
+                .orElseThrow(() -> createUndefinedError("worker", name));
+    }
+
+    private @Nullable Worker findSmallestWorker() {
+        return streamMembers()
+                .min(Comparator.comparingInt(worker -> worker.identity().threadCapacity()))
+                .orElse(null);
+    }
+
+    private Stream<Worker> streamMembers() {
+        return draft.getWorkers().stream().filter(worker -> worker.membership() != Worker.Membership.DROPPED);
+    }
+
+    private void updateWorker(Worker worker, boolean isAlive, Worker.Membership membership) {
+        draft.putWorker(new Worker(worker.index(), worker.identity(), worker.registrationIndex(), isAlive, membership));
+    }
+
+    private void checkActiveWorkerRemains(String removedName) {
+        if (streamMembers().noneMatch(Worker::isActive)) {
+            throw new SqlException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "worker \"%s\" is the only active worker".formatted(removedName));
+        }
+    }
+
+    private static SqlException createUndefinedError(String kind, String name) {
+        return new SqlException(SqlState.UNDEFINED_OBJECT, "%s \"%s\" does not exist".formatted(kind, name));
+    }
+
+    private boolean holdsShards(Worker worker) {
+        return draft.tables.asMap().values().stream()
+                .filter(table -> !table.definition().isReplicated())
+                .flatMap(table -> table.shards().stream())
+                .flatMap(shard -> shard.replicas().stream())
+                .anyMatch(replica -> replica.workerIndex() == worker.index());
+    }
+}

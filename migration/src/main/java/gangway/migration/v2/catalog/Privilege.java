@@ -1,0 +1,12 @@
+package gangway.migration.v2.catalog;
+
+/** A privilege on a table or view or, for the last two, on a schema. */
+public enum Privilege {
+    SELECT,
+    INSERT,
+    UPDATE,
+    DELETE,
+    TRUNCATE,
+    USAGE,
+    CREATE
+}

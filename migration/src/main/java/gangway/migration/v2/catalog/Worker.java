@@ -1,0 +1,37 @@
+package gangway.migration.v2.catalog;
+
+/**
+ * A worker and its latest registration.
+ *
+ * @param index dense, from 0, and stable across boots
+ */
+public record Worker(
+        int index, WorkerIdentity identity, long registrationIndex, boolean isAlive, Membership membership) {
+    /** The stages of a worker's removal. */
+    public enum Membership {
+        ACTIVE,
+        /** Its shards are moving to other workers. */
+        DRAINING,
+        /** It holds only replicated tables, and gets no new task. */
+        DRAINED,
+        /** It holds nothing. A new boot under its name joins as an empty worker. */
+        DROPPED
+    }
+
+    public String getName() {
+        return identity.name();
+    }
+
+    public boolean isBoot(long bootId) {
+        return identity.bootId() == bootId;
+    }
+
+    public boolean isActive() {
+        return membership == Membership.ACTIVE;
+    }
+
+    /** Returns whether new plans may use the worker. */
+    public boolean acceptsTasks() {
+        return isAlive && (membership == Membership.ACTIVE || membership == Membership.DRAINING);
+    }
+}

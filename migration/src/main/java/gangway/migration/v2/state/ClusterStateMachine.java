@@ -1,0 +1,295 @@
+package gangway.migration.v2.state;
+
+import gangway.columnar.SqlError;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.migration.v2.admission.AdmissionScheduler;
+import gangway.migration.v2.catalog.Catalog;
+import gangway.migration.v2.catalog.CatalogChange;
+import gangway.migration.v2.catalog.Worker;
+import gangway.migration.v2.catalog.WorkerIdentity;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies the replicated log. Its output is the events in the coordinators' outboxes, which are replicated too, so
+ * every manager can deliver them. Not thread-safe.
+ */
+public final class ClusterStateMachine {
+    private static final ClusterSnapshot INITIAL_SNAPSHOT = new ClusterSnapshot(
+            0,
+            0,
+            0,
+            Catalog.INITIAL,
+            List.of(),
+            new CoordinatorRegistry.Snapshot(0, List.of()),
+            new AdmissionScheduler.Snapshot(Map.of(), 0, 0),
+            new TicketRegistry.Snapshot(0, 0, List.of(), new TicketHistory.Snapshot(0, List.of(), List.of()), Map.of()),
+            List.of());
+
+    private final ApplyContext context = new ApplyContext();
+    private final AdmissionScheduler scheduler = new AdmissionScheduler();
+    private final Map<String, Worker> workersByName = new HashMap<>();
+    private final CoordinatorRegistry coordinators;
+    private final TicketRegistry tickets;
+    private final List<DeferredReply> deferredReplies;
+
+    private long clusterId;
+    private Catalog catalog;
+
+    public ClusterStateMachine() {
+        this(INITIAL_SNAPSHOT);
+    }
+
+    public ClusterStateMachine(ClusterSnapshot snapshot) {
+        clusterId = snapshot.clusterId();
+        context.stateIndex = snapshot.stateIndex();
+        context.clusterTimeMillis = snapshot.clusterTimeMillis();
+        catalog = snapshot.catalog();
+        deferredReplies = new ArrayList<>(snapshot.deferredReplies());
+        coordinators = new CoordinatorRegistry(snapshot.coordinators());
+        scheduler.setTeams(catalog.teams());
+        catalog.workers()
+                .forEach(worker -> addToLedger(worker, snapshot.fences().get(worker.index())));
+        tickets = new TicketRegistry(context, scheduler, coordinators, snapshot);
+        tickets.revalidatePlans(catalog.workers());
+    }
+
+    public void applyEntry(LogEntry entry) {
+        if (clusterId == 0) {
+            clusterId = entry.wallTimeMillis();
+        }
+        context.clusterTimeMillis = Math.max(context.clusterTimeMillis, entry.clusterTimeMillis());
+        context.wallTimeMillis = entry.wallTimeMillis();
+        context.formatVersion = entry.formatVersion();
+        coordinators.removeObsoleteCoordinators(context.clusterTimeMillis);
+        for (LogRecord logRecord : entry.records()) {
+            context.stateIndex++;
+            applyRecord(logRecord);
+        }
+        context.stateIndex++;
+        tickets.enforceDeadlines();
+        sendDeferredReplies();
+        tickets.admitTickets();
+    }
+
+    public @Nullable Worker findWorker(String name) {
+        Worker registration = workersByName.get(name);
+        return registration == null ? null : catalog.getWorker(registration.index());
+    }
+
+    public long getFence(int workerIndex) {
+        return scheduler.getLedger().getFence(workerIndex);
+    }
+
+    public ClusterSnapshot createSnapshot() {
+        List<Long> fences = catalog.workers().stream()
+                .map(worker -> getFence(worker.index()))
+                .toList();
+        return new ClusterSnapshot(
+                clusterId,
+                context.stateIndex,
+                context.clusterTimeMillis,
+                catalog,
+                fences,
+                coordinators.createSnapshot(),
+                scheduler.createSnapshot(),
+                tickets.createSnapshot(),
+                List.copyOf(deferredReplies));
+    }
+
+    /** Revokes all grants and write intents. The tickets that can run again stay queued, without an owner or a plan. */
+    public void expireAllLeases() {
+        coordinators.listLeaseHolders().forEach(this::expireLease);
+    }
+
+    private void applyRecord(LogRecord logRecord) {
+        switch (logRecord) {
+            case CommandBatch batch -> {
+                CoordinatorRecord coordinator = coordinators.findByBootId(batch.bootId());
+                if (coordinator != null && coordinator.getCoordinatorId() == batch.coordinatorId()) {
+                    coordinator.receiveBatch(batch).forEach(command -> applyCommand(coordinator, command));
+                }
+            }
+            case LogRecord.RegisterCoordinator(CoordinatorIdentity identity) -> registerCoordinator(identity);
+            case LogRecord.ExpireLease(int coordinatorId, long leaseIndex) -> {
+                CoordinatorRecord coordinator = coordinators.findById(coordinatorId);
+                if (coordinator != null && coordinator.getLeaseIndex() == leaseIndex) {
+                    expireLease(coordinator);
+                }
+            }
+            case LogRecord.RegisterWorker(WorkerIdentity identity) -> registerWorker(identity);
+            case LogRecord.ChangeCatalog(List<CatalogChange> changes) ->
+                publishCatalog(catalog.applyChanges(changes), changes);
+        }
+    }
+
+    private void applyCommand(CoordinatorRecord coordinator, Command command) {
+        int coordinatorId = coordinator.getCoordinatorId();
+        switch (command) {
+            case Command.SubmitTicket submit -> {
+                if (coordinator.hasLease()) {
+                    tickets.submitTicket(coordinator, submit, catalog);
+                }
+            }
+            case Command.UpdatePlan update -> tickets.updatePlan(coordinatorId, update);
+            case Command.ReleaseGrant release -> tickets.releaseGrant(release);
+            case Command.EndTicket(long ticketId, SqlError error) -> tickets.endTicket(ticketId, error);
+            case Command.CommitTransaction commit -> commitTransaction(coordinatorId, commit);
+            case Command.AbortWrites(List<Long> writeIds, SqlError error) -> tickets.closeWrites(writeIds, error);
+            case Command.Barrier(long requestId) -> sendReply(coordinatorId, requestId, null);
+            case Command.ResumeLease() -> startLease(coordinator);
+        }
+    }
+
+    private void registerCoordinator(CoordinatorIdentity identity) {
+        if (coordinators.findByBootId(identity.bootId()) != null) {
+            return;
+        }
+        // Two processes can't listen on one address, so an earlier boot there has exited.
+        for (CoordinatorRecord holder : coordinators.listLeaseHolders()) {
+            if (holder.getIdentity().address().equals(identity.address())) {
+                expireLease(holder);
+            }
+        }
+        startLease(coordinators.registerCoordinator(identity));
+    }
+
+    private void startLease(CoordinatorRecord coordinator) {
+        coordinator.startLease(context.stateIndex);
+        tickets.startLease(coordinator, catalog);
+    }
+
+    private void expireLease(CoordinatorRecord coordinator) {
+        coordinator.expireLease(context.clusterTimeMillis);
+        coordinators.sendEvent(coordinator.getCoordinatorId(), new Event.LeaseExpired());
+        tickets.revokeLease(coordinator.getCoordinatorId());
+    }
+
+    private void registerWorker(WorkerIdentity identity) {
+        Worker previous = findWorker(identity.name());
+        if ((previous != null && previous.isBoot(identity.bootId()))
+                || catalog.findTeamAboveCapacity(identity.threadCapacity()) != null) {
+            return;
+        }
+        Worker worker = new Worker(
+                previous == null ? catalog.workers().size() : previous.index(),
+                identity,
+                context.stateIndex,
+                true,
+                previous == null ? Worker.Membership.ACTIVE : getMembershipAfterRestart(previous));
+        // The fence keeps a superseded boot, which gets no more lists, from starting any later grant.
+        addToLedger(worker, context.stateIndex);
+        List<CatalogChange> changes = List.of(new CatalogChange.RegisterWorker(worker));
+        publishCatalog(catalog.applyChanges(changes), changes);
+    }
+
+    private Worker.Membership getMembershipAfterRestart(Worker worker) {
+        return switch (worker.membership()) {
+            case ACTIVE, DROPPED -> Worker.Membership.ACTIVE;
+            case DRAINING -> Worker.Membership.DRAINING;
+            case DRAINED -> context.formatVersion >= 2 ? Worker.Membership.DRAINED : Worker.Membership.ACTIVE;
+        };
+    }
+
+    private void addToLedger(Worker worker, long fence) {
+        workersByName.put(worker.getName(), worker);
+        scheduler.getLedger().setCapacity(worker.index(), worker.identity().threadCapacity());
+        scheduler.getLedger().raiseFence(worker.index(), fence);
+    }
+
+    private void commitTransaction(int coordinatorId, Command.CommitTransaction commit) {
+        Catalog newCatalog;
+        try {
+            newCatalog = validateTransaction(commit);
+        } catch (RuntimeException exception) {
+            // Validation changes nothing. A malformed commit must fail alone, not stop every manager at each replay.
+            SqlError error = SqlError.fromThrowable(exception);
+            tickets.closeWrites(commit.writeIds(), error);
+            sendReply(coordinatorId, commit.requestId(), error);
+            return;
+        }
+        tickets.closeWrites(commit.writeIds(), null);
+        publishCatalog(newCatalog, commit.changes());
+        List<String> teamsAboveLimit = new ArrayList<>();
+        for (CatalogChange change : commit.changes()) {
+            if (change instanceof CatalogChange.AlterTeam alter
+                    && alter.options().threadLimit() != null
+                    && !scheduler.isWithinLimit(alter.name())) {
+                teamsAboveLimit.add(alter.name());
+            }
+        }
+        if (teamsAboveLimit.isEmpty()) {
+            sendReply(coordinatorId, commit.requestId(), null);
+        } else {
+            deferredReplies.add(new DeferredReply(coordinatorId, commit.requestId(), teamsAboveLimit));
+        }
+    }
+
+    private Catalog validateTransaction(Command.CommitTransaction commit) {
+        if (!commit.writeIds().stream().allMatch(tickets::canCommitWrite)) {
+            throw new SqlException(TicketErrors.INTENT_CLOSED);
+        }
+        Set<Long> writeIds = new HashSet<>(commit.writeIds());
+        for (CatalogChange change : commit.changes()) {
+            if (change instanceof CatalogChange.AppendWrite write && !writeIds.contains(write.writeId())) {
+                throw new SqlException(
+                        SqlState.INTERNAL_ERROR,
+                        "writeId %s is not among the commit's writeIds %s"
+                                .formatted(write.writeId(), commit.writeIds()));
+            }
+            // The compaction would make the client's commit conflict, so the background work yields.
+            if (change instanceof CatalogChange.AppendWrite write
+                    && write.isCompaction()
+                    && tickets.hasOpenDeletion(write.tableId())) {
+                throw new SqlException(
+                        SqlState.SERIALIZATION_FAILURE, "could not compact a table that an open transaction updates");
+            }
+            if (change instanceof CatalogChange.DropTeam(String name) && tickets.hasTickets(name)) {
+                throw new SqlException(
+                        SqlState.OBJECT_IN_USE,
+                        "team \"%s\" has unfinished tickets".formatted(name),
+                        "Cancel them with CANCEL TICKETS.");
+            }
+        }
+        return catalog.applyChanges(commit.changes());
+    }
+
+    private void publishCatalog(Catalog newCatalog, List<CatalogChange> changes) {
+        if (changes.isEmpty()) {
+            return;
+        }
+        boolean hasNewTeams = !newCatalog.teams().equals(catalog.teams());
+        boolean hasNewWorkers = !newCatalog.workers().equals(catalog.workers());
+        catalog = newCatalog;
+        Event event = new Event.CatalogChanged(changes);
+        coordinators.listLeaseHolders().forEach(holder -> coordinators.sendEvent(holder.getCoordinatorId(), event));
+        if (hasNewTeams) {
+            tickets.usage.retainTeams(catalog.teams().keySet());
+            scheduler.setTeams(catalog.teams());
+        }
+        if (hasNewTeams || hasNewWorkers) {
+            tickets.revalidatePlans(catalog.workers());
+        }
+    }
+
+    private void sendDeferredReplies() {
+        for (Iterator<DeferredReply> replies = deferredReplies.iterator(); replies.hasNext(); ) {
+            DeferredReply reply = replies.next();
+            if (reply.teams().stream().allMatch(scheduler::isWithinLimit)) {
+                replies.remove();
+                sendReply(reply.coordinatorId(), reply.requestId(), null);
+            }
+        }
+    }
+
+    private void sendReply(int coordinatorId, long requestId, @Nullable SqlError error) {
+        coordinators.sendEvent(coordinatorId, new Event.RequestCompleted(requestId, context.stateIndex, error));
+    }
+}

@@ -1,0 +1,38 @@
+package gangway.migration.v2.state;
+
+import gangway.columnar.SqlError;
+import gangway.migration.v2.catalog.CatalogChange;
+import gangway.plan.ResourceVector;
+import java.util.List;
+
+/** A coordinator's request to change the replicated state. Each is applied exactly once, in the order of issue. */
+public sealed interface Command {
+    /**
+     * Creates a ticket. It is ignored while the lease is expired.
+     *
+     * @param queryId the coordinator's name for the query, which the reply repeats
+     */
+    record SubmitTicket(long queryId, QueryRequest request, ResourceVector vector) implements Command {}
+
+    /** Replaces the vector of a queued ticket, which keeps its position and age. */
+    record UpdatePlan(long ticketId, ResourceVector vector) implements Command {}
+
+    /** Ends a grant, and raises the fence of each of {@code unconfirmedWorkers}. */
+    record ReleaseGrant(long grantIndex, List<Integer> unconfirmedWorkers, long cpuMillis, Outcome outcome)
+            implements Command {}
+
+    /** Ends any unfinished ticket: as cancelled if {@code error} has SQLSTATE 57014, otherwise as failed. */
+    record EndTicket(long ticketId, SqlError error) implements Command {}
+
+    /** Applies all of {@code changes} and marks the tickets of {@code writeIds} succeeded, or does neither. */
+    record CommitTransaction(long requestId, List<CatalogChange> changes, List<Long> writeIds) implements Command {}
+
+    /** Closes write intents, so that their files can be deleted, and ends their tickets as {@link EndTicket} does. */
+    record AbortWrites(List<Long> writeIds, SqlError error) implements Command {}
+
+    /** Changes nothing. Its reply follows the events of every command that was committed before it. */
+    record Barrier(long requestId) implements Command {}
+
+    /** Starts a new lease after an expiry, and takes back the queued tickets of the coordinator's connections. */
+    record ResumeLease() implements Command {}
+}

@@ -1,0 +1,107 @@
+package gangway.migration.v2.state;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** One boot of a coordinator: its lease, and the managers' end of its channel, which outlives an expiry. */
+public final class CoordinatorRecord {
+    /** The replicated fields. */
+    public record Snapshot(
+            int coordinatorId,
+            CoordinatorIdentity identity,
+            long leaseIndex,
+            long expiredAtMillis,
+            long appliedCommandNumber,
+            long acknowledgedEventNumber,
+            List<Event> outbox) {}
+
+    private final int coordinatorId;
+    private final CoordinatorIdentity identity;
+    /** The events after {@link #acknowledgedEventNumber}. */
+    private final List<Event> outbox;
+
+    private long acknowledgedEventNumber;
+    private long appliedCommandNumber;
+    private long leaseIndex;
+    private long expiredAtMillis;
+
+    CoordinatorRecord(Snapshot snapshot) {
+        coordinatorId = snapshot.coordinatorId();
+        identity = snapshot.identity();
+        leaseIndex = snapshot.leaseIndex();
+        expiredAtMillis = snapshot.expiredAtMillis();
+        appliedCommandNumber = snapshot.appliedCommandNumber();
+        acknowledgedEventNumber = snapshot.acknowledgedEventNumber();
+        outbox = new ArrayList<>(snapshot.outbox());
+    }
+
+    public int getCoordinatorId() {
+        return coordinatorId;
+    }
+
+    public CoordinatorIdentity getIdentity() {
+        return identity;
+    }
+
+    public boolean hasLease() {
+        return leaseIndex != 0;
+    }
+
+    /** Returns the state index at which the current lease started, or 0 if it has expired. */
+    public long getLeaseIndex() {
+        return leaseIndex;
+    }
+
+    public long getLastEventNumber() {
+        return acknowledgedEventNumber + outbox.size();
+    }
+
+    long getExpiredAtMillis() {
+        return expiredAtMillis;
+    }
+
+    void startLease(long stateIndex) {
+        leaseIndex = stateIndex;
+    }
+
+    void expireLease(long nowMillis) {
+        leaseIndex = 0;
+        expiredAtMillis = nowMillis;
+    }
+
+    void appendEvent(Event event) {
+        outbox.add(event);
+    }
+
+    /** Takes the batch's acknowledgement, and returns its commands that are next in order, which count as applied. */
+    List<Command> receiveBatch(CommandBatch batch) {
+        if (batch.receivedEventNumber() > getLastEventNumber()) {
+            // The managers were restored from old copies. An exception would recur at every replay of this entry.
+            return List.of();
+        }
+        if (batch.receivedEventNumber() > acknowledgedEventNumber) {
+            outbox.subList(0, (int) (batch.receivedEventNumber() - acknowledgedEventNumber))
+                    .clear();
+            acknowledgedEventNumber = batch.receivedEventNumber();
+        }
+        long duplicateCount = appliedCommandNumber + 1 - batch.firstCommandNumber();
+        if (duplicateCount < 0 || duplicateCount >= batch.commands().size()) {
+            return List.of();
+        }
+        List<Command> commands =
+                batch.commands().subList((int) duplicateCount, batch.commands().size());
+        appliedCommandNumber += commands.size();
+        return commands;
+    }
+
+    Snapshot createSnapshot() {
+        return new Snapshot(
+                coordinatorId,
+                identity,
+                leaseIndex,
+                expiredAtMillis,
+                appliedCommandNumber,
+                acknowledgedEventNumber,
+                List.copyOf(outbox));
+    }
+}

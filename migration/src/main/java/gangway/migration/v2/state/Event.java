@@ -1,0 +1,47 @@
+package gangway.migration.v2.state;
+
+import gangway.columnar.SqlError;
+import gangway.migration.v2.catalog.Catalog;
+import gangway.migration.v2.catalog.CatalogChange;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A committed fact for one coordinator. Each is delivered exactly once, in the log's order. */
+public sealed interface Event {
+    /** A lease has started. {@link CatalogChanged} events continue from {@code catalog}. */
+    record LeaseStarted(Catalog catalog, List<Long> returnedTicketIds) implements Event {}
+
+    /** The coordinator has lost all of its grants, write intents and tickets. */
+    record LeaseExpired() implements Event {}
+
+    record CatalogChanged(List<CatalogChange> changes) implements Event {}
+
+    record TicketAccepted(long queryId, long ticketId) implements Event {}
+
+    /** The user already has a ticket with the submitted request id. */
+    record TicketJoined(long queryId, long ticketId) implements Event {}
+
+    record TicketRefused(long queryId, SqlError error) implements Event {}
+
+    /** The ticket was not admitted in the log entry that created it. */
+    record TicketQueued(long ticketId, @Nullable QueueStatus status) implements Event {}
+
+    record TicketGranted(Grant grant) implements Event {}
+
+    /** The queued ticket has no valid vector. */
+    record PlanRequired(long ticketId) implements Event {}
+
+    /** The coordinator now owns a queued ticket of an expired lease, and must plan it. */
+    record TicketAdopted(long ticketId, QueryRequest request) implements Event {}
+
+    /** The coordinator no longer owns a ticket that it had not released for good. */
+    record TicketRevoked(long ticketId, SqlError error) implements Event {}
+
+    /**
+     * The reply to a commit or a barrier.
+     *
+     * @param stateIndex an index of the replicated state that includes the request
+     */
+    record RequestCompleted(
+            long requestId, long stateIndex, @Nullable SqlError error) implements Event {}
+}

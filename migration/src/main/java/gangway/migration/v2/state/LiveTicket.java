@@ -1,0 +1,139 @@
+package gangway.migration.v2.state;
+
+import gangway.columnar.SqlError;
+import gangway.migration.v2.admission.AdmissionRequest;
+import gangway.plan.ResourceVector;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** An unfinished ticket. It is queued, or holds a grant, or is a write that awaits its commit. */
+public final class LiveTicket {
+    /** The length to which a finished ticket's SQL is cut, which bounds the memory of the history. */
+    private static final int MAX_RETAINED_SQL_LENGTH = 2048;
+
+    /** The replicated fields. */
+    public record Snapshot(
+            QueryRequest request,
+            AdmissionRequest.Snapshot admission,
+            long submittedAtMillis,
+            int clientCoordinatorId,
+            int ownerId,
+            @Nullable CoordinatorIdentity lastOwner,
+            long writeId,
+            long deadlineMillis,
+            long admissionIndex,
+            int attempt,
+            long admittedAtMillis,
+            long cpuMillis,
+            long grantedAtClusterMillis,
+            @Nullable Long writtenRowCount) {}
+
+    final QueryRequest request;
+    final AdmissionRequest admission;
+    final long submittedAtMillis;
+
+    /** The coordinator on which a client connection waits for this ticket to run, or 0. */
+    int clientCoordinatorId;
+    /** The lease holder that plans and runs the ticket, or 0 while there is no lease holder. */
+    int ownerId;
+
+    @Nullable
+    CoordinatorIdentity lastOwner;
+    /** The open write intent, or 0. */
+    long writeId;
+    /** The cluster time at which the grant, or the wait for a plan, times out; or 0. */
+    long deadlineMillis;
+
+    long admissionIndex;
+    int attempt;
+    long admittedAtMillis;
+    long cpuMillis;
+    /** The cluster time of the latest grant. */
+    long grantedAtClusterMillis;
+
+    @Nullable
+    Long writtenRowCount;
+
+    LiveTicket(QueryRequest request, AdmissionRequest admission, long submittedAtMillis) {
+        this.request = request;
+        this.admission = admission;
+        this.submittedAtMillis = submittedAtMillis;
+    }
+
+    LiveTicket(Snapshot snapshot, AdmissionRequest admission) {
+        this(snapshot.request(), admission, snapshot.submittedAtMillis());
+        clientCoordinatorId = snapshot.clientCoordinatorId();
+        ownerId = snapshot.ownerId();
+        lastOwner = snapshot.lastOwner();
+        writeId = snapshot.writeId();
+        deadlineMillis = snapshot.deadlineMillis();
+        admissionIndex = snapshot.admissionIndex();
+        attempt = snapshot.attempt();
+        admittedAtMillis = snapshot.admittedAtMillis();
+        cpuMillis = snapshot.cpuMillis();
+        grantedAtClusterMillis = snapshot.grantedAtClusterMillis();
+        writtenRowCount = snapshot.writtenRowCount();
+    }
+
+    long getTicketId() {
+        return admission.getTicketId();
+    }
+
+    void setOwner(CoordinatorRecord owner) {
+        ownerId = owner.getCoordinatorId();
+        lastOwner = owner.getIdentity();
+    }
+
+    Snapshot createSnapshot() {
+        return new Snapshot(
+                request,
+                admission.createSnapshot(),
+                submittedAtMillis,
+                clientCoordinatorId,
+                ownerId,
+                lastOwner,
+                writeId,
+                deadlineMillis,
+                admissionIndex,
+                attempt,
+                admittedAtMillis,
+                cpuMillis,
+                grantedAtClusterMillis,
+                writtenRowCount);
+    }
+
+    Ticket describeFinished(TicketState state, long finishedAtMillis, @Nullable SqlError error) {
+        ResourceVector vector = Objects.requireNonNullElse(admission.getVector(), ResourceVector.EMPTY);
+        return new Ticket(
+                getTicketId(),
+                request.team(),
+                request.userName(),
+                request.applicationName(),
+                request.backendPid(),
+                request.requestId(),
+                truncateSql(request.sql()),
+                admission.getSequence(),
+                state,
+                null,
+                admissionIndex,
+                attempt,
+                lastOwner == null ? null : lastOwner.name(),
+                lastOwner == null ? null : lastOwner.address(),
+                vector.getWorkerCount(),
+                vector.getTotalThreads(),
+                submittedAtMillis,
+                admittedAtMillis,
+                finishedAtMillis,
+                cpuMillis,
+                error,
+                writtenRowCount);
+    }
+
+    private static String truncateSql(String sql) {
+        if (sql.length() <= MAX_RETAINED_SQL_LENGTH) {
+            return sql;
+        }
+        return sql.substring(
+                0, MAX_RETAINED_SQL_LENGTH - (Character.isLowSurrogate(sql.charAt(MAX_RETAINED_SQL_LENGTH)) ? 1 : 0));
+    }
+}

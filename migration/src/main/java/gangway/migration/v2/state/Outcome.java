@@ -1,0 +1,25 @@
+package gangway.migration.v2.state;
+
+import gangway.columnar.SqlError;
+import gangway.plan.ResourceVector;
+import org.jspecify.annotations.Nullable;
+
+/** How an attempt ended. */
+public sealed interface Outcome {
+    /**
+     * A read is complete. A write has stored its files, and its ticket now awaits the commit.
+     *
+     * @param writtenRowCount null for a read
+     */
+    record Succeeded(@Nullable Long writtenRowCount) implements Outcome {}
+
+    /** The ticket ends: as cancelled if {@code error} has SQLSTATE 57014, otherwise as failed. */
+    record Failed(SqlError error) implements Outcome {}
+
+    /**
+     * The ticket returns to its queue by its sequence, or fails with {@code cause} if it has no attempt left.
+     *
+     * @param vector the vector of the next attempt, or null to be asked for a plan
+     */
+    record Retry(@Nullable ResourceVector vector, SqlError cause) implements Outcome {}
+}

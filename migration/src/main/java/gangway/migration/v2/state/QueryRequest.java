@@ -1,0 +1,55 @@
+package gangway.migration.v2.state;
+
+import gangway.columnar.DataType;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that any coordinator needs to plan and run a statement.
+ *
+ * @param backendPid the process id of the client's connection, or 0 if there is none
+ * @param requestId the client's idempotency key, unique per {@code userName}
+ * @param parameterValues boxed SQL values
+ * @param settings the session settings that differ from their defaults
+ * @param isWrite whether each grant opens a write intent, so that the ticket succeeds only by a commit
+ * @param isDetached whether the statement needs no client connection, as with HTTP
+ * @param deletedTableId the table from which the statement deletes or updates rows, or 0
+ * @param needsSession whether only the client's coordinator can run the statement, because it may see uncommitted changes
+ *     or temporary tables, or because its text or parameters are too large to be stored
+ */
+public record QueryRequest(
+        String team,
+        String userName,
+        String applicationName,
+        int backendPid,
+        @Nullable String requestId,
+        String sql,
+        List<DataType> parameterTypes,
+        List<@Nullable Object> parameterValues,
+        Map<String, String> settings,
+        boolean isWrite,
+        boolean isDetached,
+        long deletedTableId,
+        boolean needsSession) {
+    private static final int VALUE_BYTES = 16;
+
+    /** Returns the approximate size of the statement, its parameters and its settings. */
+    public long estimateBytes() {
+        return sql.length() + estimateBytes(parameterValues) + estimateBytes(settings.values());
+    }
+
+    private static long estimateBytes(Collection<? extends @Nullable Object> values) {
+        long byteCount = 0;
+        for (Object value : values) {
+            byteCount += VALUE_BYTES
+                    + switch (value) {
+                        case String text -> text.length();
+                        case List<?> elements -> estimateBytes(elements);
+                        case null, default -> 0;
+                    };
+        }
+        return byteCount;
+    }
+}

@@ -1,0 +1,41 @@
+package gangway.migration.v2.state;
+
+import gangway.columnar.SqlError;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The status of a ticket. Times are milliseconds since the Unix epoch, or 0 if the event has not occurred.
+ *
+ * @param sequence the submission order within the team, from 1
+ * @param queueStatus present only in state {@code QUEUED}
+ * @param admissionIndex the order of first admissions across the cluster, from 1; 0 if never admitted
+ * @param attempt the number of grants so far
+ * @param coordinator the name of the coordinator that owns the ticket or owned it last
+ * @param coordinatorAddress that coordinator's node address, where a detached query's result is stored
+ * @param workerCount the width of the latest resource vector
+ * @param reservedThreads the sum of the latest resource vector
+ * @param writtenRowCount the result of a write that has stored its files, which outlives its coordinator
+ */
+public record Ticket(
+        long ticketId,
+        String team,
+        String userName,
+        String applicationName,
+        int backendPid,
+        @Nullable String requestId,
+        String sql,
+        long sequence,
+        TicketState state,
+        @Nullable QueueStatus queueStatus,
+        long admissionIndex,
+        int attempt,
+        @Nullable String coordinator,
+        @Nullable String coordinatorAddress,
+        int workerCount,
+        long reservedThreads,
+        long submittedAtMillis,
+        long admittedAtMillis,
+        long finishedAtMillis,
+        long cpuMillis,
+        @Nullable SqlError error,
+        @Nullable Long writtenRowCount) {}

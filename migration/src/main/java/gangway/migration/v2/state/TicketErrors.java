@@ -1,0 +1,50 @@
+package gangway.migration.v2.state;
+
+import gangway.columnar.SqlError;
+import gangway.columnar.SqlState;
+import gangway.migration.v2.catalog.Team;
+
+/** The errors with which the manager refuses or ends tickets. */
+final class TicketErrors {
+    static final SqlError LEASE_EXPIRED =
+            new SqlError(SqlState.SERIALIZATION_FAILURE, "the lease of the query's coordinator expired");
+    static final SqlError TICKET_RETURNED =
+            new SqlError(SqlState.SERIALIZATION_FAILURE, "the ticket returned to the coordinator of its client");
+    static final SqlError INTENT_CLOSED = new SqlError(
+            SqlState.SERIALIZATION_FAILURE,
+            "could not commit because a write's ticket was cancelled or its coordinator's lease expired");
+    static final SqlError PLAN_TIMEOUT = new SqlError(
+                    SqlState.IO_ERROR,
+                    "no plan with a readable replica of every shard was found within "
+                            + TicketRegistry.PLAN_TIMEOUT_MILLIS + " ms")
+            .withHint("gangway.shards and gangway.nodes show the unavailable replicas.");
+
+    private TicketErrors() {}
+
+    static SqlError createUnknownTeam(String teamName) {
+        return new SqlError(SqlState.UNDEFINED_OBJECT, "team \"%s\" does not exist".formatted(teamName));
+    }
+
+    static SqlError createQueueFull(Team team) {
+        return new SqlError(
+                        SqlState.INSUFFICIENT_RESOURCES,
+                        "the queue of team \"%s\" is full: max_queued_count is %s"
+                                .formatted(team.name(), team.settings().maxQueuedCount()))
+                .withHint("Retry later, or increase max_queued_count with ALTER TEAM.");
+    }
+
+    static SqlError createMemoryFull(Team team) {
+        return new SqlError(
+                        SqlState.INSUFFICIENT_RESOURCES,
+                        "the queue of team \"%s\" is full: its statements exceed its share of the %s MiB for unfinished tickets"
+                                .formatted(team.name(), TicketMemory.MAX_BYTES >> 20))
+                .withHint("Retry later, or submit shorter statements.");
+    }
+
+    static SqlError createRunTimeout(String teamName) {
+        return new SqlError(
+                        SqlState.QUERY_CANCELED,
+                        "canceling statement due to max_run_time of team \"%s\"".formatted(teamName))
+                .withHint("Increase max_run_time with ALTER TEAM.");
+    }
+}

@@ -1,0 +1,462 @@
+package gangway.migration.v2.state;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import gangway.columnar.SqlError;
+import gangway.columnar.SqlState;
+import gangway.migration.v2.admission.AdmissionRequest;
+import gangway.migration.v2.admission.AdmissionScheduler;
+import gangway.migration.v2.catalog.Catalog;
+import gangway.migration.v2.catalog.Team;
+import gangway.migration.v2.catalog.TeamSettings;
+import gangway.migration.v2.catalog.Worker;
+import gangway.plan.ResourceVector;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The life cycle of tickets: submission, plans, grants, retries, write intents, deadlines and changes of owner. */
+public final class TicketRegistry {
+    static final long PLAN_TIMEOUT_MILLIS = 15_000;
+    private static final long UNATTENDED_RUN_TIME_MILLIS = 3_000;
+    private static final int MAX_ATTEMPT_COUNT = 8;
+
+    /** The replicated fields. */
+    public record Snapshot(
+            long lastTicketId,
+            long lastAdmissionIndex,
+            List<LiveTicket.Snapshot> liveTickets,
+            TicketHistory.Snapshot history,
+            Map<String, TeamUsage> usageByTeam) {}
+
+    final TicketHistory history;
+    final UsageLedger usage;
+
+    private final ApplyContext context;
+    private final AdmissionScheduler scheduler;
+    private final CoordinatorRegistry coordinators;
+    private final TicketMemory memory = new TicketMemory();
+
+    /** In ticket order. */
+    private final Map<Long, LiveTicket> ticketsById = new LinkedHashMap<>();
+
+    private final Map<Long, LiveTicket> ticketsByWriteId = new TreeMap<>();
+    private final NavigableSet<LiveTicket> ticketsByDeadline =
+            new TreeSet<>(Comparator.<LiveTicket>comparingLong(ticket -> ticket.deadlineMillis)
+                    .thenComparingLong(LiveTicket::getTicketId));
+    private final List<LiveTicket> ticketsOfCurrentEntry = new ArrayList<>();
+
+    private final BitSet liveWorkers = new BitSet();
+    private long lastTicketId;
+    private long lastAdmissionIndex;
+
+    TicketRegistry(
+            ApplyContext context,
+            AdmissionScheduler scheduler,
+            CoordinatorRegistry coordinators,
+            ClusterSnapshot snapshot) {
+        this.context = context;
+        this.scheduler = scheduler;
+        this.coordinators = coordinators;
+        Snapshot saved = snapshot.tickets();
+        lastTicketId = saved.lastTicketId();
+        lastAdmissionIndex = saved.lastAdmissionIndex();
+        history = new TicketHistory(saved.history());
+        usage = new UsageLedger(saved.usageByTeam());
+        Map<Long, AdmissionRequest> requests = scheduler.restoreSnapshot(
+                snapshot.scheduler(), Lists.transform(saved.liveTickets(), LiveTicket.Snapshot::admission));
+        for (LiveTicket.Snapshot savedTicket : saved.liveTickets()) {
+            LiveTicket ticket = new LiveTicket(
+                    savedTicket,
+                    requireNonNull(requests.get(savedTicket.admission().ticketId())));
+            addTicket(ticket);
+            setDeadline(ticket, ticket.deadlineMillis);
+            setWriteId(ticket, ticket.writeId);
+        }
+    }
+
+    void submitTicket(CoordinatorRecord coordinator, Command.SubmitTicket submit, Catalog catalog) {
+        QueryRequest request = submit.request();
+        int coordinatorId = coordinator.getCoordinatorId();
+        Long existingTicketId = history.findTicketId(request.userName(), request.requestId());
+        if (existingTicketId != null) {
+            coordinators.sendEvent(coordinatorId, new Event.TicketJoined(submit.queryId(), existingTicketId));
+            return;
+        }
+        SqlError error = findRefusal(request, catalog);
+        if (error != null) {
+            coordinators.sendEvent(coordinatorId, new Event.TicketRefused(submit.queryId(), error));
+            return;
+        }
+        LiveTicket ticket = new LiveTicket(
+                request, scheduler.enqueueTicket(++lastTicketId, request.team()), context.wallTimeMillis);
+        ticket.setOwner(coordinator);
+        addTicket(ticket);
+        if (!request.isDetached()) {
+            ticket.clientCoordinatorId = coordinatorId;
+            ticketsOfCurrentEntry.add(ticket);
+        }
+        coordinators.sendEvent(coordinatorId, new Event.TicketAccepted(submit.queryId(), ticket.getTicketId()));
+        setPlan(ticket, submit.vector());
+    }
+
+    void updatePlan(int coordinatorId, Command.UpdatePlan update) {
+        LiveTicket ticket = ticketsById.get(update.ticketId());
+        if (ticket != null && ticket.ownerId == coordinatorId && ticket.admission.isQueued()) {
+            setPlan(ticket, update.vector());
+        }
+    }
+
+    /** A release names a grant, so that the late release of a revoked attempt can't end the ticket's next one. */
+    void releaseGrant(Command.ReleaseGrant release) {
+        AdmissionRequest holder = scheduler.getLedger().findGrantHolder(release.grantIndex());
+        if (holder == null) {
+            return;
+        }
+        LiveTicket ticket = getTicket(holder);
+        ticket.cpuMillis += release.cpuMillis();
+        recordGrantEnd(ticket, release.cpuMillis());
+        release.unconfirmedWorkers().forEach(this::raiseFence);
+        scheduler.withdrawRequest(holder);
+        setDeadline(ticket, 0);
+        switch (release.outcome()) {
+            case Outcome.Succeeded succeeded -> {
+                ticket.writtenRowCount = succeeded.writtenRowCount();
+                if (ticket.writeId == 0) {
+                    finishTicket(ticket, TicketState.SUCCEEDED, null);
+                }
+            }
+            case Outcome.Failed(SqlError error) -> finishTicket(ticket, getFinalState(error), error);
+            case Outcome.Retry retry -> {
+                if (tryRequeueTicket(ticket, retry.cause())) {
+                    setPlan(ticket, retry.vector());
+                }
+            }
+        }
+    }
+
+    void endTicket(long ticketId, SqlError error) {
+        LiveTicket ticket = ticketsById.get(ticketId);
+        if (ticket != null) {
+            revokeTicket(ticket, getFinalState(error), error);
+        }
+    }
+
+    /** Returns whether the write has released its grant with success, and its intent is still open. */
+    boolean canCommitWrite(long writeId) {
+        LiveTicket ticket = ticketsByWriteId.get(writeId);
+        return ticket != null && ticket.admission.getGrantIndex() == 0;
+    }
+
+    /** Closes those of the intents that are open: as committed if {@code error} is null, otherwise as aborted. */
+    void closeWrites(List<Long> writeIds, @Nullable SqlError error) {
+        for (long writeId : writeIds) {
+            LiveTicket ticket = ticketsByWriteId.get(writeId);
+            if (ticket != null && canCommitWrite(writeId)) {
+                finishTicket(ticket, error == null ? TicketState.SUCCEEDED : getFinalState(error), error);
+            }
+        }
+    }
+
+    /** Revokes the grants and intents of an expired lease, and gives its surviving tickets to other coordinators. */
+    void revokeLease(int coordinatorId) {
+        for (LiveTicket ticket : listTickets(candidate -> candidate.ownerId == coordinatorId)) {
+            boolean hasClient = ticket.clientCoordinatorId == coordinatorId;
+            ticket.ownerId = 0;
+            if (ticket.admission.isQueued() && hasClient && ticket.request.isWrite()) {
+                finishTicket(ticket, TicketState.CANCELLED, TicketErrors.LEASE_EXPIRED);
+            } else if (ticket.admission.isQueued()) {
+                ticket.admission.setVector(null);
+                setDeadline(ticket, 0);
+            } else if (hasClient || isUnattended(ticket)) {
+                revokeTicket(ticket, TicketState.FAILED, TicketErrors.LEASE_EXPIRED);
+            } else {
+                revokeGrant(ticket);
+                tryRequeueTicket(ticket, TicketErrors.LEASE_EXPIRED);
+            }
+        }
+        assignOrphans();
+    }
+
+    /**
+     * Returns the tickets of its client connections to a coordinator whose lease has just started. An adopter's attempt
+     * is revoked, because only this coordinator notices a client's cancellation or disconnect.
+     */
+    void startLease(CoordinatorRecord coordinator, Catalog catalog) {
+        List<Long> returnedTicketIds = new ArrayList<>();
+        for (LiveTicket ticket :
+                listTickets(candidate -> candidate.clientCoordinatorId == coordinator.getCoordinatorId())) {
+            if (context.formatVersion >= 2 && !ticket.admission.isQueued()) {
+                revokeGrant(ticket);
+                tryRequeueTicket(ticket, TicketErrors.TICKET_RETURNED);
+            }
+            if (ticket.admission.isQueued()) {
+                coordinators.sendEvent(
+                        ticket.ownerId, new Event.TicketRevoked(ticket.getTicketId(), TicketErrors.TICKET_RETURNED));
+                transferTicket(ticket, coordinator);
+                returnedTicketIds.add(ticket.getTicketId());
+            } else {
+                ticket.clientCoordinatorId = 0;
+            }
+        }
+        coordinators.sendEvent(coordinator.getCoordinatorId(), new Event.LeaseStarted(catalog, returnedTicketIds));
+        assignOrphans();
+    }
+
+    /** Requests a new plan for each queued ticket whose vector a lost worker or a lowered limit has made invalid. */
+    void revalidatePlans(List<Worker> workers) {
+        workers.forEach(worker -> liveWorkers.set(worker.index(), worker.isAlive()));
+        for (LiveTicket ticket : ticketsById.values()) {
+            ResourceVector vector = ticket.admission.getVector();
+            if (ticket.admission.isQueued() && vector != null && !isValid(ticket, vector)) {
+                setPlan(ticket, null);
+            }
+        }
+    }
+
+    void enforceDeadlines() {
+        while (getNextDeadlineMillis() <= context.clusterTimeMillis) {
+            LiveTicket ticket = ticketsByDeadline.first();
+            revokeTicket(ticket, TicketState.FAILED, explainTimeout(ticket));
+        }
+    }
+
+    long getNextDeadlineMillis() {
+        return ticketsByDeadline.isEmpty() ? Long.MAX_VALUE : ticketsByDeadline.first().deadlineMillis;
+    }
+
+    /** Runs the admission pass that ends a log entry. */
+    void admitTickets() {
+        for (AdmissionRequest request : scheduler.admitRequests(context.clusterTimeMillis, context.stateIndex)) {
+            context.stateIndex = request.getGrantIndex();
+            issueGrant(getTicket(request));
+        }
+
+        for (LiveTicket ticket : ticketsOfCurrentEntry) {
+            if (ticket.admission.isQueued()) {
+                coordinators.sendEvent(ticket.ownerId, new Event.TicketQueued(ticket.getTicketId(), null));
+            }
+        }
+        ticketsOfCurrentEntry.clear();
+    }
+
+    boolean hasTickets(String teamName) {
+        return !listTickets(ticket -> ticket.request.team().equals(teamName)).isEmpty();
+    }
+
+    boolean hasOpenDeletion(long tableId) {
+        return ticketsByWriteId.values().stream().anyMatch(ticket -> ticket.request.deletedTableId() == tableId);
+    }
+
+    LiveTicket getTicket(AdmissionRequest request) {
+        return requireNonNull(ticketsById.get(request.getTicketId()));
+    }
+
+    Snapshot createSnapshot() {
+        return new Snapshot(
+                lastTicketId,
+                lastAdmissionIndex,
+                ticketsById.values().stream().map(LiveTicket::createSnapshot).toList(),
+                history.createSnapshot(),
+                usage.createSnapshot());
+    }
+
+    private @Nullable SqlError findRefusal(QueryRequest request, Catalog catalog) {
+        Team team = catalog.teams().get(request.team());
+        if (team == null) {
+            return TicketErrors.createUnknownTeam(request.team());
+        }
+        if (scheduler.countQueuedRequests(team.name()) >= team.settings().maxQueuedCount()) {
+            return TicketErrors.createQueueFull(team);
+        }
+        if (context.formatVersion >= 2 && !memory.canAddRequest(request)) {
+            return TicketErrors.createMemoryFull(team);
+        }
+        return null;
+    }
+
+    private void issueGrant(LiveTicket ticket) {
+        long grantIndex = ticket.admission.getGrantIndex();
+        ResourceVector vector = ticket.admission.requireVector();
+        TeamSettings settings = ticket.admission.getTeamSettings();
+        if (ticket.attempt++ == 0) {
+            ticket.admissionIndex = ++lastAdmissionIndex;
+            ticket.admittedAtMillis = context.wallTimeMillis;
+            // The clock of a new leader can be behind that of the last one.
+            usage.recordAdmission(
+                    ticket.request.team(), Math.max(0, ticket.admittedAtMillis - ticket.submittedAtMillis));
+        }
+        ticket.grantedAtClusterMillis = context.clusterTimeMillis;
+        long runTimeMillis = isUnattended(ticket)
+                ? Math.min(UNATTENDED_RUN_TIME_MILLIS, settings.maxRunTimeMillis())
+                : settings.maxRunTimeMillis();
+        setDeadline(ticket, context.clusterTimeMillis + runTimeMillis);
+        if (ticket.request.isWrite()) {
+            setWriteId(ticket, grantIndex);
+        }
+        Grant grant = new Grant(
+                grantIndex,
+                ticket.getTicketId(),
+                ticket.attempt,
+                ticket.ownerId,
+                ticket.request.team(),
+                settings.threadLimit(),
+                settings.weight(),
+                vector,
+                scheduler.getLedger().getFences(vector));
+        coordinators.sendEvent(ticket.ownerId, new Event.TicketGranted(grant));
+    }
+
+    /** Returns whether the only client that can read the ticket's result is on a coordinator without a lease. */
+    private boolean isUnattended(LiveTicket ticket) {
+        return context.formatVersion >= 2
+                && !ticket.request.isDetached()
+                && ticket.request.requestId() == null
+                && ticket.ownerId != ticket.clientCoordinatorId;
+    }
+
+    private SqlError explainTimeout(LiveTicket ticket) {
+        if (ticket.admission.isQueued()) {
+            return TicketErrors.PLAN_TIMEOUT;
+        }
+        return isUnattended(ticket) ? TicketErrors.LEASE_EXPIRED : TicketErrors.createRunTimeout(ticket.request.team());
+    }
+
+    private void setPlan(LiveTicket ticket, @Nullable ResourceVector vector) {
+        if (vector != null && isValid(ticket, vector)) {
+            ticket.admission.setVector(vector);
+            setDeadline(ticket, 0);
+            return;
+        }
+        ticket.admission.setVector(null);
+        if (ticket.deadlineMillis == 0) {
+            startPlanTimeout(ticket);
+        }
+        coordinators.sendEvent(ticket.ownerId, new Event.PlanRequired(ticket.getTicketId()));
+    }
+
+    private boolean isValid(LiveTicket ticket, ResourceVector vector) {
+        for (ResourceVector.Run run : vector.runs()) {
+            if (run.threadCount() > ticket.admission.getTeamSettings().threadLimit()
+                    || liveWorkers.nextClearBit(run.firstWorker()) < run.getEndWorker()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void assignOrphans() {
+        List<CoordinatorRecord> adopters = coordinators.listLeaseHolders();
+        if (adopters.isEmpty()) {
+            return;
+        }
+        int orphanCount = 0;
+        for (LiveTicket ticket : listTickets(candidate -> candidate.ownerId == 0)) {
+            transferTicket(ticket, adopters.get(orphanCount++ % adopters.size()));
+            coordinators.sendEvent(ticket.ownerId, new Event.TicketAdopted(ticket.getTicketId(), ticket.request));
+        }
+    }
+
+    private void transferTicket(LiveTicket ticket, CoordinatorRecord owner) {
+        ticket.setOwner(owner);
+        ticket.admission.setVector(null);
+        startPlanTimeout(ticket);
+    }
+
+    /** Queues a ticket whose grant has ended, or fails it with {@code cause} if it has no attempt left. */
+    private boolean tryRequeueTicket(LiveTicket ticket, SqlError cause) {
+        if (ticket.attempt >= MAX_ATTEMPT_COUNT) {
+            revokeTicket(ticket, TicketState.FAILED, cause);
+            return false;
+        }
+        setWriteId(ticket, 0);
+        scheduler.requeueRequest(ticket.admission);
+        return true;
+    }
+
+    /** Ends a grant that no worker has confirmed. */
+    private void revokeGrant(LiveTicket ticket) {
+        recordGrantEnd(ticket, 0);
+        for (ResourceVector.Run run : ticket.admission.requireVector().runs()) {
+            IntStream.range(run.firstWorker(), run.getEndWorker()).forEach(this::raiseFence);
+        }
+        scheduler.withdrawRequest(ticket.admission);
+        setDeadline(ticket, 0);
+    }
+
+    private void recordGrantEnd(LiveTicket ticket, long cpuMillis) {
+        long durationMillis = context.clusterTimeMillis - ticket.grantedAtClusterMillis;
+        usage.recordGrantEnd(
+                ticket.request.team(),
+                cpuMillis,
+                durationMillis * ticket.admission.requireVector().getTotalThreads());
+    }
+
+    private void revokeTicket(LiveTicket ticket, TicketState state, SqlError error) {
+        if (ticket.admission.getGrantIndex() != 0) {
+            revokeGrant(ticket);
+        }
+        coordinators.sendEvent(ticket.ownerId, new Event.TicketRevoked(ticket.getTicketId(), error));
+        finishTicket(ticket, state, error);
+    }
+
+    private void finishTicket(LiveTicket ticket, TicketState state, @Nullable SqlError error) {
+        scheduler.withdrawRequest(ticket.admission);
+        setDeadline(ticket, 0);
+        setWriteId(ticket, 0);
+        ticketsById.remove(ticket.getTicketId());
+        memory.removeRequest(ticket.request);
+        usage.recordFinish(ticket.request.team(), state);
+        history.addTicket(ticket.describeFinished(state, context.wallTimeMillis, error));
+    }
+
+    private void addTicket(LiveTicket ticket) {
+        ticketsById.put(ticket.getTicketId(), ticket);
+        memory.addRequest(ticket.request);
+        history.recordRequestId(ticket.request.userName(), ticket.request.requestId(), ticket.getTicketId());
+    }
+
+    private void raiseFence(int workerIndex) {
+        scheduler.getLedger().raiseFence(workerIndex, context.stateIndex);
+    }
+
+    private void startPlanTimeout(LiveTicket ticket) {
+        setDeadline(ticket, context.clusterTimeMillis + PLAN_TIMEOUT_MILLIS);
+    }
+
+    private void setDeadline(LiveTicket ticket, long deadlineMillis) {
+        if (ticket.deadlineMillis != 0) {
+            ticketsByDeadline.remove(ticket);
+        }
+        ticket.deadlineMillis = deadlineMillis;
+        if (deadlineMillis != 0) {
+            ticketsByDeadline.add(ticket);
+        }
+    }
+
+    private void setWriteId(LiveTicket ticket, long writeId) {
+        ticketsByWriteId.remove(ticket.writeId);
+        ticket.writeId = writeId;
+        if (writeId != 0) {
+            ticketsByWriteId.put(writeId, ticket);
+        }
+    }
+
+    private List<LiveTicket> listTickets(Predicate<LiveTicket> filter) {
+        return ticketsById.values().stream().filter(filter).toList();
+    }
+
+    private static TicketState getFinalState(SqlError error) {
+        return error.state() == SqlState.QUERY_CANCELED ? TicketState.CANCELLED : TicketState.FAILED;
+    }
+}
