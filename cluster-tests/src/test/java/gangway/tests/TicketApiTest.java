@@ -60,6 +60,15 @@ final class TicketApiTest {
     }
 
     @Test
+    void sendsTheResultLengthToAClientWithoutChunkedEncoding() throws Exception {
+        String path = runQuery("SELECT id FROM items ORDER BY id") + "/result";
+
+        assertThat(sendVersionedRequest("1.0", path, "Host: localhost", AUTHORIZATION, "Accept: text/csv"))
+                .containsIgnoringCase("Content-Length: 7\r\n")
+                .endsWith("\r\n\r\nid\n1\n2\n");
+    }
+
+    @Test
     void runsRepeatedStatementsOnce() throws Exception {
         for (int repetition = 0; repetition < 2; repetition++) {
             runQuery("CREATE TABLE notes AS SELECT id FROM items");
@@ -267,12 +276,16 @@ final class TicketApiTest {
 
     /** Sends a GET over a socket, because the JDK's client does not let a caller set {@code Host}. */
     private static String sendRawRequest(String path, String... headers) throws IOException {
+        return sendVersionedRequest("1.1", path, headers);
+    }
+
+    private static String sendVersionedRequest(String version, String path, String... headers) throws IOException {
         try (Socket socket = new Socket(
                 InetAddress.getLoopbackAddress(),
                 cluster.getNode("coordinator-1").httpPort())) {
             socket.getOutputStream()
-                    .write(("GET " + path + " HTTP/1.1\r\nConnection: close\r\n" + String.join("\r\n", headers)
-                                    + "\r\n\r\n")
+                    .write(("GET " + path + " HTTP/" + version + "\r\nConnection: close\r\n"
+                                    + String.join("\r\n", headers) + "\r\n\r\n")
                             .getBytes(UTF_8));
             return new String(socket.getInputStream().readAllBytes(), UTF_8);
         }

@@ -1,9 +1,12 @@
 package gangway.cli.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
 import java.net.URLDecoder;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -11,6 +14,7 @@ import java.util.Map;
 import java.util.Properties;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.postgresql.Driver;
 import picocli.CommandLine.Option;
 
 /** The {@code --url} option. */
@@ -41,7 +45,8 @@ public final class ConnectionOptions {
         if (parts.group(2) != null) {
             properties.setProperty("password", decodePercents(parts.group(2)));
         }
-        try (Connection connection = DriverManager.getConnection("jdbc:postgresql://" + parts.group(3), properties)) {
+        try (Connection connection = DriverManager.getConnection(
+                applyRootCertificate("jdbc:postgresql://" + parts.group(3), properties), properties)) {
             task.run(connection);
         } catch (SQLException exception) {
             throw new IOException(
@@ -62,5 +67,15 @@ public final class ConnectionOptions {
 
     private static String decodePercents(String text) {
         return URLDecoder.decode(text.replace("+", "%2B"), UTF_8);
+    }
+
+    /** In libpq, but not in the JDBC driver, a root certificate turns {@code sslmode=require} into {@code verify-ca}. */
+    private static String applyRootCertificate(String jdbcUrl, Properties defaults) {
+        Properties properties = requireNonNullElse(Driver.parseURL(jdbcUrl, defaults), defaults);
+        boolean hasRootCertificate = properties.getProperty("sslrootcert") != null
+                || Files.exists(Path.of(System.getProperty("user.home"), ".postgresql", "root.crt"));
+        return hasRootCertificate && "require".equals(properties.getProperty("sslmode"))
+                ? jdbcUrl + (jdbcUrl.contains("?") ? "&" : "?") + "sslmode=verify-ca"
+                : jdbcUrl;
     }
 }

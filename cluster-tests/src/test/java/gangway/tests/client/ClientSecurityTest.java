@@ -95,6 +95,28 @@ class ClientSecurityTest {
     }
 
     @Test
+    void verifiesTheServerIfTheCommandLineHasARootCertificate() {
+        GangwayCommand.runGangway("credentials", "create", "--directory", directory.resolve("other"))
+                .requireSuccess();
+
+        assertThat(runBackup("other").output()).contains("SSL error");
+        runBackup("credentials").requireSuccess();
+    }
+
+    private static GangwayCommand.Result runBackup(String credentialsName) {
+        ProcessBuilder backup = GangwayCommand.prepareGangway(
+                "backup",
+                "--directory",
+                directory.resolve("backup-" + credentialsName),
+                "--url",
+                "postgresql://admin@127.0.0.1:%s/gangway?sslmode=require&sslrootcert=%s"
+                        .formatted(
+                                ports.getBasePort(), directory.resolve(credentialsName, Credentials.AUTHORITY_FILE)));
+        backup.environment().put("PGPASSWORD", credentials.readInitialAdminPassword());
+        return GangwayCommand.runProcess(backup);
+    }
+
+    @Test
     void completesAnEncryptedCancelRequestOfLibpq() {
         ProcessBuilder python = new ProcessBuilder(
                 PostgresServer.findProgramDirectory().resolve("python").toString(),

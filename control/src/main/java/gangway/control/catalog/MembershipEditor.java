@@ -41,7 +41,7 @@ final class MembershipEditor {
             case CatalogChange.SetPassword(String name, String passwordVerifier) -> {
                 checkUserExists(name);
                 User user = requireNonNull(draft.users.get(name));
-                putUser(new User(name, passwordVerifier, user.teams(), user.isAdministrator()));
+                putUser(new User(name, passwordVerifier, user.teams(), user.isAdministrator(), user.id()));
             }
             case CatalogChange.DropUser(String name) -> {
                 checkUserExists(name);

@@ -151,7 +151,8 @@ public final class LiveTicket {
                 finishedAtMillis,
                 cpuMillis,
                 error,
-                writtenRowCount);
+                writtenRowCount,
+                request.isPrivileged());
     }
 
     private static String truncateSql(String sql) {

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param deletedTableId the table from which the statement deletes or updates rows, or 0
  * @param needsSession whether only the client's coordinator can run the statement, because it may see uncommitted changes
  *     or temporary tables, or because its text or parameters are too large to be stored
+ * @param isPrivileged whether the statement has an administrator's privileges
  */
 public record QueryRequest(
         String team,
@@ -32,7 +33,9 @@ public record QueryRequest(
         boolean isWrite,
         boolean isDetached,
         long deletedTableId,
-        boolean needsSession) {
+        boolean needsSession,
+        long userId,
+        boolean isPrivileged) {
     private static final int VALUE_BYTES = 16;
 
     /** Creates the request of a statement without a session, and so without parameters or settings. */
@@ -56,22 +59,29 @@ public record QueryRequest(
                 false,
                 isDetached,
                 0,
+                false,
+                0,
                 false);
     }
 
+    public QueryRequest withUser(long newUserId, boolean newIsPrivileged) {
+        return copyWith(isWrite, isDetached, deletedTableId, newUserId, newIsPrivileged);
+    }
+
     public QueryRequest withDeletedTableId(long tableId) {
-        return copyWith(isWrite, isDetached, tableId);
+        return copyWith(isWrite, isDetached, tableId, userId, isPrivileged);
     }
 
     public QueryRequest withWrite(boolean isWrite) {
-        return copyWith(isWrite, isDetached, deletedTableId);
+        return copyWith(isWrite, isDetached, deletedTableId, userId, isPrivileged);
     }
 
     public QueryRequest toDetached() {
-        return copyWith(isWrite, true, deletedTableId);
+        return copyWith(isWrite, true, deletedTableId, userId, isPrivileged);
     }
 
-    private QueryRequest copyWith(boolean isWrite, boolean isDetached, long deletedTableId) {
+    private QueryRequest copyWith(
+            boolean isWrite, boolean isDetached, long deletedTableId, long userId, boolean isPrivileged) {
         return new QueryRequest(
                 team,
                 userName,
@@ -85,7 +95,9 @@ public record QueryRequest(
                 isWrite,
                 isDetached,
                 deletedTableId,
-                needsSession);
+                needsSession,
+                userId,
+                isPrivileged);
     }
 
     /** Returns the approximate size of the statement, its parameters and its settings. */

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param workerCount the width of the latest resource vector
  * @param reservedThreads the sum of the latest resource vector
  * @param writtenRowCount the result of a write that has stored its files, which outlives its coordinator
+ * @param isPrivileged whether the statement has an administrator's privileges
  */
 public record Ticket(
         long ticketId,
@@ -38,4 +39,5 @@ public record Ticket(
         long finishedAtMillis,
         long cpuMillis,
         @Nullable SqlError error,
-        @Nullable Long writtenRowCount) {}
+        @Nullable Long writtenRowCount,
+        boolean isPrivileged) {}

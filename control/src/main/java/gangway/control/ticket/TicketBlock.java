@@ -33,6 +33,8 @@ import org.jspecify.annotations.Nullable;
 public record TicketBlock(long[] ticketIds, int[] searchKeys, byte[] fields, byte[] texts) {
     private static final String DISCARDED_MESSAGE = "the message of this error is no longer retained";
     private static final int NULL_MARKER = -1;
+    private static final int HAS_ROW_COUNT = 1;
+    private static final int IS_PRIVILEGED = 2;
 
     public static TicketBlock encodeTickets(List<Ticket> tickets) {
         ByteArrayDataOutput fields = ByteStreams.newDataOutput();
@@ -105,7 +107,8 @@ public record TicketBlock(long[] ticketIds, int[] searchKeys, byte[] fields, byt
         output.writeLong(ticket.cpuMillis());
         writeString(
                 output, ticket.error() == null ? null : ticket.error().state().name());
-        output.writeBoolean(ticket.writtenRowCount() != null);
+        output.writeByte(
+                (ticket.writtenRowCount() == null ? 0 : HAS_ROW_COUNT) | (ticket.isPrivileged() ? IS_PRIVILEGED : 0));
         if (ticket.writtenRowCount() != null) {
             output.writeLong(ticket.writtenRowCount());
         }
@@ -124,6 +127,7 @@ public record TicketBlock(long[] ticketIds, int[] searchKeys, byte[] fields, byt
     }
 
     private static Ticket readTicket(long ticketId, ByteBuffer fields, @Nullable ByteBuffer texts) {
+        int flags;
         return new Ticket(
                 ticketId,
                 readString(fields),
@@ -146,7 +150,8 @@ public record TicketBlock(long[] ticketIds, int[] searchKeys, byte[] fields, byt
                 fields.getLong(),
                 fields.getLong(),
                 readError(fields, texts),
-                fields.get() == 0 ? null : fields.getLong());
+                ((flags = fields.get()) & HAS_ROW_COUNT) == 0 ? null : fields.getLong(),
+                (flags & IS_PRIVILEGED) != 0);
     }
 
     private static @Nullable SqlError readError(ByteBuffer fields, @Nullable ByteBuffer texts) {

@@ -96,6 +96,7 @@ class TicketHistoryTest {
                 9,
                 10,
                 hasFailed ? new SqlError(SqlState.IO_ERROR, "message", "detail", null, "context", 11) : null,
-                hasFailed ? null : 12L);
+                hasFailed ? null : 12L,
+                ticketId % 3 == 0);
     }
 }

@@ -9,6 +9,7 @@ public record SessionActivity(
         int processId,
         String userName,
         String team,
+        boolean isPrivileged,
         String applicationName,
         long connectedAtMicros,
         long transactionStartMicros,

@@ -93,7 +93,7 @@ public final class SessionDirectory {
     /** Returns the sessions that {@code viewer} may see, on every coordinator that answers. Blocks. */
     public List<SessionActivity> listSessions(Identity viewer) {
         return sendRequest(new SessionRequest.ListSessions(), _ -> true).stream()
-                .filter(session -> viewer.canActFor(session.team()))
+                .filter(session -> viewer.canSeeStatement(session.team(), session.isPrivileged()))
                 .toList();
     }
 
@@ -192,6 +192,7 @@ public final class SessionDirectory {
                 session.getProcessId(),
                 identity.userName(),
                 identity.team(),
+                identity.isAdministrator(),
                 session.getSettings().getValue(Setting.APPLICATION_NAME),
                 registration.connectedAtMicros(),
                 statement.transactionTimeMicros(),

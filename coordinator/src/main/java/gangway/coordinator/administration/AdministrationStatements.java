@@ -49,7 +49,11 @@ public final class AdministrationStatements {
             when drop.ifExists() && !catalog.teams().containsKey(drop.name()) -> skipDrop("team", drop.name());
             case AdministrationStatement.DropTeam drop ->
                 applyChanges("DROP TEAM", TeamChanges.dropTeam(view.getAccess(), drop.name()));
-            case AdministrationStatement.CreateUser create -> applyChanges("CREATE ROLE", users.createUser(create));
+            case AdministrationStatement.CreateUser create ->
+                applyChanges(
+                        "CREATE ROLE",
+                        users.createUser(
+                                create, session.getServices().getControlPlane().allocateObjectId()));
             case AdministrationStatement.AlterUser alter -> applyChanges("ALTER ROLE", List.of(users.alterUser(alter)));
             case AdministrationStatement.DropUser drop
             when drop.ifExists() && !catalog.users().containsKey(drop.name()) -> skipDrop("role", drop.name());

@@ -27,7 +27,7 @@ final class UserChanges {
     }
 
     /** A user without a {@code TEAM} clause belongs to the team of the same name, which is created if necessary. */
-    List<CatalogChange> createUser(AdministrationStatement.CreateUser statement) {
+    List<CatalogChange> createUser(AdministrationStatement.CreateUser statement, long userId) {
         access.requireAdministrator("create a user");
         String name = statement.name();
         TeamChanges.checkName(name);
@@ -35,7 +35,7 @@ final class UserChanges {
             throw new SqlException(SqlState.DUPLICATE_OBJECT, "user \"%s\" already exists".formatted(name));
         }
         CatalogChange creation = new CatalogChange.CreateUser(
-                applyAttributes(new User(name, null, List.of(name), false), statement.attributes()));
+                applyAttributes(new User(name, null, List.of(name), false, userId), statement.attributes()));
         return statement.attributes().teams().isEmpty()
                 ? List.of(new CatalogChange.CreateTeam(name, TeamOptions.NONE, true), creation)
                 : List.of(creation);
@@ -78,7 +78,8 @@ final class UserChanges {
                 throw new SqlException(
                         SqlState.OBJECT_IN_USE, "user \"%s\" must belong to at least one team".formatted(name));
             }
-            changes.add(storeUser(new User(name, user.passwordVerifier(), List.copyOf(teams), user.isAdministrator())));
+            changes.add(storeUser(
+                    new User(name, user.passwordVerifier(), List.copyOf(teams), user.isAdministrator(), user.id())));
         }
         return changes;
     }
@@ -109,7 +110,8 @@ final class UserChanges {
                         ? user.passwordVerifier()
                         : ScramVerifier.fromPassword(password).formatText(),
                 attributes.teams().isEmpty() ? user.teams() : attributes.teams(),
-                requireNonNullElse(attributes.isAdministrator(), user.isAdministrator()));
+                requireNonNullElse(attributes.isAdministrator(), user.isAdministrator()),
+                user.id());
     }
 
     private static void protectAdministrator(String name) {

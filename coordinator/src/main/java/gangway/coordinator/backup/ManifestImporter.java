@@ -40,7 +40,7 @@ final class ManifestImporter {
         manifest.teams().forEach(this::importTeam);
         for (User user : manifest.users()) {
             if (!user.name().equals(restoringUserName)) {
-                transaction.addChange(new CatalogChange.CreateUser(user));
+                transaction.addChange(new CatalogChange.CreateUser(user.withId(idAllocator.getAsLong())));
             }
         }
         manifest.schemas().forEach(this::importSchema);

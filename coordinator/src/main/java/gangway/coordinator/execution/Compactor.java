@@ -121,8 +121,8 @@ final class Compactor implements AutoCloseable {
                 Blocking.awaitFuture(controlPlane.commitTransaction(
                         List.of(new CatalogChange.CreateTeam(TEAM, TEAM_OPTIONS, true)), List.of()));
             }
-            try (QueryHandle handle = submitQuery.apply(
-                    new QuerySpecification(request, SessionValues.DEFAULT, List.of(), List.of(), 0, work))) {
+            try (QueryHandle handle = submitQuery.apply(new QuerySpecification(
+                    request, SessionValues.DEFAULT, List.of(), List.of(), 0, work, Authorization.INTERNAL))) {
                 WriteResult write = handle.awaitWrite(_ -> {});
                 Blocking.awaitFuture(controlPlane.commitTransaction(write.changes(), write.writeIds()));
             }

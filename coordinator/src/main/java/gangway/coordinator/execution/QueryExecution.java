@@ -117,10 +117,14 @@ final class QueryExecution implements Attempt.Listener {
                 if (!needsNewAnalysis(exception.getError()) || analysisCount == MAX_ANALYSIS_COUNT) {
                     throw exception;
                 }
-                specification = services.detachedAnalyzer().apply(specification.request());
-                plans = createPlanSelector(specification, services);
+                analyzeAgain();
             }
         }
+    }
+
+    private void analyzeAgain() {
+        specification = services.detachedAnalyzer().apply(specification.request());
+        plans = createPlanSelector(specification, services);
     }
 
     /** Returns whether a table has changed under a statement that has no session to repeat it. */
@@ -192,6 +196,9 @@ final class QueryExecution implements Attempt.Listener {
         attemptCount = grant.attempt();
         attemptStartNanos = System.nanoTime();
         try {
+            if (!specification.authorization().checkStatement(specification.applyTransaction(committedCatalog))) {
+                analyzeAgain();
+            }
             if (specification.work() instanceof QuerySpecification.LocalWork work) {
                 runLocalWork(grant, work);
                 return;

@@ -32,7 +32,8 @@ public record QuerySpecification(
         List<OutputColumn> columns,
         List<CatalogChange> transactionChanges,
         long timeoutMillis,
-        Work work) {
+        Work work,
+        Authorization authorization) {
 
     public QuerySpecification {
         transactionChanges = List.copyOf(transactionChanges);
@@ -68,7 +69,8 @@ public record QuerySpecification(
         });
         QueryRequest detachedRequest = QueryRequest.createSessionless(
                 request.team(), request.userName(), "", null, request.sql(), /* isDetached= */ true);
-        return new QuerySpecification(detachedRequest, SessionValues.DEFAULT, List.of(), List.of(), 0, work);
+        return new QuerySpecification(
+                detachedRequest, SessionValues.DEFAULT, List.of(), List.of(), 0, work, Authorization.INTERNAL);
     }
 
     Catalog applyTransaction(Catalog catalog) {

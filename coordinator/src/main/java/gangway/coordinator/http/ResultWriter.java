@@ -27,7 +27,15 @@ final class ResultWriter {
 
     private ResultWriter() {}
 
-    static void writeJson(TicketResult result, OutputStream body) {
+    static void writeResult(TicketResult result, boolean isCsv, OutputStream body) throws IOException {
+        if (isCsv) {
+            writeCsv(result, body);
+        } else {
+            writeJson(result, body);
+        }
+    }
+
+    private static void writeJson(TicketResult result, OutputStream body) {
         List<OutputColumn> columns = result.getColumns();
         List<TextCodec> codecs = columns.stream()
                 .map(column -> TextCodec.forType(column.type(), SessionValues.DEFAULT))
@@ -62,7 +70,7 @@ final class ResultWriter {
                 .close();
     }
 
-    static void writeCsv(TicketResult result, OutputStream body) throws IOException {
+    private static void writeCsv(TicketResult result, OutputStream body) throws IOException {
         CopyWriter writer = new CopyWriter(
                 result.getColumns().stream()
                         .map(column -> new CopyColumn(column.name(), column.type(), true))

@@ -33,7 +33,13 @@ final class SubmissionParser {
                 "request_id",
                 "exceeds " + MAX_REQUEST_ID_LENGTH + " characters");
         return QueryRequest.createSessionless(
-                identity.team(), identity.userName(), "http", requestId, requireNonNull(sql), /* isDetached= */ true);
+                        identity.team(),
+                        identity.userName(),
+                        "http",
+                        requestId,
+                        requireNonNull(sql),
+                        /* isDetached= */ true)
+                .withUser(identity.userId(), identity.isAdministrator());
     }
 
     private static @Nullable String readText(JsonNode fields, String name) {

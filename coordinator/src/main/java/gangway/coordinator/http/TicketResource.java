@@ -6,6 +6,7 @@ import static java.net.HttpURLConnection.HTTP_GONE;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_OK;
 
+import com.google.common.io.CountingOutputStream;
 import com.sun.net.httpserver.HttpExchange;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlError;
@@ -21,6 +22,7 @@ import gangway.coordinator.security.Identity;
 import gangway.coordinator.system.ClusterReader;
 import gangway.coordinator.system.TicketsTable;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -77,24 +79,30 @@ final class TicketResource {
             Responses.sendJson(exchange, HTTP_CONFLICT, formatTicket(ticket));
             return;
         }
+        boolean isCsv = Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst("Accept"), "")
+                .contains("text/csv");
+        CountingOutputStream counter = new CountingOutputStream(OutputStream.nullOutputStream());
+        if (exchange.getProtocol().equalsIgnoreCase("HTTP/1.0")) {
+            // Without chunked encoding, only Content-Length lets a client detect a truncated body.
+            ResultWriter.writeResult(openResult(ticket), isCsv, counter);
+        }
+        TicketResult result = openResult(ticket);
+        exchange.getResponseHeaders()
+                .set("Content-Type", isCsv ? "text/csv; charset=utf-8" : Responses.JSON_CONTENT_TYPE);
+        exchange.sendResponseHeaders(HTTP_OK, counter.getCount());
+        ResultWriter.writeResult(result, isCsv, exchange.getResponseBody());
+    }
+
+    private TicketResult openResult(Ticket ticket) {
         TicketResult result = queries.openResult(ticket);
         if (result == null) {
             throw new HttpException(
                     HTTP_GONE,
                     SqlState.UNDEFINED_OBJECT,
                     "the result of ticket %s has expired, or was lost with coordinator \"%s\""
-                            .formatted(ticketId, ticket.coordinator()));
+                            .formatted(ticket.ticketId(), ticket.coordinator()));
         }
-        boolean isCsv = Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst("Accept"), "")
-                .contains("text/csv");
-        exchange.getResponseHeaders()
-                .set("Content-Type", isCsv ? "text/csv; charset=utf-8" : Responses.JSON_CONTENT_TYPE);
-        exchange.sendResponseHeaders(HTTP_OK, 0);
-        if (isCsv) {
-            ResultWriter.writeCsv(result, exchange.getResponseBody());
-        } else {
-            ResultWriter.writeJson(result, exchange.getResponseBody());
-        }
+        return result;
     }
 
     Ticket requireTicket(long ticketId, Identity identity) {

@@ -19,12 +19,11 @@ public record AnalyzedQuery(String sql, PreparedQuery prepared, List<String> sea
                 .toList();
     }
 
-    boolean isCurrent(CatalogView view) {
+    public boolean isCurrent(CatalogView view) {
         return searchPath.equals(view.getSearchPath()) && prepared.isCurrent(view);
     }
 
-    /** Checks the privileges in a view in which this analysis is current. */
-    void checkPrivileges(CatalogView view) {
+    public void checkPrivileges(CatalogView view) {
         prepared.getReadRelations().forEach(view.getAccess()::requireReadable);
         PreparedQuery.WriteTarget target = prepared.findWriteTarget();
         if (target != null) {

@@ -46,6 +46,7 @@ final class CopyBuffer implements AutoCloseable {
                     input,
                     tickets.submitInput(
                             sql,
+                            table,
                             new QuerySpecification.DistributedWork(
                                     target -> Planner.planCopy(table, target),
                                     session.getSettings().getMaxThreadsPerWorker(),

@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
 import gangway.columnar.Batch;
 import gangway.columnar.DataType;
+import gangway.control.catalog.Privilege;
 import gangway.control.ticket.QueryRequest;
 import gangway.control.ticket.QueueStatus;
 import gangway.coordinator.execution.Blocking;
@@ -23,6 +24,7 @@ import gangway.planner.OutputColumn;
 import gangway.planner.Planner;
 import gangway.planner.PreparedQuery;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Submits a session's work under tickets, and waits for it in a way that the client can observe and cancel. */
@@ -57,22 +59,24 @@ final class TicketClient {
                 request,
                 invocation.context().getSession(),
                 prepared.getColumns(),
-                invocation.createDistributedWork(session.getSettings()));
+                invocation.createDistributedWork(session.getSettings()),
+                invocation.query()::checkPrivileges);
     }
 
     /** Submits a write of rows that come from the coordinator. */
-    QueryHandle submitInput(String sql, QuerySpecification.Work work) {
+    QueryHandle submitInput(String sql, TableDefinition table, QuerySpecification.Work work) {
         CatalogView view = session.getCatalogView();
         return submitWork(
                 createRequest(view, sql, List.of(), List.of(), true),
                 session.getValues(view.getExplicitSearchPath()),
                 List.of(),
-                work);
+                work,
+                grantView -> grantView.getAccess().requirePrivilege(table, Privilege.INSERT));
     }
 
     /** Stores {@code rows} under one ticket and adds them to the transaction. */
     long insertRows(String sql, TableDefinition table, Batch rows) {
-        try (QueryHandle handle = submitInput(sql, createInsertWork(table, rows, session.getSettings()))) {
+        try (QueryHandle handle = submitInput(sql, table, createInsertWork(table, rows, session.getSettings()))) {
             return awaitWrite(handle);
         }
     }
@@ -127,7 +131,9 @@ final class TicketClient {
                 isWrite,
                 /* isDetached= */ false,
                 /* deletedTableId= */ 0,
-                needsSession);
+                needsSession,
+                identity.userId(),
+                identity.isAdministrator());
     }
 
     private static boolean isSmallValue(@Nullable Object value) {
@@ -135,8 +141,13 @@ final class TicketClient {
     }
 
     private QueryHandle submitWork(
-            QueryRequest request, SessionValues values, List<OutputColumn> columns, QuerySpecification.Work work) {
+            QueryRequest request,
+            SessionValues values,
+            List<OutputColumn> columns,
+            QuerySpecification.Work work,
+            Consumer<CatalogView> privilegeCheck) {
         session.getCancellation().throwIfCanceled();
+        Settings settings = session.getSettings();
         QueryHandle handle = session.getServices()
                 .queries()
                 .submitQuery(new QuerySpecification(
@@ -144,8 +155,12 @@ final class TicketClient {
                         values,
                         columns,
                         session.getTransaction().getChanges(),
-                        session.getSettings().getStatementTimeoutMillis(),
-                        work));
+                        settings.getStatementTimeoutMillis(),
+                        work,
+                        catalog -> {
+                            privilegeCheck.accept(session.createCatalogView(catalog, settings));
+                            return true;
+                        }));
         session.getCancellation().setTarget(handle::cancel);
         return handle;
     }

@@ -41,6 +41,11 @@ public record AccessControl(Identity identity, Catalog catalog, boolean isLocalC
     }
 
     public void requirePrivilege(Relation relation, Privilege privilege) {
+        if (!(relation instanceof VirtualTableDefinition) && catalog.findRelation(relation.name()) == null) {
+            throw new SqlException(
+                    SqlState.SERIALIZATION_FAILURE,
+                    describeRelation(relation) + " was dropped or renamed concurrently");
+        }
         if (!hasPrivilege(relation, privilege)) {
             requireSchemaPrivilege(relation.name().schema(), Privilege.USAGE);
             throw createPrivilegeError(describeRelation(relation), privilege);
@@ -107,7 +112,7 @@ public record AccessControl(Identity identity, Catalog catalog, boolean isLocalC
         if (!checkedViewIds.add(view.id()) || owner.equals(Authenticator.ADMINISTRATOR_NAME)) {
             return;
         }
-        AccessControl ownerAccess = new AccessControl(new Identity(owner, owner, false), catalog, isLocalCluster);
+        AccessControl ownerAccess = new AccessControl(new Identity(owner, 0, owner, false), catalog, isLocalCluster);
         for (var name : view.dependencies()) {
             Relation dependency = catalog.findRelation(name);
             if (dependency != null) {

@@ -80,10 +80,13 @@ public final class Authenticator {
         }
         awaitManagers(controlPlane.getRegistration());
         Catalog catalog = controlPlane.getCatalog();
-        if (!catalog.users().containsKey(userName) && !catalog.teams().containsKey(userName)) {
+        // A password check has synchronized the catalog already. Without one, the replica may have an earlier user of
+        // this name.
+        if (!isPasswordRequired()
+                && (catalog.users().containsKey(userName) || !catalog.teams().containsKey(userName))) {
             catalog = awaitManagers(controlPlane.synchronizeCatalog());
         }
-        Identity identity = getIdentity(catalog, userName, null);
+        Identity identity = selectRole(catalog, requireUser(catalog, userName), null);
         if (!catalog.teams().containsKey(identity.team())) {
             CatalogChange creation = new CatalogChange.CreateTeam(identity.team(), TeamOptions.NONE, true);
             awaitManagers(controlPlane.commitTransaction(List.of(creation), List.of()));
@@ -92,17 +95,33 @@ public final class Authenticator {
     }
 
     /**
-     * Returns what a user is in {@code catalog}. Sessions call it for every statement, so a revocation affects them.
+     * Returns what the user of {@code login} is in {@code catalog}. Each statement calls it, so a revocation
+     * affects open sessions and queued tickets.
      *
      * @param role the team of {@code SET ROLE}, or null for the user's default team
      */
-    public Identity getIdentity(Catalog catalog, String userName, @Nullable String role) {
+    public Identity getIdentity(Catalog catalog, Identity login, @Nullable String role) {
+        User user = requireUser(catalog, login.userName());
+        if (user.id() != login.userId()) {
+            throw new SqlException(
+                    SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
+                    "user \"%s\" was dropped or replaced after the login".formatted(user.name()));
+        }
+        return selectRole(catalog, user, role);
+    }
+
+    private User requireUser(Catalog catalog, String userName) {
         User user = findUser(catalog, userName);
         if (user == null) {
             throw new SqlException(
                     SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "user \"%s\" does not exist".formatted(userName));
         }
-        if (role == null || role.equals(userName)) {
+        return user;
+    }
+
+    private static Identity selectRole(Catalog catalog, User user, @Nullable String role) {
+        // The user's own name resets the role, unless it is also the name of one of the user's other teams.
+        if (role == null || (role.equals(user.name()) && user.teams().indexOf(role) < 1)) {
             return createIdentity(user, user.teams().getFirst(), user.isAdministrator());
         }
         if (!catalog.teams().containsKey(role)) {
@@ -123,7 +142,7 @@ public final class Authenticator {
                     "user \"%s\" must be an administrator to act for team \"%s\"".formatted(user.name(), team),
                     "Change the user's TEAM or SUPERUSER attribute with ALTER USER.");
         }
-        return new Identity(user.name(), team, isAdministrator);
+        return new Identity(user.name(), user.id(), team, isAdministrator);
     }
 
     /** Returns a user of the catalog, or one that exists without {@code CREATE USER}, or null. */
@@ -133,9 +152,9 @@ public final class Authenticator {
             return user;
         }
         if (userName.equals(ADMINISTRATOR_NAME)) {
-            return new User(userName, initialAdministratorVerifier, List.of(userName), true);
+            return new User(userName, initialAdministratorVerifier, List.of(userName), true, 0);
         }
-        return isPasswordRequired() ? null : new User(userName, null, List.of(userName), false);
+        return isPasswordRequired() ? null : new User(userName, null, List.of(userName), false, 0);
     }
 
     private ScramVerifier fetchVerifier(String userName) {

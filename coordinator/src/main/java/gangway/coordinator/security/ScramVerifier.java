@@ -6,6 +6,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.ongres.scram.common.ScramFunctions;
 import com.ongres.scram.common.ScramMechanism;
 import com.ongres.scram.common.StringPreparation;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.Arrays;
@@ -26,11 +28,21 @@ public record ScramVerifier(int iterationCount, byte[] salt, byte[] storedKey, b
     private static final Pattern TEXT_FORM = Pattern.compile(
             MECHANISM_NAME + "\\$([1-9][0-9]{0,5}):([A-Za-z0-9+/]{22}==)\\$" + KEY_PATTERN + ":" + KEY_PATTERN);
 
+    /** Used as a password, such a hash would let anyone who has seen it log in. */
+    private static final Pattern OTHER_VERIFIER = Pattern.compile("md5[0-9a-fA-F]{32}|" + MECHANISM_NAME + "\\$.*");
+
     /** Derives a verifier with a new salt. A password in the text form, as psql's {@code \password} sends, is parsed. */
     public static ScramVerifier fromPassword(String password) {
-        return TEXT_FORM.matcher(password).matches()
-                ? parse(password)
-                : deriveVerifier(password, ScramFunctions.salt(SALT_BYTES, RANDOM), ITERATION_COUNT);
+        if (TEXT_FORM.matcher(password).matches()) {
+            return parse(password);
+        }
+        if (OTHER_VERIFIER.matcher(password).matches()) {
+            throw new SqlException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "the password is an MD5 verifier, or a SCRAM verifier without a 16-byte salt",
+                    "Give the password itself, or set password_encryption to scram-sha-256 in the client.");
+        }
+        return deriveVerifier(password, ScramFunctions.salt(SALT_BYTES, RANDOM), ITERATION_COUNT);
     }
 
     static ScramVerifier parse(String text) {

@@ -1,12 +1,17 @@
 package gangway.coordinator.session;
 
+import static java.util.Objects.requireNonNull;
+
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.control.catalog.Privilege;
 import gangway.control.ticket.QueryRequest;
 import gangway.coordinator.activity.SessionDirectory;
 import gangway.coordinator.ddl.RelationCreator;
 import gangway.coordinator.ddl.SchemaStatements;
 import gangway.coordinator.ddl.TemporarySchemas;
+import gangway.coordinator.execution.Authorization;
+import gangway.coordinator.execution.Blocking;
 import gangway.coordinator.execution.QuerySpecification;
 import gangway.coordinator.query.AnalyzedQuery;
 import gangway.coordinator.query.QueryInvocation;
@@ -67,8 +72,7 @@ public final class SessionManager {
         SessionState session = openDetachedState(request);
         try {
             session.startStatement(statement.sql());
-            // Nothing checks the analysis again after the grant, as a connection does.
-            session.synchronizeCatalog();
+            Settings settings = session.getSettings();
             QueryRunner queries = new QueryRunner(session, directory);
             String sql = statement.sql();
             switch (statement.syntax()) {
@@ -84,7 +88,8 @@ public final class SessionManager {
                             session,
                             /* isWrite= */ true,
                             List.of(),
-                            new QuerySpecification.LocalWork(List::of));
+                            new QuerySpecification.LocalWork(List::of),
+                            _ -> false);
                 }
                 default ->
                     throw SessionState.createConnectionRequired(
@@ -105,16 +110,39 @@ public final class SessionManager {
                     session,
                     prepared.findWriteTarget() != null,
                     prepared.getColumns(),
-                    invocation.createDetachedWork(session.getSettings()));
+                    invocation.createDetachedWork(settings),
+                    catalog -> checkQuery(
+                            invocation.query(),
+                            statement.syntax() != null,
+                            session.createCatalogView(catalog, settings)));
         } finally {
             session.endRequest();
         }
     }
 
+    private static boolean checkQuery(AnalyzedQuery query, boolean createsTable, CatalogView view) {
+        if (!query.isCurrent(view)) {
+            return false;
+        }
+        query.checkPrivileges(view);
+        if (createsTable) {
+            String schema = requireNonNull(query.prepared().findWriteTarget())
+                    .table()
+                    .name()
+                    .schema();
+            view.getAccess().requireSchemaPrivilege(schema, Privilege.CREATE);
+        }
+        return true;
+    }
+
     private SessionState openDetachedState(QueryRequest request) {
-        Identity identity = services.authenticator().resolveIdentity(request.userName());
+        Identity identity = services.authenticator()
+                .getIdentity(
+                        Blocking.awaitFuture(services.getControlPlane().synchronizeCatalog()),
+                        Identity.fromRequest(request),
+                        null);
         Map<String, String> settings = new HashMap<>(request.settings());
-        if (!request.team().equals(identity.team())) {
+        if (!request.team().equals(identity.team()) || (identity.isAdministrator() && !request.isPrivileged())) {
             settings.put(Setting.ROLE.getSqlName(), request.team());
         }
         return new SessionState(
@@ -131,7 +159,8 @@ public final class SessionManager {
             SessionState session,
             boolean isWrite,
             List<OutputColumn> columns,
-            QuerySpecification.Work work) {
+            QuerySpecification.Work work,
+            Authorization authorization) {
         CatalogView view = session.getCatalogView();
         if (view.hasSchema(view.getTemporarySchema())) {
             throw SessionState.createConnectionRequired("a temporary relation");
@@ -144,6 +173,7 @@ public final class SessionManager {
                 columns,
                 session.getTransaction().getChanges(),
                 settings.getStatementTimeoutMillis(),
-                work);
+                work,
+                authorization);
     }
 }

@@ -33,7 +33,7 @@ public final class SessionState {
 
     private final CoordinatorServices services;
     private final SessionClient client;
-    private final String userName;
+    private final Identity login;
     private final int processId;
     private final String temporarySchema;
     private final Cancellation cancellation = new Cancellation();
@@ -56,7 +56,7 @@ public final class SessionState {
         this.client = client;
         this.processId = processId;
         this.temporarySchema = temporarySchema;
-        userName = identity.userName();
+        login = identity;
         latestIdentity = identity;
         transaction = new Transaction(services.getControlPlane(), cancellation, settings);
         requestId = settings.getValue(Setting.REQUEST_ID);
@@ -100,16 +100,20 @@ public final class SessionState {
 
     /** Returns the session's view of the catalog replica, which may lack recent commits of other coordinators. */
     public CatalogView getCatalogView() {
-        Catalog catalog = transaction.getCatalog();
+        CatalogView view = createCatalogView(transaction.getCatalog(), getSettings());
+        latestIdentity = view.getAccess().identity();
+        return view;
+    }
+
+    /** Returns {@code catalog} as the session's user sees it with {@code settings}. Thread-safe. */
+    public CatalogView createCatalogView(Catalog catalog, Settings settings) {
         Authenticator authenticator = services.authenticator();
-        Identity identity =
-                authenticator.getIdentity(catalog, userName, getSettings().findRole());
-        latestIdentity = identity;
+        Identity identity = authenticator.getIdentity(catalog, login, settings.findRole());
         return new CatalogView(
                 new AccessControl(identity, catalog, !authenticator.isPasswordRequired()),
                 services.virtualTables(),
                 temporarySchema,
-                getSettings());
+                settings);
     }
 
     /** Waits until the catalog replica includes every commit that preceded this call. */
@@ -138,8 +142,8 @@ public final class SessionState {
                 settings.getValue(Setting.TIME_ZONE),
                 start.transactionTimeMicros(),
                 start.timeMicros(),
-                userName,
-                requireNonNullElse(settings.findRole(), userName),
+                login.userName(),
+                requireNonNullElse(settings.findRole(), login.userName()),
                 explicitSearchPath,
                 processId);
     }
@@ -228,7 +232,7 @@ public final class SessionState {
         if (settings.findRole() != null) {
             synchronizeCatalog();
         }
-        latestIdentity = services.authenticator().getIdentity(transaction.getCatalog(), userName, settings.findRole());
+        latestIdentity = services.authenticator().getIdentity(transaction.getCatalog(), login, settings.findRole());
     }
 
     public boolean hasRequestId() {

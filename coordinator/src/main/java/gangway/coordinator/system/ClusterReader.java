@@ -98,7 +98,7 @@ public final class ClusterReader {
 
     public static List<Ticket> filterVisible(ReadResult.Tickets page, Identity identity) {
         return page.tickets().stream()
-                .filter(ticket -> identity.canActFor(ticket.team()))
+                .filter(ticket -> identity.canSeeStatement(ticket.team(), ticket.isPrivileged()))
                 .toList();
     }
 }

@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class SettingsTest {
     private final Settings settings =
-            Settings.create(new Identity("ana", "finance", false), Map.of("timezone", "europe/berlin"));
+            Settings.create(new Identity("ana", 0, "finance", false), Map.of("timezone", "europe/berlin"));
 
     @ParameterizedTest
     @CsvSource({"1500, 1500ms, 1500", "1.5min, 90s, 90000", "' 24 h', 1d, 86400000", "0, 0, 0"})
