@@ -132,18 +132,6 @@ final class ColumnReader {
                 offset += lengths.isNull(rowIndex) ? 0 : (int) lengths.values()[rowIndex];
                 offsets[rowIndex + 1] = offset;
             }
-            // Version 0.1.0 could store bytes for a NULL, which shift the values after it.
-            if (offset != source.extent().length() && findOffsetOfFirstNull(lengths, blockRowCount) != offset) {
-                throw new SqlException(
-                        SqlState.DATA_CORRUPTED,
-                        "a text block of column id %s in %s has %s bytes, but the lengths of its values add up to %s"
-                                .formatted(
-                                        column.columnId(),
-                                        file.getId(),
-                                        source.extent().length(),
-                                        offset),
-                        "Load the table again from its source.");
-            }
         } else {
             fillMultiples(offsets, blockRowCount + 1, (int) lengthBlock.minimum());
         }
@@ -152,15 +140,6 @@ final class ColumnReader {
         return selection.isWholeBatch()
                 ? values
                 : (TextVector) payloadGatherer.gather(values, selection.getRows(), selection.getCount());
-    }
-
-    /** Returns -1 if no row is NULL. */
-    private int findOffsetOfFirstNull(LongVector lengths, int rowCount) {
-        return IntStream.range(0, rowCount)
-                .filter(lengths::isNull)
-                .map(rowIndex -> offsets[rowIndex])
-                .findFirst()
-                .orElse(-1);
     }
 
     private static void fillMultiples(int[] target, int count, int factor) {

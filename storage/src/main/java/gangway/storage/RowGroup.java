@@ -14,9 +14,11 @@ final class RowGroup {
     private final SegmentFile file;
     private final int firstRowIndex;
     private final SegmentFooter.RowGroupEntry entry;
+    private final ShiftedTextCheck textCheck;
     private final Map<Integer, SoftReference<Chunk>> cachedChunks = new ConcurrentHashMap<>();
 
-    RowGroup(SegmentFile file, int firstRowIndex, SegmentFooter.RowGroupEntry entry) {
+    RowGroup(SegmentFile file, int firstRowIndex, SegmentFooter.RowGroupEntry entry, ShiftedTextCheck textCheck) {
+        this.textCheck = textCheck;
         this.file = file;
         this.firstRowIndex = firstRowIndex;
         this.entry = entry;
@@ -56,6 +58,9 @@ final class RowGroup {
             return null;
         }
         chunk = file.readMetadata(extent, Chunk::readFrom);
+        if (chunk.encoding() == Chunk.Encoding.TEXT || chunk.encoding() == Chunk.Encoding.DICTIONARY) {
+            textCheck.requireIntactColumn(columnId);
+        }
         cachedChunks.put(columnId, new SoftReference<>(chunk));
         return chunk;
     }

@@ -349,7 +349,7 @@ class SegmentStoreTest {
         }
 
         assertThatThrownBy(() -> scanRows(List.of(NAME), List.of(), 1))
-                .hasMessageContaining("has 2 bytes, but the lengths of its values add up to 1");
+                .hasMessageContaining("shifted its values");
     }
 
     @Test
@@ -372,17 +372,32 @@ class SegmentStoreTest {
     /** Version 0.1.0 wrote the numbers 0 to 1099 as text, and kept the bytes of the one row that is NULL. */
     @Test
     void refusesReleasedBlockOnlyIfItsValuesAreShifted() throws IOException {
-        installResource(1, "0.1.0-null-last.segment");
-        installResource(2, "0.1.0-null-first.segment");
+        installResource(new SegmentId(TABLE_ID, SHARD, 1), "0.1.0-null-last.segment");
+        installResource(new SegmentId(TABLE_ID, SHARD, 2), "0.1.0-null-first.segment");
 
         assertThat(scanRows(List.of(NAME), List.of(), 1)).hasSize(1100).endsWith(List.of("1098"), Arrays.asList((Object)
                 null));
         assertThatThrownBy(() -> scanRows(List.of(NAME), List.of(), 2))
-                .hasMessageContaining("the lengths of its values add up to");
+                .hasMessageContaining("shifted its values");
     }
 
-    private void installResource(long writeId, String name) throws IOException {
-        try (PendingSegment segment = store.createSegment(new SegmentId(TABLE_ID, SHARD, writeId))) {
+    /** The first block holds text that was already shifted when 0.1.0 copied it, so only later blocks show damage. */
+    @Test
+    void refusesEveryBlockOfAColumnWithShiftedValues() throws IOException {
+        SegmentId id = new SegmentId(4294967297L, 0, 180);
+        installResource(id, "0.1.0-compacted-twice.segment");
+        StoredColumn key = new StoredColumn(0, DataType.INTEGER);
+        StoredColumn text = new StoredColumn(1, DataType.TEXT);
+        List<ShardVersion> shards = List.of(new ShardVersion(0, new long[] {180}));
+        List<ColumnFilter> filters = List.of(new ColumnFilter(key, new ValueDomain.Range(0L, true, 50L, true)));
+
+        assertThat(readRows(store.openScan(id.tableId(), shards, List.of(key), filters).openCursor(), List.of(key))).isNotEmpty();
+        assertThatThrownBy(() -> readRows(store.openScan(id.tableId(), shards, List.of(text), filters).openCursor(), List.of(text)))
+                .hasMessageContaining("shifted its values");
+    }
+
+    private void installResource(SegmentId id, String name) throws IOException {
+        try (PendingSegment segment = store.createSegment(id)) {
             segment.appendBytes(Resources.toByteArray(Resources.getResource(getClass(), name)));
             segment.commit();
         }
