@@ -3,6 +3,7 @@ package gangway.formats;
 import static gangway.columnar.ByteWords.LANE_ONES;
 
 import gangway.columnar.ByteWords;
+import gangway.columnar.SqlException;
 import gangway.expression.text.Utf8Text;
 import java.util.Arrays;
 
@@ -22,12 +23,12 @@ final class DelimitedScanner extends RecordScanner {
 
     private final CopyOptions options;
     private final boolean isCsv;
-    /** Whether quoting may start in the middle of a field, as it may in PostgreSQL. */
-    private final boolean allowsPartialQuoting;
+    /** Whether the rules are those of {@link #createForSpreadsheet} instead of PostgreSQL's. */
+    private final boolean isSpreadsheet;
     /** The bytes at which the scan stops. */
     private final boolean[] isSpecial = new boolean[256];
 
-    private boolean isAtInputStart = true;
+    private boolean allowsByteOrderMark = true;
     /** Whether a carriage return by itself ends a line, which the first line decides. */
     private boolean allowsBareReturn = true;
 
@@ -43,8 +44,8 @@ final class DelimitedScanner extends RecordScanner {
     private boolean isInQuotes;
     private boolean needsDecoding;
 
-    DelimitedScanner(CopyOptions options, boolean allowsPartialQuoting) {
-        this.allowsPartialQuoting = allowsPartialQuoting;
+    DelimitedScanner(CopyOptions options, boolean isSpreadsheet) {
+        this.isSpreadsheet = isSpreadsheet;
         this.options = options;
         isCsv = options.format == CopyOptions.Format.CSV;
         Arrays.fill(isSpecial, 128, 256, true);
@@ -55,12 +56,12 @@ final class DelimitedScanner extends RecordScanner {
 
     @Override
     boolean isPastPreamble() {
-        return !isAtInputStart && !allowsBareReturn;
+        return !allowsByteOrderMark && !allowsBareReturn;
     }
 
     @Override
     void skipPreamble() {
-        isAtInputStart = false;
+        allowsByteOrderMark = false;
         allowsBareReturn = false;
     }
 
@@ -70,6 +71,7 @@ final class DelimitedScanner extends RecordScanner {
         embeddedLineCount = 0;
         fieldStart = 0;
         needsDecoding = false;
+        allowsByteOrderMark = isSpreadsheet;
     }
 
     @Override
@@ -79,7 +81,7 @@ final class DelimitedScanner extends RecordScanner {
 
     @Override
     boolean scanFields() {
-        if (isAtInputStart && !skipByteOrderMark()) {
+        if (allowsByteOrderMark && !skipByteOrderMark()) {
             return false;
         }
         while ((!isInQuotes || skipQuotedText()) && skipPlainFields()) {
@@ -94,6 +96,9 @@ final class DelimitedScanner extends RecordScanner {
             }
             needsDecoding = true;
             isInQuotes = isCsv && value == options.quote && honorsQuotes(recordStart + fieldStart, position + 1);
+            if (isInQuotes && isSpreadsheet && position > recordStart + fieldStart + 1) {
+                throw createStrayQuoteError();
+            }
             position++;
             if (!isCsv && value == '\\' && hasNext) {
                 embeddedLineCount += buffer[position++] == '\n' ? 1 : 0;
@@ -111,14 +116,14 @@ final class DelimitedScanner extends RecordScanner {
 
     /** Returns false if more input is needed to tell whether there is one. */
     private boolean skipByteOrderMark() {
-        if (limit < BYTE_ORDER_MARK.length && !isInputEnded) {
+        if (limit - recordStart < BYTE_ORDER_MARK.length && !isInputEnded) {
             return false;
         }
-        if (matchesBytes(0, Math.min(limit, BYTE_ORDER_MARK.length), BYTE_ORDER_MARK)) {
-            recordStart = BYTE_ORDER_MARK.length;
+        if (matchesBytes(recordStart, Math.min(limit, recordStart + BYTE_ORDER_MARK.length), BYTE_ORDER_MARK)) {
+            recordStart += BYTE_ORDER_MARK.length;
             position = recordStart;
         }
-        isAtInputStart = false;
+        allowsByteOrderMark = false;
         return true;
     }
 
@@ -215,6 +220,8 @@ final class DelimitedScanner extends RecordScanner {
                 buffer[target++] = buffer[++source];
             } else if (buffer[source] == options.quote) {
                 isQuoted = !isQuoted;
+            } else if (isSpreadsheet && !isQuoted && buffer[source] != ' ') {
+                throw createStrayQuoteError();
             } else {
                 buffer[target++] = buffer[source];
             }
@@ -226,7 +233,11 @@ final class DelimitedScanner extends RecordScanner {
     /** Returns whether quotes have a meaning in the field. One space may precede its opening quote. */
     private boolean honorsQuotes(int start, int end) {
         int first = start < end && buffer[start] == ' ' ? start + 1 : start;
-        return allowsPartialQuoting || (first < end && buffer[first] == options.quote);
+        return !isSpreadsheet || (first < end && buffer[first] == options.quote);
+    }
+
+    private static SqlException createStrayQuoteError() {
+        return createFormatError("text follows the closing quote of a field; write a quote inside quotes as \"\"");
     }
 
     private boolean isCsvEscape(int offset, int end) {

@@ -39,15 +39,18 @@ public abstract sealed class RecordScanner permits DelimitedScanner, BinaryScann
 
     /** Creates a scanner of UTF-8 or binary input. */
     static RecordScanner create(CopyOptions options) {
-        return options.isBinary() ? new BinaryScanner() : new DelimitedScanner(options, true);
+        return options.isBinary() ? new BinaryScanner() : new DelimitedScanner(options, false);
     }
 
-    /** Creates a scanner of CSV as spreadsheets read it: a quote inside an unquoted field, as in 5" pipe, is data. */
+    /**
+     * Creates a scanner of CSV as spreadsheets write it. A quote inside an unquoted field, as in 5" pipe, is data, and
+     * a closing quote must end its field. Any record may start with a byte order mark, as in concatenated files.
+     */
     public static RecordScanner createForSpreadsheet(char delimiter) {
         return new DelimitedScanner(
                 CopyOptions.parse(
                         Map.of("format", List.of("csv"), "delimiter", List.of(String.valueOf(delimiter))), true),
-                false);
+                true);
     }
 
     /** Adds input. Call it only when {@link #scanRecord} has no record. */

@@ -10,13 +10,10 @@ import gangway.columnar.FloatKeys;
 import gangway.columnar.Gatherer;
 import gangway.columnar.LongVector;
 import gangway.columnar.RowSelection;
-import gangway.columnar.SqlException;
-import gangway.columnar.SqlState;
 import gangway.columnar.TextVector;
 import gangway.columnar.ValueCodec;
 import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes the selected rows of one column into vectors, each valid until the next call. Not thread-safe. */

@@ -59,7 +59,8 @@ final class ShiftedTextCheck {
                     hasValueAfterNull |= hasNull && lengths[rowIndex] > 0;
                 }
             }
-            if (hasValueAfterNull && byteCount != chunk.payloads().get(blockIndex).extent().length()) {
+            if (hasValueAfterNull
+                    && byteCount != chunk.payloads().get(blockIndex).extent().length()) {
                 return true;
             }
         }

@@ -348,8 +348,7 @@ class SegmentStoreTest {
             segment.commit();
         }
 
-        assertThatThrownBy(() -> scanRows(List.of(NAME), List.of(), 1))
-                .hasMessageContaining("shifted its values");
+        assertThatThrownBy(() -> scanRows(List.of(NAME), List.of(), 1)).hasMessageContaining("shifted its values");
     }
 
     @Test
@@ -377,8 +376,7 @@ class SegmentStoreTest {
 
         assertThat(scanRows(List.of(NAME), List.of(), 1)).hasSize(1100).endsWith(List.of("1098"), Arrays.asList((Object)
                 null));
-        assertThatThrownBy(() -> scanRows(List.of(NAME), List.of(), 2))
-                .hasMessageContaining("shifted its values");
+        assertThatThrownBy(() -> scanRows(List.of(NAME), List.of(), 2)).hasMessageContaining("shifted its values");
     }
 
     /** The first block holds text that was already shifted when 0.1.0 copied it, so only later blocks show damage. */
@@ -391,8 +389,15 @@ class SegmentStoreTest {
         List<ShardVersion> shards = List.of(new ShardVersion(0, new long[] {180}));
         List<ColumnFilter> filters = List.of(new ColumnFilter(key, new ValueDomain.Range(0L, true, 50L, true)));
 
-        assertThat(readRows(store.openScan(id.tableId(), shards, List.of(key), filters).openCursor(), List.of(key))).isNotEmpty();
-        assertThatThrownBy(() -> readRows(store.openScan(id.tableId(), shards, List.of(text), filters).openCursor(), List.of(text)))
+        assertThat(readRows(
+                        store.openScan(id.tableId(), shards, List.of(key), filters)
+                                .openCursor(),
+                        List.of(key)))
+                .isNotEmpty();
+        assertThatThrownBy(() -> readRows(
+                        store.openScan(id.tableId(), shards, List.of(text), filters)
+                                .openCursor(),
+                        List.of(text)))
                 .hasMessageContaining("shifted its values");
     }
 

@@ -1,18 +1,33 @@
 package gangway.cli.load;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.collect.Lists;
 import gangway.columnar.DataType;
+import gangway.columnar.TypeKind;
+import gangway.columnar.TypeKind.Representation;
 import gangway.expression.function.CoercionContext;
 import gangway.expression.function.TypeCoercion;
 import gangway.formats.CopyColumn;
+import java.text.Normalizer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 
 /** Relates the columns of files to those of a table. */
 final class ColumnMatching {
     static final int NUMERIC_PRECISION = 38;
+
+    private static final Pattern PUNCTUATION = Pattern.compile("[^\\pL\\pM\\pN_]");
+    private static final List<UnaryOperator<String>> NAME_FORMS = List.of(
+            name -> name,
+            name -> name.toLowerCase(Locale.ROOT),
+            ColumnMatching::normalizeName,
+            name -> normalizeName(name).replace("_", ""));
 
     private ColumnMatching() {}
 
@@ -20,8 +35,15 @@ final class ColumnMatching {
     static List<CopyColumn> mergeColumns(List<SourceFile> files) {
         Map<String, DataType> typesByName = new LinkedHashMap<>();
         for (SourceFile file : files) {
-            file.getColumns()
-                    .forEach(column -> typesByName.merge(column.name(), column.type(), ColumnMatching::mergeTypes));
+            List<String> names = file.getColumns().stream()
+                    .map(column -> normalizeName(column.name()))
+                    .toList();
+            for (CopyColumn column : file.getColumns()) {
+                String name = normalizeName(column.name());
+                // Only their symbols tell "Margin $" from "Margin %".
+                boolean isDistinct = !name.isEmpty() && Collections.frequency(names, name) == 1;
+                typesByName.merge(isDistinct ? name : column.name(), column.type(), ColumnMatching::mergeTypes);
+            }
         }
         typesByName.replaceAll((_, type) -> type.equals(DataType.UNKNOWN) ? DataType.TEXT : type);
         return typesByName.entrySet().stream()
@@ -40,20 +62,18 @@ final class ColumnMatching {
         }
         List<CopyColumn> targets = new ArrayList<>();
         for (CopyColumn column : file.getColumns()) {
-            List<CopyColumn> matches = tableColumns.stream()
-                    .filter(candidate ->
-                            SourceFile.normalizeName(candidate.name()).equals(column.name()))
-                    .toList();
+            List<CopyColumn> matches = findMatches(column.name(), tableColumns);
             if (matches.size() != 1) {
-                throw new LoadException("%s: column \"%s\" matches %s of the table's columns %s"
+                throw new LoadException("%s: column %s matches %s of the table's columns %s"
                         .formatted(
                                 file.getPath(),
-                                column.name(),
+                                LoadException.quoteText(column.name()),
                                 matches.isEmpty() ? "none" : "several",
                                 Lists.transform(tableColumns, CopyColumn::name)));
             }
             if (targets.contains(matches.getFirst())) {
-                throw new LoadException("%s has two columns named \"%s\"".formatted(file.getPath(), column.name()));
+                throw new LoadException("%s has two columns named %s"
+                        .formatted(file.getPath(), LoadException.quoteText(column.name())));
             }
             targets.add(matches.getFirst());
         }
@@ -62,6 +82,31 @@ final class ColumnMatching {
                 .forEach(column -> System.err.printf(
                         "%s has no column \"%s\"; its rows get the default value%n", file.getPath(), column.name()));
         return targets;
+    }
+
+    /** Returns the columns that have {@code name}, in the strictest comparison that finds any. */
+    static List<CopyColumn> findMatches(String name, List<CopyColumn> columns) {
+        for (UnaryOperator<String> form : NAME_FORMS) {
+            String expected = form.apply(name);
+            List<CopyColumn> matches = columns.stream()
+                    .filter(column -> form.apply(column.name()).equals(expected))
+                    .toList();
+            if (!matches.isEmpty()) {
+                return matches;
+            }
+        }
+        return List.of();
+    }
+
+    /** Returns {@code name} in lower case with underscores between words. */
+    private static String normalizeName(String name) {
+        String composed = Normalizer.normalize(name, Normalizer.Form.NFC).toLowerCase(Locale.ROOT);
+        return CharMatcher.is(' ')
+                .trimAndCollapseFrom(PUNCTUATION.matcher(composed).replaceAll(" "), '_');
+    }
+
+    private static boolean isFloat(DataType type) {
+        return type.getRepresentation() == Representation.DOUBLE;
     }
 
     private static DataType mergeTypes(DataType left, DataType right) {
@@ -73,6 +118,10 @@ final class ColumnMatching {
             return DataType.TEXT;
         }
         DataType common = TypeCoercion.getCommonType("load", List.of(left, right));
+        if (isFloat(left) != isFloat(right)) { // A double holds every integer of 32 bits, but no wider type.
+            TypeKind exactKind = (isFloat(left) ? right : left).kind();
+            return exactKind == TypeKind.BIGINT || exactKind == TypeKind.NUMERIC ? DataType.NUMERIC : DataType.DOUBLE;
+        }
         return common.hasFixedScale() && common.precision() == DataType.UNSPECIFIED
                 ? DataType.ofNumeric(NUMERIC_PRECISION, common.scale())
                 : common;

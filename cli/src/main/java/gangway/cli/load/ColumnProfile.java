@@ -6,6 +6,7 @@ import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.ImmutableSet;
 import gangway.columnar.DataType;
+import gangway.expression.value.Numerics;
 import java.math.BigDecimal;
 import java.util.HashSet;
 import java.util.Map;
@@ -24,12 +25,18 @@ final class ColumnProfile {
     private static final ImmutableSet<String> BOOLEANS = ImmutableSet.of("true", "false", "yes", "no");
     private static final Pattern TIME = Pattern.compile(DateOrder.TIME);
     private static final Pattern UUID = Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){4}\\p{XDigit}{8}");
-    /** Postal codes, telephone numbers and hexadecimal codes, which a number type would change. */
-    private static final Pattern IDENTIFIER = Pattern.compile("0\\d+|\\+[\\d ]{8,}|\\d+[eE]\\d+");
+    /** Codes with a leading zero, telephone numbers, hexadecimal codes and IP addresses, which a number type would change. */
+    private static final Pattern IDENTIFIER = Pattern.compile(
+            "[^\\d.,]*0\\d.*|\\+[\\d ]{8,}|\\d+[eE]\\d+|([12]?\\d?\\d)(\\.(1\\d\\d|2[0-4]\\d|25[0-5])){3}");
+    /** A month's name or a likely year. Without either, 01-15-03 or 4010-10-01 may be a code. */
+    private static final Pattern CERTAIN_DATE = Pattern.compile("^[^:]*(\\pL{3}|\\b(1[6-9]\\d\\d|2[01]\\d\\d|9999))");
 
     private static final String ISO_SHAPE = "0000-00-00 00:00:00.000000";
     private static final int ISO_DATE_LENGTH = ISO_SHAPE.indexOf(' ');
     private static final int MAX_BIGINT_DIGITS = 18;
+    private static final int REAL_DIGITS = 6;
+    private static final int DOUBLE_DIGITS = 15;
+    private static final int TEXT_SAMPLE_SIZE = 1000;
 
     private enum Kind {
         EMPTY,
@@ -43,7 +50,7 @@ final class ColumnProfile {
 
     final ConventionEvidence<DecimalMark> decimalMarks = new ConventionEvidence<>(DecimalMark.class);
     final ConventionEvidence<DateOrder> dateOrders = new ConventionEvidence<>(DateOrder.class);
-    private final Set<String> currencySymbols = new HashSet<>();
+    private final Set<String> units = new HashSet<>();
     private Kind kind = Kind.EMPTY;
     /** Whether every value is a plain decimal, an ISO date or timestamp, or a boolean. */
     private boolean isCanonical = true;
@@ -53,21 +60,38 @@ final class ColumnProfile {
     private int maxCommaScale;
     private boolean hasFloat;
     private boolean hasComma;
+    private boolean hasInteger;
+    private boolean hasDottedDate;
     private boolean hasIdentifier;
+    /** Whether some value is unlikely to be a code, as NO, NAN, +49 and 01-15-03 may be. */
+    private boolean hasCertainValue;
+
     private boolean hasTime;
     private boolean hasZone;
     private long valueCount;
     private String firstValue = "";
     private @Nullable String textReason;
+    private long textLineNumber;
+    /** The sum of the numbers so far, by the ordinal of the {@link DecimalMark}. */
+    private final double[] sums = new double[2];
+
+    private long sumLineNumber;
+
+    static ColumnProfile ofValue(String value) {
+        ColumnProfile profile = new ColumnProfile();
+        byte[] bytes = value.getBytes(UTF_8);
+        profile.observeValue(bytes, 0, bytes.length, 1);
+        return profile;
+    }
 
     /** Returns whether further values can change the profile. */
     boolean needsValues() {
-        return kind != Kind.TEXT || valueCount < 2;
+        return kind != Kind.TEXT || (textReason == null && valueCount < TEXT_SAMPLE_SIZE);
     }
 
     /** Records the UTF-8 field from {@code start} up to {@code end}. */
     void observeValue(byte[] bytes, int start, int end, long lineNumber) {
-        Kind valueKind = classifyCommonValue(bytes, start, end);
+        Kind valueKind = classifyCommonValue(bytes, start, end, lineNumber);
         if (valueKind == kind || valueKind == Kind.EMPTY) {
             return;
         }
@@ -83,6 +107,7 @@ final class ColumnProfile {
             firstValue = LoadException.describeValue(lineNumber, field);
         } else if (valueKind != kind) {
             textReason = kind == Kind.TEXT ? firstValue : LoadException.describeValue(lineNumber, field);
+            textLineNumber = kind == Kind.TEXT ? 0 : lineNumber;
             kind = Kind.TEXT;
         }
     }
@@ -97,7 +122,44 @@ final class ColumnProfile {
         return hasComma;
     }
 
-    DataType inferType(DecimalMark mark) {
+    /** Returns whether a number has neither a decimal mark nor digit groups. */
+    boolean hasInteger() {
+        return hasInteger;
+    }
+
+    /** Returns whether the values are formatted for a locale that may have a decimal comma. */
+    boolean suggestsDecimalComma() {
+        return hasDottedDate || !units.isEmpty();
+    }
+
+    boolean hasTypedValues() {
+        return kind != Kind.EMPTY && kind != Kind.TEXT;
+    }
+
+    /** Returns whether the line's number is about the sum of those above it. */
+    boolean hasSumOnLine(long lineNumber) {
+        return sumLineNumber == lineNumber;
+    }
+
+    boolean becameTextOnLine(long lineNumber) {
+        return textLineNumber == lineNumber;
+    }
+
+    /** Records that the file declares a value as text. */
+    void markAsCode() {
+        hasIdentifier = true;
+    }
+
+    /** Returns whether the values are dates if {@code --date-order} says so, and otherwise text. */
+    boolean hasUncertainDates() {
+        return kind == Kind.DATE && !hasCertainValue;
+    }
+
+    DataType inferType(DecimalMark mark, @Nullable DateOrder statedOrder) {
+        boolean isCertain = hasCertainValue || kind == Kind.EMPTY || (kind == Kind.DATE && statedOrder != null);
+        if (hasIdentifier || !isCertain) {
+            return DataType.TEXT;
+        }
         return switch (kind) {
             case EMPTY -> DataType.UNKNOWN;
             case NUMBER -> inferNumberType(mark == DecimalMark.POINT ? maxPointScale : maxCommaScale);
@@ -114,14 +176,17 @@ final class ColumnProfile {
         // A codec would read six digits as yymmdd, which is a guess.
         boolean isGuessOrLossy = switch (type.kind()) {
             case DATE -> hasTime || kind == Kind.NUMBER;
-            case TIMESTAMP, TIMESTAMPTZ -> kind == Kind.NUMBER;
+            case TIMESTAMP, TIMESTAMPTZ -> kind == Kind.NUMBER || type.precision() != DataType.UNSPECIFIED;
+            case TIME, INTERVAL -> true;
+            case REAL -> maxIntegerDigitCount + maxPointScale > REAL_DIGITS;
+            case DOUBLE -> maxIntegerDigitCount + maxPointScale > DOUBLE_DIGITS;
             default -> false;
         };
         return isCanonical && !isGuessOrLossy && maxPointScale <= FieldConverter.getMaxScale(type);
     }
 
     private DataType inferNumberType(int scale) {
-        if (hasIdentifier || currencySymbols.size() > 1) {
+        if (units.size() > 1 || units.contains("%")) {
             return DataType.TEXT;
         }
         if (maxIntegerDigitCount + scale > ColumnMatching.NUMERIC_PRECISION) {
@@ -133,15 +198,19 @@ final class ColumnProfile {
     }
 
     /** Classifies the most frequent spellings without allocation, and returns null for any other. */
-    private @Nullable Kind classifyCommonValue(byte[] bytes, int start, int end) {
+    private @Nullable Kind classifyCommonValue(byte[] bytes, int start, int end, long lineNumber) {
         if (start == end) {
             return Kind.EMPTY;
         }
-        if (isFamiliarDecimal(bytes, start, end)) {
+        if (observeFamiliarDecimal(bytes, start, end, lineNumber)) {
             return Kind.NUMBER;
         }
         if (hasIsoShape(bytes, start, end - start)) {
             hasTime |= end - start > ISO_DATE_LENGTH;
+            hasCertainValue = hasCertainValue
+                    || CERTAIN_DATE
+                            .matcher(new String(bytes, start, end - start, UTF_8))
+                            .find();
             return Kind.DATE;
         }
         return null;
@@ -151,6 +220,7 @@ final class ColumnProfile {
         String text = CharMatcher.whitespace().trimFrom(field);
         isCanonical &= text.length() == field.length();
         if (BOOLEANS.contains(Ascii.toLowerCase(text))) {
+            hasCertainValue |= !Ascii.equalsIgnoreCase(text, "no");
             return Kind.BOOLEAN;
         }
         if (kind != Kind.DATE && observeNumber(text, lineNumber)) {
@@ -162,10 +232,13 @@ final class ColumnProfile {
             return Kind.EMPTY;
         }
         if (!dateOrders.observeValue(text, lineNumber).isEmpty()) {
+            hasCertainValue = hasCertainValue || CERTAIN_DATE.matcher(text).find();
+            hasDottedDate |= text.lastIndexOf('.', "yyyy".length()) >= 0;
             hasTime |= text.indexOf(':') >= 0;
             hasZone = hasZone || DateOrder.ZONED_TIME.matcher(text).find();
             return Kind.DATE;
         }
+        hasCertainValue = true;
         if (TIME.matcher(text).matches()) {
             return Kind.TIME;
         }
@@ -183,21 +256,36 @@ final class ColumnProfile {
             BigDecimal number = new BigDecimal(reading);
             boolean hasExponent = CharMatcher.anyOf("eE").matchesAnyOf(reading);
             int scale = (hasExponent ? number.stripTrailingZeros() : number).scale();
+            addToSum(mark, number.doubleValue(), lineNumber);
             hasFloat |= hasExponent;
             hasComma |= text.indexOf(',') >= 0;
             maxIntegerDigitCount = Math.max(maxIntegerDigitCount, number.precision() - number.scale());
             maxPointScale = Math.max(maxPointScale, mark == DecimalMark.POINT ? scale : 0);
             maxCommaScale = Math.max(maxCommaScale, mark == DecimalMark.COMMA ? scale : 0);
         });
-        if (!readings.isEmpty() && DecimalMark.CURRENCY_SYMBOL.matchesAnyOf(text)) {
-            currencySymbols.add(DecimalMark.CURRENCY_SYMBOL.retainFrom(text));
+        if (!readings.isEmpty()) {
+            boolean isInteger = CharMatcher.anyOf(".,").matchesNoneOf(text);
+            hasInteger |= isInteger;
+            hasCertainValue |= !(isInteger && text.startsWith("+"));
+            units.add(DecimalMark.getUnit(text));
+            units.remove("");
         }
         isCanonical &= text.equals(readings.get(DecimalMark.POINT));
         return !readings.isEmpty();
     }
 
-    /** Returns whether the field is a plain decimal that would add nothing to the profile. */
-    private boolean isFamiliarDecimal(byte[] bytes, int start, int end) {
+    /** The tolerance is for a total of amounts that were rounded after they were added. */
+    @SuppressWarnings("EnumOrdinal") // An EnumMap would box each sum.
+    private void addToSum(DecimalMark mark, double value, long lineNumber) {
+        if (Math.abs(value - sums[mark.ordinal()]) < Math.abs(value) * 0.002) {
+            sumLineNumber = lineNumber;
+        }
+        sums[mark.ordinal()] += value;
+    }
+
+    /** Records the field and returns true if it is a plain decimal with no more digits than an earlier one. */
+    private boolean observeFamiliarDecimal(byte[] bytes, int start, int end, long lineNumber) {
+        long unscaled = 0;
         int firstDigit = bytes[start] == '-' ? start + 1 : start;
         int point = end;
         for (int offset = firstDigit; offset < end; offset++) {
@@ -205,13 +293,27 @@ final class ColumnProfile {
                 point = offset;
             } else if (!isDigit(bytes[offset])) {
                 return false;
+            } else {
+                unscaled = unscaled * 10 + bytes[offset] - '0';
             }
         }
         int digitCount = point - firstDigit;
         boolean isFamiliarInteger =
                 digitCount > 0 && (bytes[firstDigit] == '0' ? digitCount == 1 : digitCount <= maxIntegerDigitCount);
-        return isFamiliarInteger
-                && (point == end || (end - point - 1 <= maxPointScale && !decimalMarks.isPossible(DecimalMark.COMMA)));
+        int scale = Math.max(end - point - 1, 0);
+        if (!isFamiliarInteger
+                || (point < end && (scale > maxPointScale || decimalMarks.isPossible(DecimalMark.COMMA)))) {
+            return false;
+        }
+        hasInteger |= point == end;
+        hasCertainValue = true;
+        if (digitCount + scale <= MAX_BIGINT_DIGITS) {
+            double value =
+                    (double) (firstDigit == start ? unscaled : -unscaled) / (double) Numerics.getPowerOfTen(scale);
+            addToSum(DecimalMark.POINT, value, lineNumber);
+            addToSum(DecimalMark.COMMA, value, lineNumber);
+        }
+        return true;
     }
 
     private static boolean hasIsoShape(byte[] bytes, int start, int length) {

@@ -1,12 +1,12 @@
 package gangway.cli.load;
 
+import com.google.common.base.Ascii;
 import gangway.columnar.Batch;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.Vector;
 import gangway.expression.kernel.Casts;
 import gangway.formats.CopyColumn;
-import gangway.formats.RecordScanner;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -22,7 +22,9 @@ import java.util.stream.Stream;
 
 /** A CSV file. Construction reads it once, to learn each column's type and conventions from all of its values. */
 final class CsvFile implements SourceFile {
-    private static final Pattern SUMMARY_LABEL = Pattern.compile("(?i)\"\\s*(grand |sub-?)?(totals?|sum):?\\s*\"");
+    /** What psql and sqlcmd print after a result. */
+    private static final Pattern ROW_COUNT_FOOTER = Pattern.compile("\\(\\d+ row(s|\\(s\\))?( affected)?\\)");
+
     private static final int MAX_BATCH_BYTES = 1 << 20;
 
     private interface RowVisitor {
@@ -30,6 +32,7 @@ final class CsvFile implements SourceFile {
     }
 
     private final Path path;
+    private final LoadContext context;
     private final FileOptions options;
     private final CsvLayout layout;
     private final List<ColumnProfile> profiles;
@@ -40,9 +43,10 @@ final class CsvFile implements SourceFile {
     private int batchRowCount;
     private int batchBytes;
 
-    CsvFile(Path path, FileOptions options) throws IOException {
+    CsvFile(Path path, LoadContext context) throws IOException {
         this.path = path;
-        this.options = options;
+        this.context = context;
+        options = context.options;
         layout = CsvLayout.detectLayout(path, options);
         List<String> header = layout.firstRow().fields();
         profiles = Stream.generate(ColumnProfile::new).limit(header.size()).toList();
@@ -53,7 +57,7 @@ final class CsvFile implements SourceFile {
                         || !inferType(index).equals(DataType.UNKNOWN))
                 .toArray();
         for (int index : fieldIndexes) {
-            String name = options.hasNoHeader ? "" : SourceFile.normalizeName(header.get(index));
+            String name = options.hasNoHeader ? "" : header.get(index).strip();
             columns.add(new CopyColumn(name.isEmpty() ? "column_" + (index + 1) : name, inferType(index), true));
         }
     }
@@ -83,7 +87,7 @@ final class CsvFile implements SourceFile {
         List<FieldConverter> converters = new ArrayList<>();
         for (CopyColumn target : targets) {
             try {
-                converters.add(createConverter(target, profiles.get(fieldIndexes[converters.size()])));
+                converters.add(createConverter(target, fieldIndexes[converters.size()]));
             } catch (LoadException | SqlException exception) {
                 throw new LoadException(
                         "%s, column \"%s\": %s".formatted(path, target.name(), exception.getMessage()), exception);
@@ -93,7 +97,7 @@ final class CsvFile implements SourceFile {
             for (int index = 0; index < fieldIndexes.length; index++) {
                 converters.get(index).appendField(records, fieldIndexes[index]);
             }
-            batchBytes += records.getScanner().getRecordLength();
+            batchBytes += records.getRecordLength();
             if (++batchRowCount == Batch.MAX_ROW_COUNT || batchBytes > MAX_BATCH_BYTES) {
                 emitBatch(converters, sink);
             }
@@ -112,96 +116,166 @@ final class CsvFile implements SourceFile {
         batchBytes = 0;
     }
 
-    /** Visits the data rows. A repetition of a header of several columns, as in concatenated files, is not one. */
     private void visitRows(String verb, RowVisitor visitor) throws IOException {
-        List<String> header = layout.firstRow().fields();
+        long firstLineNumber = layout.firstRow().number() + (hasColumnNames() ? 1 : 0);
+        List<String> header = foldNames(layout.firstRow().fields());
         try (CsvRecords records = new CsvRecords(path, layout.delimiter(), options, verb)) {
-            RecordScanner scanner = records.getScanner();
             while (records.readRecord()) {
-                boolean isHeader = hasColumnNames()
-                        && (header.size() > 1
-                                || scanner.getLineNumber() == layout.firstRow().number())
-                        && records.getField(0).equals(header.getFirst())
-                        && records.getFields().equals(header);
-                if (isHeader || scanner.getLineNumber() < layout.firstRow().number()) {
-                    continue;
+                if (records.getLineNumber() >= firstLineNumber
+                        && !isFooter(records)
+                        && !repeatsHeader(records, header)) {
+                    requireFieldCount(records);
+                    visitor.visitRow(records);
                 }
-                if (scanner.getFieldCount() < header.size() || records.hasValueFrom(header.size())) {
-                    throw new LoadException("%s has %s fields, but line %s has %s"
-                            .formatted(
-                                    records.getLocation(),
-                                    scanner.getFieldCount(),
-                                    layout.firstRow().number(),
-                                    header.size()));
-                }
-                visitor.visitRow(records);
             }
         }
     }
 
-    private void profileRow(CsvRecords records) {
-        RecordScanner scanner = records.getScanner();
+    private static boolean isFooter(CsvRecords records) {
+        return records.getFieldCount() == 1
+                && ROW_COUNT_FOOTER.matcher(records.getField(0)).matches();
+    }
+
+    /** Returns whether the record is the header of another file that was appended to this one. */
+    private boolean repeatsHeader(CsvRecords records, List<String> header) throws LoadException {
+        if (!hasColumnNames() || !header.contains(foldName(records.getField(0)))) {
+            return false;
+        }
+        List<String> names = foldNames(records.getFields());
+        if (!names.containsAll(header)) {
+            return false;
+        }
+        if (header.size() > 1 && names.equals(header)) {
+            return true;
+        }
+        throw new LoadException(records.getLocation()
+                + (header.size() == 1
+                        ? " repeats the header; remove it, or pass --no-header and --header-line with the first line of data"
+                        : " is a header with other columns or another order; split the file there"));
+    }
+
+    private static List<String> foldNames(List<String> names) {
+        return names.stream().map(CsvFile::foldName).toList();
+    }
+
+    private static String foldName(String name) {
+        return Ascii.toLowerCase(name.strip());
+    }
+
+    private void requireFieldCount(CsvRecords records) throws LoadException {
+        boolean isShort = records.getFieldCount() < profiles.size() && !options.padsShortRows;
+        if (isShort || records.hasValueFrom(profiles.size())) {
+            throw new LoadException("%s has %s fields, but line %s has %s; %s"
+                    .formatted(
+                            records.getLocation(),
+                            records.getFieldCount(),
+                            layout.firstRow().number(),
+                            profiles.size(),
+                            isShort
+                                    ? "if the missing fields are the last ones, pass --pad-rows"
+                                    : "put values that contain the delimiter in quotes, or pass --delimiter"));
+        }
+    }
+
+    private void profileRow(CsvRecords records) throws LoadException {
         for (int index = 0; index < profiles.size(); index++) {
             ColumnProfile profile = profiles.get(index);
             if (profile.needsValues() && !records.isMissing(index)) {
                 profile.observeValue(
-                        scanner.getBytes(), scanner.getStart(index), scanner.getEnd(index), scanner.getLineNumber());
+                        records.getBytes(), records.getStart(index), records.getEnd(index), records.getLineNumber());
+                if (records.isTextFormula(index)) {
+                    profile.markAsCode();
+                }
             }
         }
+        SummaryRows.requireDataRow(records, profiles);
     }
 
     private DataType inferType(int fieldIndex) {
         ColumnProfile profile = profiles.get(fieldIndex);
-        Set<DecimalMark> candidates = profile.decimalMarks.getCandidates(getPreferredMarks());
-        return profile.inferType(Objects.requireNonNullElse(
-                options.decimalMark, candidates.contains(DecimalMark.POINT) ? DecimalMark.POINT : DecimalMark.COMMA));
+        Set<DecimalMark> candidates =
+                profile.decimalMarks.getCandidates(findPreferredMarks(fieldIndex, DataType.NUMERIC));
+        DecimalMark mark = candidates.contains(DecimalMark.POINT) ? DecimalMark.POINT : DecimalMark.COMMA;
+        return profile.inferType(Objects.requireNonNullElse(options.decimalMark, mark), options.dateOrder);
     }
 
-    private FieldConverter createConverter(CopyColumn target, ColumnProfile profile) throws LoadException {
+    private FieldConverter createConverter(CopyColumn target, int fieldIndex) throws LoadException {
+        ColumnProfile profile = profiles.get(fieldIndex);
         DataType type = target.type();
         if (Casts.isString(type.kind())) {
-            Optional<String> summaryLabel = profile.findTextReason().filter(SUMMARY_LABEL.asPredicate());
-            if (summaryLabel.isPresent()) {
-                throw new LoadException(summaryLabel.get() + ", which marks a summary row; remove that row");
-            }
             profile.findTextReason()
+                    .or(() ->
+                            Optional.of("if it has dates, pass --date-order").filter(_ -> profile.hasUncertainDates()))
                     .ifPresent(reason -> System.err.printf(
                             "%s: column \"%s\" is loaded as text; %s%n", path, target.name(), reason));
-            return new FieldConverter(target, null, !layout.isPadded(), options);
+            return new FieldConverter(target, null, !layout.isPadded(), context);
         }
         Convention convention = switch (type.kind()) {
             case SMALLINT, INTEGER, BIGINT, NUMERIC, REAL, DOUBLE ->
-                options.decimalMark != null ? options.decimalMark : chooseDecimalMark(profile);
+                options.decimalMark != null
+                        ? options.decimalMark
+                        : profile.decimalMarks.chooseConvention(findPreferredMarks(fieldIndex, type), "--decimal-mark");
             case DATE, TIMESTAMP, TIMESTAMPTZ ->
                 options.dateOrder != null
                         ? options.dateOrder
                         : profile.dateOrders.chooseConvention(
-                                findSharedConventions(DateOrder.class, other -> other.dateOrders), "--date-order");
+                                findSharedConventions(
+                                        DateOrder.class, findSameColumns(fieldIndex), other -> other.dateOrders),
+                                "--date-order");
             default -> null;
         };
         return new FieldConverter(
-                target, convention, !DecimalMark.COMMA.equals(convention) && profile.isCanonicalFor(type), options);
+                target, convention, !DecimalMark.COMMA.equals(convention) && profile.isCanonicalFor(type), context);
     }
 
-    /** 1.234 is read as SQL reads it, unless a semicolon delimiter or another column suggests a decimal comma. */
-    private DecimalMark chooseDecimalMark(ColumnProfile profile) throws LoadException {
-        Set<DecimalMark> preferred = getPreferredMarks();
-        boolean isSqlSpelling =
-                layout.delimiter() != ';' && preferred.contains(DecimalMark.POINT) && !profile.hasComma();
-        return profile.decimalMarks.chooseConvention(
-                isSqlSpelling ? Set.of(DecimalMark.POINT) : preferred, "--decimal-mark");
+    /**
+     * Returns the readings of 1.234 or 1,234 in a column that does not decide it. Another column can show that the
+     * character is a decimal mark. It cannot show that a point separates thousands, because programs write coordinates
+     * with a decimal point beside amounts with a decimal comma.
+     */
+    private Set<DecimalMark> findPreferredMarks(int fieldIndex, DataType type) {
+        ColumnProfile profile = profiles.get(fieldIndex);
+        Set<DecimalMark> columnMarks =
+                findSharedConventions(DecimalMark.class, findSameColumns(fieldIndex), other -> other.decimalMarks);
+        Set<DecimalMark> fileMarks = findSharedConventions(DecimalMark.class, profiles, other -> other.decimalMarks);
+        boolean hasDecimalPoint = fileMarks.equals(Set.of(DecimalMark.POINT));
+        boolean allowsFraction = FieldConverter.getMaxScale(type) >= DecimalMark.GROUP_LENGTH;
+        if (columnMarks.size() == 1) {
+            return columnMarks;
+        }
+        if (profile.hasComma()) {
+            return (hasDecimalPoint ? layout.delimiter() == ',' : allowsFraction) ? fileMarks : columnMarks;
+        }
+        boolean isPlainCsv = layout.delimiter() == ','
+                && profiles.size() > 1
+                && fileMarks.contains(DecimalMark.POINT)
+                && profiles.stream().noneMatch(ColumnProfile::suggestsDecimalComma);
+        return allowsFraction && !profile.hasInteger() && (hasDecimalPoint || isPlainCsv)
+                ? Set.of(DecimalMark.POINT)
+                : columnMarks;
     }
 
-    private Set<DecimalMark> getPreferredMarks() {
-        return findSharedConventions(DecimalMark.class, profile -> profile.decimalMarks);
+    /** Returns the profiles of one column in all files of the load that have this file's delimiter and header. */
+    private List<ColumnProfile> findSameColumns(int fieldIndex) {
+        List<ColumnProfile> sameColumns = new ArrayList<>();
+        for (SourceFile file : context.getFiles()) {
+            if (file instanceof CsvFile other
+                    && other.layout.delimiter() == layout.delimiter()
+                    && other.layout.firstRow().fields().equals(layout.firstRow().fields())) {
+                sameColumns.add(other.profiles.get(fieldIndex));
+            }
+        }
+        return sameColumns;
     }
 
-    /** Returns the conventions that fit all columns other than text. */
-    private <C extends Enum<C> & Convention> Set<C> findSharedConventions(
-            Class<C> conventionClass, Function<ColumnProfile, ConventionEvidence<C>> evidence) {
+    /** Returns the conventions that fit all of {@code profiles} other than text. */
+    private static <C extends Enum<C> & Convention> Set<C> findSharedConventions(
+            Class<C> conventionClass,
+            List<ColumnProfile> profiles,
+            Function<ColumnProfile, ConventionEvidence<C>> evidence) {
         Set<C> shared = EnumSet.allOf(conventionClass);
         profiles.stream()
-                .filter(ColumnProfile::needsValues)
+                .filter(ColumnProfile::hasTypedValues)
                 .map(evidence)
                 .forEach(column -> shared.removeIf(convention -> !column.isPossible(convention)));
         return shared;

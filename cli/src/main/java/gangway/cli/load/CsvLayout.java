@@ -1,8 +1,5 @@
 package gangway.cli.load;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import gangway.columnar.TypeKind.Representation;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -35,7 +32,9 @@ record CsvLayout(char delimiter, Line firstRow) {
         }
         return new CsvLayout(
                 delimiter,
-                options.hasNoHeader || options.headerLine != null ? sample.getFirst() : findHeader(path, sample));
+                options.hasNoHeader || options.headerLine != null
+                        ? sample.getFirst()
+                        : CsvHeader.findHeader(path, sample));
     }
 
     /** Returns whether the file has spaces around its delimiters, which then are no part of the values. */
@@ -91,37 +90,11 @@ record CsvLayout(char delimiter, Line firstRow) {
         return best.charAt(0);
     }
 
-    /** Skips titles, which fill at most half of the columns. */
-    private static Line findHeader(Path path, List<Line> sample) throws LoadException {
-        long width = sample.stream().mapToLong(Line::countValues).max().orElseThrow();
-        List<Line> titles = sample.stream()
-                .takeWhile(line -> line.countValues() * 2 <= width)
-                .toList();
-        Line header = sample.get(titles.size());
-        for (String name : header.fields()) {
-            ColumnProfile profile = new ColumnProfile();
-            byte[] bytes = name.getBytes(UTF_8);
-            profile.observeValue(bytes, 0, bytes.length, header.number());
-            if (profile.inferType(DecimalMark.POINT).getRepresentation() != Representation.TEXT
-                    && !name.matches("\\s*\\pL+\\s*")) {
-                throw new LoadException(
-                        "%s, line %s: %s looks like data, not a column name; pass --no-header, or --header-line with the header's line number"
-                                .formatted(path, header.number(), LoadException.quoteText(name)));
-            }
-        }
-        titles.forEach(title -> System.err.printf(
-                "%s, line %s: skipped the title %s%n",
-                path,
-                title.number(),
-                LoadException.quoteText(String.join(" ", title.fields()).strip())));
-        return header;
-    }
-
     private static List<Line> readSample(Path path, char delimiter, FileOptions options) throws IOException {
         List<Line> sample = new ArrayList<>();
         try (CsvRecords records = new CsvRecords(path, delimiter, options, "Sampling")) {
             while (sample.size() < SAMPLE_SIZE && records.readRecord()) {
-                long lineNumber = records.getScanner().getLineNumber();
+                long lineNumber = records.getLineNumber();
                 if (lineNumber >= Objects.requireNonNullElse(options.headerLine, 1)) {
                     sample.add(new Line(lineNumber, records.getFields()));
                 }

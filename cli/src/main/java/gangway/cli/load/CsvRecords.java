@@ -1,25 +1,35 @@
 package gangway.cli.load;
 
+import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.io.ByteSource;
+import com.google.common.base.Ascii;
+import com.google.common.io.CharSource;
 import com.google.common.io.CountingInputStream;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.formats.RecordScanner;
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.Reader;
 import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPInputStream;
 
 /** Iterates over the records of a CSV file that have a non-empty field. */
 final class CsvRecords implements AutoCloseable {
+    private static final Pattern TEXT_FORMULA = Pattern.compile("=\"[^\"]*\"");
+
     private final Path path;
     private final long fileSize;
     private final LoadProgress progress;
@@ -32,20 +42,32 @@ final class CsvRecords implements AutoCloseable {
 
     /** {@code verb} names the pass in progress reports. */
     CsvRecords(Path path, char delimiter, FileOptions options, String verb) throws IOException {
-        Charset encoding = options.encoding;
         nullText = options.nullText.getBytes(UTF_8);
         this.path = path;
         fileSize = Files.size(path);
         progress = new LoadProgress(verb, path);
         scanner = RecordScanner.createForSpreadsheet(delimiter);
         file = new CountingInputStream(Files.newInputStream(path));
-        ByteSource bytes = new ByteSource() {
+        boolean isCompressed = Ascii.toLowerCase(path.toString()).endsWith(".gz");
+        text = convertToUtf8(
+                new BufferedInputStream(isCompressed ? new GZIPInputStream(file, chunk.length) : file),
+                options.encoding);
+    }
+
+    /** A byte order mark states the encoding, so {@code defaultEncoding} applies only to input without one. */
+    private static InputStream convertToUtf8(BufferedInputStream input, Charset defaultEncoding) throws IOException {
+        input.mark(3);
+        String prefix = HexFormat.of().formatHex(input.readNBytes(3));
+        input.reset();
+        Charset encoding =
+                prefix.equals("efbbbf") ? UTF_8 : prefix.matches("fffe(?!00)..|feff..") ? UTF_16 : defaultEncoding;
+        CharSource characters = new CharSource() {
             @Override
-            public InputStream openStream() throws IOException {
-                return path.toString().endsWith(".gz") ? new GZIPInputStream(file, chunk.length) : file;
+            public Reader openStream() {
+                return new InputStreamReader(input, encoding.newDecoder());
             }
         };
-        text = (encoding.equals(UTF_8) ? bytes : bytes.asCharSource(encoding).asByteSource(UTF_8)).openStream();
+        return encoding.equals(UTF_8) ? input : characters.asByteSource(UTF_8).openStream();
     }
 
     /** Advances to the next record, and returns false at the end of the file. */
@@ -63,8 +85,9 @@ final class CsvRecords implements AutoCloseable {
                 readChunk();
             }
         } catch (SqlException | IOException exception) {
-            boolean isEncodingError =
-                    exception instanceof SqlException error && error.getState() == SqlState.CHARACTER_NOT_IN_REPERTOIRE;
+            boolean isEncodingError = exception instanceof CharacterCodingException
+                    || (exception instanceof SqlException error
+                            && error.getState() == SqlState.CHARACTER_NOT_IN_REPERTOIRE);
             throw new LoadException(
                     "%s: %s%s"
                             .formatted(
@@ -77,33 +100,61 @@ final class CsvRecords implements AutoCloseable {
         }
     }
 
-    /** Returns the scanner, which is positioned on the current record. */
-    RecordScanner getScanner() {
-        return scanner;
+    long getLineNumber() {
+        return scanner.getLineNumber();
+    }
+
+    int getRecordLength() {
+        return scanner.getRecordLength();
+    }
+
+    int getFieldCount() {
+        return scanner.getFieldCount();
+    }
+
+    /** Returns the array to which {@link #getStart} and {@link #getEnd} refer. */
+    byte[] getBytes() {
+        return scanner.getBytes();
+    }
+
+    int getStart(int index) {
+        return scanner.getStart(index) + (isTextFormula(index) ? 2 : 0);
+    }
+
+    int getEnd(int index) {
+        return scanner.getEnd(index) - (isTextFormula(index) ? 1 : 0);
+    }
+
+    /** Returns whether a field that is not missing has the form ="01067", which makes a spreadsheet keep it as text. */
+    boolean isTextFormula(int index) {
+        byte[] bytes = scanner.getBytes();
+        int start = scanner.getStart(index);
+        int length = scanner.getEnd(index) - start;
+        return length > 2
+                && bytes[start] == '='
+                && TEXT_FORMULA.matcher(new String(bytes, start, length, UTF_8)).matches();
     }
 
     String getLocation() {
         return path + ", line " + scanner.getLineNumber();
     }
 
-    /** Returns whether the field is empty or is the text of {@code --null}. */
+    /** Returns whether the field is absent, empty or the text of {@code --null}. */
     boolean isMissing(int index) {
-        int start = scanner.getStart(index);
-        int end = scanner.getEnd(index);
-        return scanner.isNull(index)
-                || start == end
+        if (index >= scanner.getFieldCount() || scanner.isNull(index)) {
+            return true;
+        }
+        int start = getStart(index);
+        int end = getEnd(index);
+        return start == end
                 || (end - start == nullText.length
                         && Arrays.equals(scanner.getBytes(), start, end, nullText, 0, nullText.length));
     }
 
     String getField(int index) {
-        return scanner.isNull(index)
+        return index >= scanner.getFieldCount() || scanner.isNull(index)
                 ? ""
-                : new String(
-                        scanner.getBytes(),
-                        scanner.getStart(index),
-                        scanner.getEnd(index) - scanner.getStart(index),
-                        UTF_8);
+                : new String(scanner.getBytes(), getStart(index), getEnd(index) - getStart(index), UTF_8);
     }
 
     List<String> getFields() {

@@ -15,11 +15,13 @@ enum DateOrder implements Convention {
     static final Pattern ZONED_TIME = Pattern.compile(":\\d\\d.*[-+ZUG]");
 
     private static final String TIME_SUFFIX = "((?:T|,? +)" + TIME + "(?: ?(?:Z|UTC|GMT|[-+]\\d\\d(?::?\\d\\d)?))?|)";
+    private static final String MONTH =
+            "(?:jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?|july?|aug(?:ust)?|sep|oct(?:ober)?|(?:sept|nov|dec)(?:ember)?)";
     private static final Pattern NUMERIC =
             Pattern.compile("(\\d\\d?)[-/.] ?(\\d\\d?)[-/.] ?(\\d{4}|\\d\\d)" + TIME_SUFFIX);
     private static final Pattern UNAMBIGUOUS = Pattern.compile(
-            "(?:\\d{4}[-/.]\\d\\d?[-/.]\\d\\d?|(?i:(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*,? )?(?:\\d\\d?[- ]#|#[- ]\\d\\d?),?[- ](?:\\d{4}|\\d\\d)))"
-                            .replace("#", "(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*")
+            "(?:\\d{4}[-/.](?:0?[1-9]|1[0-2])[-/.](?:0?[1-9]|[12]\\d|3[01])|(?i:(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*,? )?(?:\\d\\d?[- ]#|#[- ]\\d\\d?),?[- ](?:\\d{4}|\\d\\d)))"
+                            .replace("#", MONTH)
                     + TIME_SUFFIX);
 
     @Override

@@ -1,17 +1,24 @@
 package gangway.cli.load;
 
 import com.google.common.base.CharMatcher;
+import java.math.BigDecimal;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** The conventions for numbers. Both accept digit groups, a currency symbol, and an accountant's minus or parentheses. */
+/**
+ * The conventions for numbers. Both accept digit groups, a currency symbol, a percent sign, and an accountant's minus,
+ * parentheses and zero.
+ */
 enum DecimalMark implements Convention {
     POINT(".", ","),
     COMMA(",", ".");
 
-    static final CharMatcher CURRENCY_SYMBOL =
+    /** The digits between two group separators. */
+    static final int GROUP_LENGTH = 3;
+
+    private static final CharMatcher CURRENCY_SYMBOL =
             CharMatcher.forPredicate(character -> Character.getType(character) == Character.CURRENCY_SYMBOL);
 
     private final Pattern pattern;
@@ -23,9 +30,25 @@ enum DecimalMark implements Convention {
                 (?: [%1$s] (?<fraction>\\d{0,1000}) )? (?<exponent>[eE][-+]?\\d{1,3})? \\h*+ (?<suffix>[-)]?)""".formatted(mark, groupSeparator));
     }
 
+    /** Returns the currency symbol or percent sign of a number, or the empty string. */
+    static String getUnit(String text) {
+        return CURRENCY_SYMBOL.retainFrom(text) + (text.endsWith("%") ? "%" : "");
+    }
+
     @Override
     public @Nullable String normalizeText(String text) {
-        Matcher number = pattern.matcher(CharMatcher.whitespace().trimFrom(CURRENCY_SYMBOL.removeFrom(text)));
+        if (text.endsWith("%")) {
+            String percentage = normalizeNumber(text.substring(0, text.length() - 1));
+            return percentage == null
+                    ? null
+                    : new BigDecimal(percentage).movePointLeft(2).toPlainString();
+        }
+        String amount = CharMatcher.whitespace().trimFrom(CURRENCY_SYMBOL.removeFrom(text));
+        return amount.equals("-") && CURRENCY_SYMBOL.matchesAnyOf(text) ? "0" : normalizeNumber(amount);
+    }
+
+    private @Nullable String normalizeNumber(String text) {
+        Matcher number = pattern.matcher(text);
         if (!number.matches()) {
             return null;
         }

@@ -2,27 +2,36 @@ package gangway.cli.load;
 
 import com.google.common.base.CharMatcher;
 import gangway.columnar.DataType;
+import gangway.columnar.Gatherer;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.columnar.TypeKind;
 import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
-import gangway.expression.SessionValues;
 import gangway.expression.kernel.Casts;
 import gangway.expression.text.OutputBuffer;
 import gangway.expression.text.TextCodec;
 import gangway.expression.value.DateTimes;
 import gangway.expression.value.Integers;
+import gangway.expression.value.TimeZones;
 import gangway.expression.value.ValueErrors;
 import gangway.formats.CopyColumn;
-import gangway.formats.RecordScanner;
 import java.math.BigDecimal;
-import java.util.List;
+import java.math.MathContext;
+import java.math.RoundingMode;
+import java.util.Arrays;
+import java.util.Objects;
 import java.util.function.IntFunction;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Converts the text of one column to the type of a table's column. It refuses to round or to drop a time. */
+/** Converts the text of one column to the type of a table's column. It refuses a value that the type would change. */
 final class FieldConverter {
+    private static final Pattern TIME_OF_DAY = Pattern.compile("\\d\\d?:[\\d:.]+( ?[AaPp][Mm])?");
+    private static final Pattern NANOSECONDS = Pattern.compile("(?<=:\\d\\d\\.\\d{6})\\d+");
+    private static final Pattern OTHER_ISO_DATE = Pattern.compile("\\d{8}|\\d{4,}-\\d\\d-\\d\\d.*|-?infinity");
+
+    private final LoadContext context;
     private final CopyColumn target;
     private final TextCodec codec;
     private final VectorBuilder builder;
@@ -31,13 +40,45 @@ final class FieldConverter {
     private final boolean isString;
 
     /** With {@code isVerbatim}, fields go to the type's codec without being trimmed or normalized. */
-    FieldConverter(CopyColumn target, @Nullable Convention convention, boolean isVerbatim, FileOptions options) {
+    FieldConverter(CopyColumn target, @Nullable Convention convention, boolean isVerbatim, LoadContext context) {
+        this.context = context;
         this.target = target;
         this.convention = convention;
         this.isVerbatim = isVerbatim;
         isString = Casts.isString(target.type().kind());
-        codec = TextCodec.forType(target.type(), new SessionValues(options.timeZone, 0, 0, "", "", List.of(), 0));
+        codec = TextCodec.forType(target.type(), context.getSession());
         builder = new VectorBuilder(target.type());
+    }
+
+    /** Creates a converter for text that has no profile, so that only an option decides between two readings. */
+    static FieldConverter createForText(CopyColumn target, LoadContext context) {
+        FileOptions options = context.options;
+        Convention convention = switch (target.type().kind()) {
+            case SMALLINT, INTEGER, BIGINT, NUMERIC, REAL, DOUBLE ->
+                options.decimalMark != null ? options.decimalMark : text -> normalizeSqlNumber(text, target.type());
+            case DATE, TIMESTAMP, TIMESTAMPTZ ->
+                options.dateOrder != null ? options.dateOrder : FieldConverter::normalizeUnambiguousDate;
+            default -> null;
+        };
+        return new FieldConverter(target, convention, /* isVerbatim= */ false, context);
+    }
+
+    private static @Nullable String normalizeSqlNumber(String text, DataType type) {
+        boolean mayHaveGroups = text.contains(".")
+                && getMaxScale(type) < DecimalMark.GROUP_LENGTH
+                && DecimalMark.COMMA.normalizeText(text) != null;
+        if (text.contains(",") || mayHaveGroups) {
+            throw ValueErrors.createInvalidParameter("this number needs --decimal-mark");
+        }
+        return DecimalMark.POINT.normalizeText(text);
+    }
+
+    private static @Nullable String normalizeUnambiguousDate(String text) {
+        String reading = DateOrder.YMD.normalizeText(text);
+        if (!Arrays.stream(DateOrder.values()).allMatch(order -> Objects.equals(order.normalizeText(text), reading))) {
+            throw ValueErrors.createInvalidParameter("this date needs --date-order");
+        }
+        return reading;
     }
 
     /** Returns the most fractional digits that {@code type} holds. */
@@ -50,13 +91,11 @@ final class FieldConverter {
     }
 
     void appendField(CsvRecords records, int fieldIndex) throws LoadException {
-        RecordScanner scanner = records.getScanner();
-
         try {
             if (records.isMissing(fieldIndex)) {
                 appendEmpty();
             } else if (isVerbatim) {
-                codec.parseInto(scanner.getBytes(), scanner.getStart(fieldIndex), scanner.getEnd(fieldIndex), builder);
+                codec.parseInto(records.getBytes(), records.getStart(fieldIndex), records.getEnd(fieldIndex), builder);
             } else {
                 appendText(records.getField(fieldIndex));
             }
@@ -67,7 +106,7 @@ final class FieldConverter {
 
     /** Converts the text form of each value, and returns a borrowed vector. {@code locator} describes a row index. */
     Vector convertVector(DataType type, Vector vector, int rowCount, IntFunction<String> locator) throws LoadException {
-        TextCodec sourceCodec = TextCodec.forType(type, SessionValues.DEFAULT);
+        TextCodec sourceCodec = TextCodec.forType(type, context.getSession());
         OutputBuffer field = new OutputBuffer();
         builder.clear();
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
@@ -82,6 +121,21 @@ final class FieldConverter {
             }
         }
         return builder.build();
+    }
+
+    /** Returns a borrowed vector with {@code text} in each row. */
+    Vector convertConstant(String text, int rowCount, String location) throws LoadException {
+        builder.clear();
+        try {
+            if (isString && !text.isEmpty()) {
+                builder.appendValue(codec.parseValue(text));
+            } else {
+                appendText(text);
+            }
+        } catch (SqlException exception) {
+            throw createValueError(location, text, exception);
+        }
+        return new Gatherer(target.type()).gather(builder.build(), new int[rowCount], rowCount);
     }
 
     private LoadException createValueError(String location, String field, SqlException exception) {
@@ -105,34 +159,82 @@ final class FieldConverter {
             return;
         }
         String normalized = convention == null ? text : convention.normalizeText(text);
-        if (normalized != null) {
-            builder.appendValue(codec.parseValue(requireLossless(normalized)));
-        } else if (convention instanceof DateOrder
-                ? text.matches("\\d{8}|\\d{4,}-\\d\\d-\\d\\d.*")
-                : ColumnProfile.NON_FINITE.matcher(text).matches()) {
-            builder.appendValue(codec.parseValue(text));
-        } else {
-            throw ValueErrors.createInvalidText(target.type().kind(), text);
+        TypeKind kind = target.type().kind();
+        boolean isDate = kind == TypeKind.DATE || kind == TypeKind.TIMESTAMP || kind == TypeKind.TIMESTAMPTZ;
+        if (normalized == null
+                && !(isDate ? OTHER_ISO_DATE : ColumnProfile.NON_FINITE)
+                        .matcher(text)
+                        .matches()) {
+            throw ValueErrors.createInvalidText(kind, text);
         }
+        builder.appendValue(
+                switch (kind) {
+                    case SMALLINT, INTEGER, BIGINT, NUMERIC, REAL, DOUBLE -> {
+                        context.requireSingleUnit(target.name(), DecimalMark.getUnit(text));
+                        yield normalized == null ? codec.parseValue(text) : parseNumber(normalized);
+                    }
+                    case DATE, TIME, TIMESTAMP, TIMESTAMPTZ ->
+                        parseDateTime(Objects.requireNonNullElse(normalized, text));
+                    case INTERVAL -> {
+                        if (DecimalMark.POINT.normalizeText(text) != null) {
+                            throw ValueErrors.createInvalidParameter("an interval needs a unit");
+                        }
+                        yield codec.parseValue(text);
+                    }
+                    default -> codec.parseValue(text);
+                });
     }
 
-    private String requireLossless(String text) {
+    private Object parseNumber(String text) {
         DataType type = target.type();
-        if (type.kind() == TypeKind.DATE
-                && text.contains(":")
-                && DateTimes.getTimeOfDay((Long) TextCodec.forType(DataType.TIMESTAMP, SessionValues.DEFAULT)
-                                .parseValue(text))
-                        != 0) {
-            throw ValueErrors.createInvalidParameter("type date cannot hold the time of day");
-        }
-        if (getMaxScale(type) == Integer.MAX_VALUE) {
-            return text;
-        }
         BigDecimal number = new BigDecimal(text).stripTrailingZeros();
         if (number.scale() > getMaxScale(type)) {
-            throw ValueErrors.createInvalidParameter(
-                    "type %s cannot hold %s fractional digits".formatted(type, number.scale()));
+            throw createLossError(number.scale() + " fractional digits");
         }
-        return number.toPlainString();
+        Object value = codec.parseValue(getMaxScale(type) == Integer.MAX_VALUE ? text : number.toPlainString());
+        // A float holds a decimal if it prints as that decimal, in its shortest form or with as many digits.
+        if (value instanceof Double approximation
+                && new BigDecimal(codec.formatValue(value)).compareTo(number) != 0
+                && new BigDecimal(approximation, new MathContext(number.precision(), RoundingMode.HALF_EVEN))
+                                .compareTo(number)
+                        != 0) {
+            throw createLossError(number.precision() + " significant digits");
+        }
+        return value;
+    }
+
+    private Object parseDateTime(String field) {
+        DataType type = target.type();
+        String text = NANOSECONDS.matcher(field).replaceFirst("");
+        if (type.kind() == TypeKind.TIME && !TIME_OF_DAY.matcher(text).matches()) {
+            throw ValueErrors.createInvalidText(type.kind(), text);
+        }
+        long value = (Long) codec.parseValue(text);
+        if (type.precision() != DataType.UNSPECIFIED && value != parseAs(type.kind(), text)) {
+            throw createLossError("the fraction of a second");
+        }
+        if (type.kind() == TypeKind.DATE
+                && text.contains(":")
+                && DateTimes.getTimeOfDay(parseAs(TypeKind.TIMESTAMP, text)) != 0) {
+            throw createLossError("the time of day");
+        }
+        if (type.kind() == TypeKind.TIMESTAMP
+                && DateOrder.ZONED_TIME.matcher(text).find()) {
+            long instant = parseAs(TypeKind.TIMESTAMPTZ, text);
+            int offsetSeconds = TimeZones.getOffsetSeconds(instant, TimeZones.parseSetting(context.options.timeZone));
+            if (value - instant != offsetSeconds * DateTimes.MICROS_PER_SECOND) {
+                throw createLossError("an offset other than that of --time-zone");
+            }
+        }
+        return value;
+    }
+
+    private long parseAs(TypeKind kind, String text) {
+        return (Long) TextCodec.forType(DataType.of(kind), context.getSession()).parseValue(text);
+    }
+
+    private SqlException createLossError(String lostPart) {
+        return ValueErrors.createInvalidParameter(
+                "type %s cannot hold %s; change the column's type or the value".formatted(target.type(), lostPart));
     }
 }

@@ -15,11 +15,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** Creates a missing table and copies files into it, all in one transaction. */
 final class FileLoader {
+    private static final int MICROSECOND_DIGITS = 6;
     private static final Pattern TABLE_NAME =
             Pattern.compile("(#\\.)?#".replace("#", "([\\pL_][\\pL\\d_$]*|\"([^\"]|\"\")+\")"));
 
@@ -36,9 +38,14 @@ final class FileLoader {
     }
 
     /** Returns the row count. After an exception the caller must close the connection, which rolls back. */
-    long loadFiles(List<SourceFile> files, String timeZone) throws IOException, SQLException {
-        setTimeZone(timeZone);
+    long loadFiles(LoadContext context) throws IOException, SQLException {
+        setTimeZone(context.options.timeZone);
         Optional<List<CopyColumn>> existingColumns = findTableColumns();
+        Predicate<String> isInTable = name -> existingColumns.isEmpty()
+                || !ColumnMatching.findMatches(name, existingColumns.get()).isEmpty();
+        List<SourceFile> files = context.getFiles().stream()
+                .map(file -> PartitionedFile.addPartitions(file, isInTable, context))
+                .toList();
         connection.setAutoCommit(false);
         List<CopyColumn> columns = existingColumns.isPresent() ? existingColumns.get() : createTable(files);
         List<FileGroup> groups = new ArrayList<>();
@@ -97,6 +104,10 @@ final class FileLoader {
         return switch (kind) {
             case NUMERIC -> DataType.ofNumeric(precision, metadata.getScale(number));
             case VARCHAR, CHAR -> new DataType(kind, precision, DataType.UNSPECIFIED, null);
+            case TIME, TIMESTAMP, TIMESTAMPTZ ->
+                metadata.getScale(number) < MICROSECOND_DIGITS
+                        ? new DataType(kind, metadata.getScale(number), DataType.UNSPECIFIED, null)
+                        : DataType.of(kind);
             default -> DataType.of(kind);
         };
     }

@@ -22,6 +22,9 @@ final class FileOptions {
     @Option(names = "--no-header", description = "The files have no column names, and the table's column order.")
     boolean hasNoHeader;
 
+    @Option(names = "--pad-rows", description = "A row with too few fields lacks the last ones, which are NULL.")
+    boolean padsShortRows;
+
     @Option(names = "--date-order", paramLabel = "DMY|MDY|YMD", description = "The meaning of a date such as 01/02/03.")
     @Nullable
     DateOrder dateOrder;
@@ -39,7 +42,7 @@ final class FileOptions {
     @Option(
             names = "--encoding",
             paramLabel = "NAME",
-            description = "The encoding, such as windows-1252 or UTF-16. Default: UTF-8.")
+            description = "The encoding of files without a byte order mark, such as windows-1252. Default: UTF-8.")
     Charset encoding = UTF_8;
 
     @Option(

@@ -24,18 +24,25 @@ public final class LoadCommand implements Callable<Integer> {
     @Mixin
     FileOptions fileOptions = new FileOptions();
 
-    @Parameters(arity = "1..*", paramLabel = "FILE", description = "Parquet or CSV files. A CSV file may end in .gz.")
+    @Parameters(
+            arity = "1..*",
+            paramLabel = "FILE",
+            description = "Parquet or CSV files, or directories of them. A CSV file may end in .gz.")
     List<Path> paths = new ArrayList<>();
 
     @Override
     public Integer call() throws IOException {
         server.runConnected(connection -> {
             FileLoader loader = new FileLoader(connection, tableName);
-            List<SourceFile> files = new ArrayList<>();
+            LoadContext context = new LoadContext(fileOptions);
             for (Path path : paths) {
-                files.add(SourceFile.open(path, fileOptions));
+                int fileCount = context.getFiles().size();
+                context.addPath(path);
+                if (context.getFiles().size() == fileCount) {
+                    throw new LoadException("directory " + path + " has no data files");
+                }
             }
-            System.out.printf("Loaded %,d rows into %s%n", loader.loadFiles(files, fileOptions.timeZone), tableName);
+            System.out.printf("Loaded %,d rows into %s%n", loader.loadFiles(context), tableName);
         });
         return 0;
     }

@@ -1,24 +1,31 @@
 package gangway.cli.load;
 
 import com.google.common.math.LongMath;
+import com.google.common.primitives.Shorts;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
+import dev.hardwood.reader.BinaryValues;
 import dev.hardwood.reader.ColumnReader;
 import dev.hardwood.schema.ColumnSchema;
 import gangway.columnar.DataType;
 import gangway.columnar.LongVector;
 import gangway.columnar.SqlException;
-import gangway.columnar.TextVector;
 import gangway.columnar.TypeKind;
+import gangway.columnar.Values;
 import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
 import gangway.expression.value.DateTimes;
 import gangway.expression.value.Intervals;
+import gangway.expression.value.ValueErrors;
 import gangway.formats.BinaryCodec;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -28,25 +35,62 @@ final class ParquetColumn {
     final String name;
     final DataType type;
     private final ColumnSchema schema;
-    private final VectorBuilder builder;
+    /** The element type of a list, and otherwise {@link #type}. */
+    private final DataType leafType;
+    /** Null unless the values are durations. */
+    private final @Nullable TimeUnit durationUnit;
 
-    ParquetColumn(ColumnSchema schema) throws LoadException {
+    ParquetColumn(ColumnSchema schema, @Nullable TimeUnit durationUnit) throws LoadException {
         this.schema = schema;
-        name = SourceFile.normalizeName(schema.name());
-        type = mapType(schema);
-        builder = new VectorBuilder(type);
+        this.durationUnit = schema.type() == PhysicalType.INT64 ? durationUnit : null;
+        name = schema.fieldPath().topLevelName();
+        leafType = this.durationUnit == null ? mapType(schema) : DataType.INTERVAL;
+        type = schema.maxRepetitionLevel() == 0
+                ? leafType
+                : DataType.ofArray(leafType.equals(DataType.UNKNOWN) ? DataType.TEXT : leafType);
     }
 
-    /** Returns the reader's current batch as a borrowed vector. {@code locator} describes a row index. */
+    /** INT96 does not say whether it has a zone. Writers store an instant in UTC, so {@code --time-zone} does not apply. */
+    DataType getTypeFor(DataType targetType) {
+        boolean isInstant = schema.type() == PhysicalType.INT96
+                && type.equals(leafType)
+                && targetType.kind() == TypeKind.TIMESTAMPTZ;
+        return isInstant ? DataType.TIMESTAMPTZ : type;
+    }
+
+    /** Returns the reader's current batch. {@code locator} describes a row index. */
     Vector convertBatch(ColumnReader reader, IntFunction<String> locator) throws LoadException {
+        if (type.equals(leafType)) {
+            return convertLeaves(reader, locator);
+        }
+        int[] offsets = reader.getLayerOffsets(0);
+        Vector elements = convertLeaves(
+                reader,
+                index -> locator.apply((int) Arrays.stream(offsets)
+                        .skip(1)
+                        .takeWhile(end -> end <= index)
+                        .count()));
+        VectorBuilder lists = new VectorBuilder(type);
+        for (int rowIndex = 0; rowIndex < reader.getRecordCount(); rowIndex++) {
+            List<@Nullable Object> list = new ArrayList<>();
+            for (int index = offsets[rowIndex]; index < offsets[rowIndex + 1]; index++) {
+                list.add(Values.getValue(leafType, elements, index));
+            }
+            lists.appendValue(reader.getLayerValidity(0).isNull(rowIndex) ? null : list);
+        }
+        return lists.build();
+    }
+
+    private Vector convertLeaves(ColumnReader reader, IntFunction<String> locator) throws LoadException {
         Vector identicalVector = wrapIdenticalValues(reader);
         if (identicalVector != null) {
             return identicalVector;
         }
-        builder.clear();
-        IntConsumer appender = createAppender(reader);
+        VectorBuilder builder = new VectorBuilder(leafType);
+        IntConsumer appender = createAppender(reader, builder);
         var validity = reader.getLeafValidity();
-        int rowCount = reader.getRecordCount();
+        int rowCount = reader.getValueCount();
+        builder.reserveRows(rowCount);
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             try {
                 if (validity.isNull(rowIndex)) {
@@ -85,6 +129,9 @@ final class ParquetColumn {
             case LogicalType.DecimalType decimal -> DataType.ofNumeric(decimal.precision(), decimal.scale());
             case LogicalType.StringType _, LogicalType.EnumType _ -> DataType.TEXT;
             case LogicalType.JsonType _ -> DataType.of(TypeKind.JSON);
+            case LogicalType.Float16Type _ -> DataType.REAL;
+            case LogicalType.BsonType _, LogicalType.GeometryType _, LogicalType.GeographyType _ ->
+                DataType.of(TypeKind.BYTEA);
             case LogicalType.UuidType _ -> DataType.UUID;
             case LogicalType.DateType _ -> DataType.DATE;
             case LogicalType.TimeType _ -> DataType.TIME;
@@ -103,17 +150,14 @@ final class ParquetColumn {
         if (reader.getLeafValidity().hasNulls()) {
             return null;
         }
-        if (type.kind() == TypeKind.TEXT) {
-            return new TextVector(reader.getBinaryValues(), reader.getBinaryOffsets(), null);
-        }
         boolean isUnconvertedLong =
-                type.kind() == TypeKind.BIGINT || schema.logicalType() instanceof LogicalType.DecimalType;
+                leafType.kind() == TypeKind.BIGINT || schema.logicalType() instanceof LogicalType.DecimalType;
         return schema.type() == PhysicalType.INT64 && isUnconvertedLong
                 ? new LongVector(reader.getLongs(), null)
                 : null;
     }
 
-    private IntConsumer createAppender(ColumnReader reader) {
+    private IntConsumer createAppender(ColumnReader reader, VectorBuilder builder) {
         return switch (schema.type()) {
             case BOOLEAN -> {
                 boolean[] values = reader.getBooleans();
@@ -121,13 +165,13 @@ final class ParquetColumn {
             }
             case INT32 -> {
                 int[] values = reader.getInts();
-                boolean isUnsigned = type.kind() == TypeKind.BIGINT;
-                yield rowIndex ->
-                        appendInteger(isUnsigned ? Integer.toUnsignedLong(values[rowIndex]) : values[rowIndex]);
+                boolean isUnsigned = leafType.kind() == TypeKind.BIGINT;
+                yield rowIndex -> appendInteger(
+                        isUnsigned ? Integer.toUnsignedLong(values[rowIndex]) : values[rowIndex], builder);
             }
             case INT64 -> {
                 long[] values = reader.getLongs();
-                yield rowIndex -> appendInteger(values[rowIndex]);
+                yield rowIndex -> appendInteger(values[rowIndex], builder);
             }
             case FLOAT -> {
                 float[] values = reader.getFloats();
@@ -138,38 +182,60 @@ final class ParquetColumn {
                 yield rowIndex -> builder.appendDouble(values[rowIndex]);
             }
             case INT96, BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY -> {
-                byte[] bytes = reader.getBinaryValues();
-                int[] offsets = reader.getBinaryOffsets();
-                yield rowIndex -> appendBinary(bytes, offsets[rowIndex], offsets[rowIndex + 1]);
+                BinaryValues values = reader.getBinaryValues();
+                yield rowIndex ->
+                        appendBinary(values.buffer(rowIndex), values.start(rowIndex), values.end(rowIndex), builder);
             }
         };
     }
 
-    private void appendInteger(long value) {
+    private void appendInteger(long value, VectorBuilder builder) {
         LogicalType logicalType = schema.logicalType();
-        if (logicalType instanceof LogicalType.TimestampType timestamp) {
+        if (durationUnit != null) {
+            long micros = durationUnit.toMicros(value);
+            if (micros == Long.MAX_VALUE || micros == Long.MIN_VALUE) {
+                throw ValueErrors.createDateTimeOverflow("interval");
+            }
+            builder.appendValue(Intervals.create(0, 0, micros));
+        } else if (isInfinity(value)) {
+            builder.appendLong(value < 0 ? DateTimes.NEGATIVE_INFINITY : DateTimes.INFINITY);
+        } else if (logicalType instanceof LogicalType.TimestampType timestamp) {
             builder.appendLong(DateTimes.checkTimestamp(convertToMicros(value, timestamp.unit())));
         } else if (logicalType instanceof LogicalType.TimeType time) {
             builder.appendLong(convertToMicros(value, time.unit()));
-        } else if (value < 0 && logicalType instanceof LogicalType.IntType && type.kind() == TypeKind.NUMERIC) {
+        } else if (value < 0 && logicalType instanceof LogicalType.IntType && leafType.kind() == TypeKind.NUMERIC) {
             builder.appendValue(new BigDecimal(Long.toUnsignedString(value)));
         } else {
-            builder.appendLong(type.kind() == TypeKind.DATE ? DateTimes.checkDate(value) : value);
+            builder.appendLong(leafType.kind() == TypeKind.DATE ? DateTimes.checkDate(value) : value);
         }
     }
 
-    private void appendBinary(byte[] bytes, int start, int end) {
+    /** DuckDB writes an infinite date or timestamp as the greatest integer or its negation. */
+    private boolean isInfinity(long value) {
+        return schema.logicalType() instanceof LogicalType.TimestampType
+                ? Math.abs(value) == Long.MAX_VALUE
+                : leafType.kind() == TypeKind.DATE && Math.abs(value) == Integer.MAX_VALUE;
+    }
+
+    private void appendBinary(byte[] bytes, int start, int end, VectorBuilder builder) {
         if (schema.type() == PhysicalType.INT96) { // The nanosecond of the day, then the Julian day.
             ByteBuffer fields = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
-            builder.appendLong(DateTimes.createTimestamp(
-                    fields.getInt(start + Long.BYTES) + DateTimes.MIN_DATE,
-                    Math.floorDiv(fields.getLong(start), 1000)));
+            long date = fields.getInt(start + Long.BYTES) + DateTimes.MIN_DATE;
+            long timeMicros = Math.floorDiv(fields.getLong(start), 1000);
+            // Spark's microseconds since Julian day 0 overflow after the year 287000. The same overflow reverses that.
+            builder.appendLong(
+                    date < DateTimes.MIN_DATE
+                            ? DateTimes.checkTimestamp(date * DateTimes.MICROS_PER_DAY + timeMicros)
+                            : DateTimes.createTimestamp(date, timeMicros));
             return;
         }
-        switch (type.kind()) {
+        switch (leafType.kind()) {
             case NUMERIC ->
-                builder.appendValue(new BigDecimal(new BigInteger(bytes, start, end - start), type.scale()));
-            case UUID, BYTEA -> builder.appendValue(BinaryCodec.decodeValue(type, bytes, start, end));
+                builder.appendValue(new BigDecimal(new BigInteger(bytes, start, end - start), leafType.scale()));
+            case UUID, BYTEA -> builder.appendValue(BinaryCodec.decodeValue(leafType, bytes, start, end));
+            case REAL -> builder.appendDouble(Float.float16ToFloat(Shorts.fromBytes(bytes[start + 1], bytes[start])));
+            case TIMESTAMP, TIMESTAMPTZ ->
+                throw ValueErrors.createInvalidParameter("a timestamp of 12 bytes is not supported; write it as INT64");
             case INTERVAL -> {
                 ByteBuffer fields = ByteBuffer.wrap(bytes, start, end - start).order(ByteOrder.LITTLE_ENDIAN);
                 builder.appendValue(Intervals.create(

@@ -8,25 +8,28 @@ import dev.hardwood.reader.ColumnReaders;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.schema.ColumnProjection;
 import dev.hardwood.schema.ColumnSchema;
+import dev.hardwood.schema.FileSchema;
+import dev.hardwood.schema.SchemaNode;
 import gangway.columnar.Batch;
 import gangway.columnar.DataType;
 import gangway.columnar.TypeKind;
+import gangway.columnar.TypeKind.Representation;
 import gangway.columnar.Vector;
-import gangway.expression.value.ValueErrors;
+import gangway.expression.value.Integers;
 import gangway.formats.CopyColumn;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** A Parquet file with a flat schema. */
+/** A Parquet file whose columns are scalars or lists of scalars. */
 final class ParquetFile implements SourceFile {
     /** The field keeps the logger, and with it the level, from being collected. */
     private static final Logger HARDWOOD_LOGGER = Logger.getLogger("dev.hardwood");
@@ -36,19 +39,26 @@ final class ParquetFile implements SourceFile {
     }
 
     private final Path path;
-    private final FileOptions options;
+    private final LoadContext context;
     private final List<ParquetColumn> columns = new ArrayList<>();
     private final long rowCount;
 
-    ParquetFile(Path path, FileOptions options) throws IOException {
+    ParquetFile(Path path, LoadContext context) throws IOException {
         this.path = path;
-        this.options = options;
+        this.context = context;
         try (ParquetFileReader reader = ParquetFileReader.open(InputFile.of(path))) {
-            if (!reader.getFileSchema().isFlatSchema()) {
-                throw new LoadException("list, map and struct columns are not supported");
-            }
-            for (ColumnSchema schema : reader.getFileSchema().getColumns()) {
-                columns.add(new ParquetColumn(schema));
+            FileSchema fileSchema = reader.getFileSchema();
+            Map<String, TimeUnit> durationUnits =
+                    ArrowDurations.findUnits(reader.getFileMetaData().keyValueMetadata());
+            for (ColumnSchema schema : fileSchema.getColumns()) {
+                String name = schema.fieldPath().topLevelName();
+                if (schema.maxRepetitionLevel() > 1
+                        || (fileSchema.getField(name) instanceof SchemaNode.GroupNode group
+                                && (!group.isList() || group.getListElement() instanceof SchemaNode.GroupNode))) {
+                    throw new LoadException("column %s is a map, a struct or a nested list, which is not supported"
+                            .formatted(LoadException.quoteText(name)));
+                }
+                columns.add(new ParquetColumn(schema, durationUnits.get(name)));
             }
             rowCount = reader.getFileMetaData().numRows();
         } catch (IOException | RuntimeException exception) {
@@ -79,7 +89,9 @@ final class ParquetFile implements SourceFile {
         return Streams.zip(
                         columns.stream(),
                         targets.stream(),
-                        (column, target) -> createConverter(column, target) == null ? column.type : target.type())
+                        (column, target) -> createConverter(column, target) == null
+                                ? column.getTypeFor(target.type())
+                                : target.type())
                 .toList();
     }
 
@@ -87,7 +99,7 @@ final class ParquetFile implements SourceFile {
     public void readBatches(List<CopyColumn> targets, BatchSink sink) throws IOException {
         List<@Nullable FieldConverter> converters = new ArrayList<>();
         for (int index = 0; index < targets.size(); index++) {
-            requireLossless(columns.get(index), targets.get(index).type());
+            requireConvertible(columns.get(index), targets.get(index).type());
             converters.add(createConverter(columns.get(index), targets.get(index)));
         }
         LoadProgress progress = new LoadProgress("Loading", path);
@@ -100,13 +112,20 @@ final class ParquetFile implements SourceFile {
                 Vector[] vectors = new Vector[columns.size()];
                 for (int index = 0; index < vectors.length; index++) {
                     vectors[index] = readVector(
-                            columns.get(index), readers.getColumnReader(index), converters.get(index), readCount);
+                            columns.get(index),
+                            targets.get(index).type(),
+                            readers.getColumnReader(index),
+                            converters.get(index),
+                            readCount);
                 }
                 sink.acceptBatch(new Batch(readers.getRecordCount(), vectors));
                 readCount += readers.getRecordCount();
                 progress.reportProgress(readCount, rowCount);
             }
-        } catch (RuntimeException exception) { // Hardwood reports corrupt pages with unchecked exceptions.
+        } catch (LoadException exception) {
+            throw exception;
+        } catch (IOException
+                | RuntimeException exception) { // Hardwood reports corrupt pages with unchecked exceptions.
             throw createReadError(exception);
         }
         if (readCount != rowCount) {
@@ -116,56 +135,40 @@ final class ParquetFile implements SourceFile {
     }
 
     private Vector readVector(
-            ParquetColumn column, ColumnReader reader, @Nullable FieldConverter converter, long precedingRowCount)
+            ParquetColumn column,
+            DataType targetType,
+            ColumnReader reader,
+            @Nullable FieldConverter converter,
+            long precedingRowCount)
             throws LoadException {
         IntFunction<String> locator = rowIndex -> path + ", row " + (precedingRowCount + rowIndex + 1);
         Vector vector = column.convertBatch(reader, locator);
         return converter == null
                 ? vector
-                : converter.convertVector(column.type, vector, reader.getRecordCount(), locator);
+                : converter.convertVector(column.getTypeFor(targetType), vector, reader.getRecordCount(), locator);
     }
 
-    /** Returns null unless the server's conversion could round a value, drop a time of day or guess a date order. */
+    /** Returns null if the server's conversion keeps every value that it accepts. */
     private @Nullable FieldConverter createConverter(ParquetColumn column, CopyColumn target) {
-        Convention convention = switch (column.type.kind()) {
-            case REAL, DOUBLE ->
-                FieldConverter.getMaxScale(target.type()) == Integer.MAX_VALUE ? null : DecimalMark.POINT;
-            case TEXT ->
-                switch (target.type().kind()) {
-                    case SMALLINT, INTEGER, BIGINT, NUMERIC, REAL, DOUBLE ->
-                        options.decimalMark != null ? options.decimalMark : ParquetFile::normalizeNumberWithoutComma;
-                    case DATE, TIMESTAMP, TIMESTAMPTZ ->
-                        options.dateOrder != null ? options.dateOrder : ParquetFile::normalizeUnambiguousDate;
-                    default -> null;
-                };
-            default -> null;
-        };
-        return convention == null ? null : new FieldConverter(target, convention, /* isVerbatim= */ false, options);
-    }
-
-    private static @Nullable String normalizeNumberWithoutComma(String text) {
-        if (text.contains(",")) {
-            throw ValueErrors.createInvalidParameter("this number needs --decimal-mark");
+        DataType type = target.type();
+        DataType source = column.getTypeFor(type);
+        boolean isExactWidening =
+                isExactNumber(source) && isExactNumber(type) && source.scale() <= FieldConverter.getMaxScale(type);
+        if (source.equals(type) || isExactWidening || type.getRepresentation() == Representation.TEXT) {
+            return null;
         }
-        return DecimalMark.POINT.normalizeText(text);
+        boolean isNumber = isExactNumber(type) || type.getRepresentation() == Representation.DOUBLE;
+        return isNumber && source.kind() != TypeKind.TEXT
+                ? new FieldConverter(target, DecimalMark.POINT, /* isVerbatim= */ false, context)
+                : FieldConverter.createForText(target, context);
     }
 
-    private static @Nullable String normalizeUnambiguousDate(String text) {
-        String reading = DateOrder.YMD.normalizeText(text);
-        if (!Arrays.stream(DateOrder.values()).allMatch(order -> Objects.equals(order.normalizeText(text), reading))) {
-            throw ValueErrors.createInvalidParameter("this date needs --date-order");
-        }
-        return reading;
+    private static boolean isExactNumber(DataType type) {
+        return type.kind() == TypeKind.NUMERIC || Integers.isInteger(type.kind());
     }
 
-    private void requireLossless(ParquetColumn column, DataType target) throws LoadException {
-        boolean isLossy = switch (column.type.kind()) {
-            case NUMERIC -> column.type.scale() > FieldConverter.getMaxScale(target);
-            case TIMESTAMP, TIMESTAMPTZ -> target.kind() == TypeKind.DATE || target.kind() == TypeKind.TIME;
-            case BYTEA -> target.kind() != TypeKind.BYTEA;
-            default -> false;
-        };
-        if (isLossy) {
+    private void requireConvertible(ParquetColumn column, DataType target) throws LoadException {
+        if (column.type.kind() == TypeKind.BYTEA && target.kind() != TypeKind.BYTEA) {
             throw new LoadException("%s: column \"%s\" has type %s, which the table's type %s cannot hold exactly"
                     .formatted(path, column.name, column.type, target));
         }

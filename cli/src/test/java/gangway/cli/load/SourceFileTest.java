@@ -11,6 +11,7 @@ import gangway.formats.CopyColumn;
 import gangway.formats.CopyOptions;
 import gangway.formats.CopyWriter;
 import java.io.IOException;
+import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,8 +60,20 @@ class SourceFileTest {
             a,b~1,NA~NULL,US => => a bigint, b text / 1|NA / \\N|US
             a,b~1.234,TRUE~2.5e-300,no => => a double precision, b boolean / 1.234|t / 2.5e-300|f
             a,b~$1,2024-01-01T10:00:00+02:00~€2,2024-01-02 => => a text, b timestamp with time zone / $1|2024-01-01 08:00:00+00 / €2|2024-01-02 00:00:00+00
-            a,b~01/02/2024,13/02/2024 => => a date, b date / 2024-02-01|2024-02-13
-            a;b~1.234;2,5 => => a bigint, b numeric(38,1) / 1234|2.5
+            a;b~1,234;2,5 => => a numeric(38,3), b numeric(38,1) / 1.234|2.5
+            id,lat~1,53.551 => => id bigint, lat numeric(38,3) / 1|53.551
+            a,b,c,d,e~0901.21,NO,01-15-03,NAN,+49 => => a text, b text, c text, d text, e text / 0901.21|NO|01-15-03|NAN|+49
+            a;b;c~-01,5;4010-10-01;192.168.100.200 => => a text, b text, c text / -01,5|4010-10-01|192.168.100.200
+            id,zip~1,="01067"~2,="20095" => => id bigint, zip text / 1|01067 / 2|20095
+            Report,,~Period:,January,~id,name,amount~1,a,7 => => id bigint, name text, amount bigint / 1|a|7
+            Period,January,~id,name,amount~1,a,7 => => id bigint, name text, amount bigint / 1|a|7
+            Date:,2024-01-31~id,amount~1,7 => => id bigint, amount bigint / 1|7
+            ,name~0,a => => column_1 bigint, name text / 0|a
+            code,city~HAM,Hamburg~\uFEFF"Code",City~RTM,Rotterdam => => code text, city text / HAM|Hamburg / RTM|Rotterdam
+            id,name,n~1,Elm,5~2,Oak,6~3,Total,7 => => id bigint, name text, n bigint / 1|Elm|5 / 2|Oak|6 / 3|Total|7
+            id,name~1,a~~(1 rows affected) => => id bigint, name text / 1|a
+            id,name,note~1,a,x~2,b => --pad-rows => id bigint, name text, note text / 1|a|x / 2|b|\\N
+            Margin $,Margin %~2,3 => => Margin $ bigint, Margin % bigint / 2|3
             a,b~01/02/03,x => --date-order=YMD => a date, b text / 2001-02-03|x
             a;b~1,234;x => --decimal-mark=COMMA => a numeric(38,3), b text / 1.234|x
             1,x~2,y => --no-header => column_1 bigint, column_2 text / 1|x / 2|y
@@ -76,7 +90,23 @@ class SourceFileTest {
             a;b~1.234;x => pass --decimal-mark
             a,b~13/02/2024,x~02/13/2024,y => line 3 has "02/13/2024", which follows another convention
             a,b~2024-02-30,x => line 2, column "a": date/time field value out of range: "2024-02-30"
-            a,b~1,5~Total,5 => line 3 has "Total", which marks a summary row
+            a,b~1,5~Total,5 => line 3: "Total 5" looks like a summary row
+            id,name,n~1,Elm,10.00~2,Oak,20.00~,Total,30.00 => line 4: "Total 30.00" looks like a summary row
+            name;n~Elm;1,5~Oak;2~Summe;3,5 => line 4: "Summe 3,5" looks like a summary row
+            name,n~Elm,1~Oak,2~,3 => line 4: "3" looks like a summary row
+            a,b~01/02/2024,13/02/2024 => pass --date-order
+            a,b~31.01.2024,2/5/2024 2:30 PM => pass --date-order
+            lat;amount~53.551;12,50 => pass --decimal-mark
+            a|b~x|24.000 => pass --decimal-mark
+            a,b~x,950~y,24.000 => pass --decimal-mark
+            a,b~31.01.2024,24.000 => pass --decimal-mark
+            a,b,c~1,"40" box",2~2,"20" box",3 => line 2: text follows the closing quote
+            a;b~1;"Big" Joe => line 2: text follows the closing quote
+            customer~Acme, Inc~Elm, Ltd => the header could be line 1 or line 2
+            Betrag~12,50~7,25 => if the file has one column
+            Customer,Acme~id,amount~1,5 => the header could be line 1 or line 2
+            a,b~x,y~b,a~y,x => line 3 is a header with other columns or another order
+            a,b,c~1,x,y~2,z => pass --pad-rows
             1,x~2,y => line 1: "1" looks like data
             a,b~1,x~2,y,z => line 3 has 3 fields, but line 1 has 2
             a,b~1,"cut off => line 2: unterminated CSV quoted field
@@ -90,19 +120,113 @@ class SourceFileTest {
 
     @Test
     void refusesToRoundForExistingColumn() throws IOException {
-        SourceFile file = SourceFile.open(writeFile("amount\n1.50\n1.005\n"), new FileOptions());
+        SourceFile file = openFile(writeFile("amount\n1.50\n1.005\n"), null);
 
         assertThatThrownBy(() ->
                         file.readBatches(List.of(new CopyColumn("amount", DataType.ofNumeric(12, 2), true)), _ -> {}))
                 .hasMessageContaining("line 3, column \"amount\": type numeric(12,2) cannot hold 3 fractional digits");
     }
 
-    @Test
-    void readsOtherEncodingOnlyWhenNamed() throws IOException {
-        Path path = Files.writeString(directory.resolve("data.csv"), "a,b\né,x\n", StandardCharsets.UTF_16);
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            $1.50~ $-  ~2 | NUMERIC | 1.50 / 0 / 2
+            12.5%~7% | NUMERIC | 0.125 / 0.07
+            0.10000000000000001 | DOUBLE | 0.1
+            2024-01-31 23:59:59.9999999 | TIMESTAMP | 2024-01-31 23:59:59.999999
+            """)
+    void convertsCsvValuesToTheTypeOfTheTable(String lines, TypeKind kind, String expected) throws IOException {
+        assertThat(convertCsvValues(lines, kind)).endsWith(" / " + expected);
+    }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            $100.00~€100.00 | NUMERIC | are mixed
+            12.5%~7 | NUMERIC | are mixed
+            24.000 | INTEGER | pass --decimal-mark
+            16777217 | REAL | cannot hold 8 significant digits
+            36 | INTERVAL | needs a unit
+            2024-01-31 10:00+02 | TIMESTAMP | cannot hold an offset
+            """)
+    void refusesCsvValueThatTheTableWouldChange(String lines, TypeKind kind, String expectedMessage) {
+        assertThatThrownBy(() -> convertCsvValues(lines, kind)).hasMessageContainingAll("data.csv", expectedMessage);
+    }
+
+    private String convertCsvValues(String lines, TypeKind kind) throws IOException {
+        return formatRows(
+                openFile(writeFile("v\n" + lines.replace('~', '\n')), null),
+                List.of(new CopyColumn("v", DataType.of(kind), true)));
+    }
+
+    @Test
+    void sharesDateOrderAndCurrencyBetweenFiles() throws IOException {
+        Files.writeString(directory.resolve("1.csv"), "d,amount\n01/02/2024,$1\n");
+        Files.writeString(directory.resolve("2.csv"), "d,amount\n25/02/2024,€1\n");
+        List<SourceFile> files = openFiles(directory, null);
+        List<CopyColumn> columns = ColumnMatching.mergeColumns(files);
+
+        assertThat(formatRows(files.getFirst(), columns)).endsWith("2024-02-01|1");
+        assertThatThrownBy(() -> formatRows(files.getLast(), columns)).hasMessageContaining("'$' and '€' are mixed");
+    }
+
+    @Test
+    void matchesCamelCaseAndSymbolsInColumnNames() throws IOException {
+        List<CopyColumn> columns = Stream.of("Margin %", "Margin $", "ship_date")
+                .map(name -> new CopyColumn(name, DataType.TEXT, true))
+                .toList();
+
+        assertThat(ColumnMatching.findTargets(openFile(writeFile("ShipDate,Margin $,Margin %\n"), null), columns))
+                .isEqualTo(columns.reversed());
+    }
+
+    @Test
+    void prefersByteOrderMarkToTheEncodingOption() throws IOException {
+        Path path = Files.writeString(directory.resolve("data.csv"), "a,b\né,x\n", StandardCharsets.ISO_8859_1);
         assertThatThrownBy(() -> readFile(path, null)).hasMessageContaining("--encoding");
-        assertThat(readFile(path, "--encoding=UTF-16")).isEqualTo("a text, b text / é|x");
+        assertThat(readFile(path, "--encoding=windows-1252")).isEqualTo("a text, b text / é|x");
+
+        for (Charset charset : List.of(StandardCharsets.UTF_8, StandardCharsets.UTF_16LE, StandardCharsets.UTF_16BE)) {
+            Files.writeString(path, "\uFEFFa,b\né,x\n", charset);
+            assertThat(readFile(path, "--encoding=windows-1252")).isEqualTo("a text, b text / é|x");
+        }
+    }
+
+    @Test
+    void addsPartitionColumnsFromDirectoryNames() throws IOException, SQLException {
+        Path partition =
+                Files.createDirectories(directory.resolve("year=2024/lane=A%2FB+C/port=__HIVE_DEFAULT_PARTITION__"));
+        Files.move(writeParquet("FROM range(2) t(id)", "snappy"), partition.resolve("part-0"));
+        Files.createFile(directory.resolve("_SUCCESS"));
+
+        assertThat(readFile(directory, null))
+                .isEqualTo("id bigint, year bigint, lane text, port text / 0|2024|A/B+C|\\N / 1|2024|A/B+C|\\N");
+    }
+
+    /** PyArrow wrote 36 hours in seconds, milliseconds, microseconds and nanoseconds. */
+    @Test
+    void readsArrowDurationsAsIntervals() throws IOException {
+        assertThat(readFile(Path.of("src/test/resources/load/durations.parquet"), null))
+                .isEqualTo("s interval, ms interval, us interval, ns interval / 36:00:00|36:00:00|36:00:00|36:00:00");
+    }
+
+    @Test
+    void mergesBigintAndDoubleIntoAnExactType() throws IOException, SQLException {
+        Files.move(writeParquet("SELECT 340123450000000018 AS v", "snappy"), directory.resolve("a.parquet"));
+        writeParquet("SELECT NULL::double AS v", "snappy");
+        List<SourceFile> files = openFiles(directory, null);
+
+        assertThat(formatRows(files.getFirst(), ColumnMatching.mergeColumns(files)))
+                .isEqualTo("v numeric / 340123450000000018");
+    }
+
+    @Test
+    void readsInt96AsUtcAndRefusesToRoundIt() throws IOException {
+        SourceFile file = openFile(Path.of("src/test/resources/load/int96.parquet"), "--time-zone=Europe/Berlin");
+        DataType wholeSeconds = new DataType(TypeKind.TIMESTAMP, 0, DataType.UNSPECIFIED, null);
+
+        assertThat(formatRows(file, List.of(new CopyColumn("at", DataType.TIMESTAMPTZ, true))))
+                .contains("1969-12-31 23:59:59.999999+00");
+        assertThatThrownBy(() -> formatRows(file, List.of(new CopyColumn("at", wholeSeconds, true))))
+                .hasMessageContainingAll("row 2", "cannot hold the fraction of a second");
     }
 
     /** PyArrow wrote the file with {@code use_deprecated_int96_timestamps}. */
@@ -126,6 +250,8 @@ class SourceFileTest {
             decimal(38,2) | -123456789012345678901234567890.12 | numeric(38,2) | snappy
             varchar | añ😀 | text | snappy
             uuid | a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11 | uuid | snappy
+            date | infinity | date | brotli
+            timestamp | -infinity | timestamp without time zone | snappy
             date | 1582-10-10 | date | snappy
             time | 23:59:59.999999 | time without time zone | snappy
             timestamp | 9999-12-31 23:59:59.999999 | timestamp without time zone | snappy
@@ -158,7 +284,10 @@ class SourceFileTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             double | 1.005 | NUMERIC | cannot hold 3 fractional digits
-            varchar | 1.005 | NUMERIC | cannot hold 3 fractional digits
+            bigint | 16777217 | REAL | cannot hold 8 significant digits
+            bigint | 36 | INTERVAL | needs a unit
+            varchar | 24.000 | INTEGER | needs --decimal-mark
+            varchar | 0.005 | NUMERIC | cannot hold 3 fractional digits
             varchar | 1,234 | NUMERIC | needs --decimal-mark
             varchar | 01/02/2024 | DATE | needs --date-order
             varchar | 2024-01-02 10:00 | DATE | cannot hold the time of day
@@ -177,10 +306,15 @@ class SourceFileTest {
     }
 
     @Test
+    void readsListsAsArrays() throws IOException, SQLException {
+        assertThat(readFile(writeParquet("FROM (VALUES (['a b', NULL]), (NULL), ([])) t(v)", "snappy"), null))
+                .isEqualTo("v text[] / {\"a b\",NULL} / \\N / {}");
+    }
+
+    @Test
     void refusesNestedOrTruncatedParquet() throws IOException, SQLException {
-        Path path = writeParquet("SELECT [1] AS a", "snappy");
-        assertThatThrownBy(() -> readFile(path, null))
-                .hasMessageContaining("list, map and struct columns are not supported");
+        Path path = writeParquet("SELECT {'b': 1} AS a", "snappy");
+        assertThatThrownBy(() -> readFile(path, null)).hasMessageContaining("is a map, a struct or a nested list");
 
         Files.write(path, Arrays.copyOf(Files.readAllBytes(path), 50));
         assertThatThrownBy(() -> readFile(path, null)).hasMessageContaining("cannot read Parquet file");
@@ -206,13 +340,25 @@ class SourceFileTest {
     }
 
     private static SourceFile openFile(Path path, String option) throws IOException {
-        return SourceFile.open(
-                path, option == null ? new FileOptions() : CommandLine.populateCommand(new FileOptions(), option));
+        return openFiles(path, option).getFirst();
+    }
+
+    private static List<SourceFile> openFiles(Path path, String option) throws IOException {
+        LoadContext context = new LoadContext(
+                option == null ? new FileOptions() : CommandLine.populateCommand(new FileOptions(), option));
+        context.addPath(path);
+        return context.getFiles().stream()
+                .map(file -> PartitionedFile.addPartitions(file, _ -> true, context))
+                .toList();
     }
 
     private static String formatRows(SourceFile file, List<CopyColumn> columns) throws IOException {
         CopyWriter writer = new CopyWriter(
-                columns, CopyOptions.parse(Map.of("delimiter", List.of("|")), false), SessionValues.DEFAULT);
+                file.getBatchTypes(columns).stream()
+                        .map(type -> new CopyColumn("", type, true))
+                        .toList(),
+                CopyOptions.parse(Map.of("delimiter", List.of("|")), false),
+                SessionValues.DEFAULT);
         OutputBuffer output = new OutputBuffer();
         output.writeUtf8(columns.stream()
                 .map(column -> column.name() + " " + column.type())

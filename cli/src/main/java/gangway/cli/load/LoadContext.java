@@ -1,0 +1,81 @@
+package gangway.cli.load;
+
+import gangway.expression.SessionValues;
+import gangway.expression.value.ValueErrors;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** The files of one load, and what they share: the options, and the unit of each column's numbers. */
+final class LoadContext {
+    final FileOptions options;
+    private final List<SourceFile> files = new ArrayList<>();
+    private final Map<String, String> unitsByColumnName = new HashMap<>();
+
+    LoadContext(FileOptions options) {
+        this.options = options;
+    }
+
+    /** Adds a file, or the files under a directory, except those such as {@code _SUCCESS} and {@code .part.crc}. */
+    void addPath(Path path) throws IOException {
+        if (!Files.isDirectory(path)) {
+            files.add(openFile(path));
+            return;
+        }
+        try (Stream<Path> entries = Files.list(path)) {
+            for (Path entry : entries.sorted().toList()) {
+                String name = entry.getFileName().toString();
+                if (name.matches("_delta_log|\\.hoodie|.*\\.metadata\\.json")) {
+                    throw new LoadException(
+                            "%s belongs to a Delta Lake, Hudi or Iceberg table, whose files include deleted rows; export the table to Parquet"
+                                    .formatted(entry));
+                }
+                if (!name.matches("\\..*|_[^=]*")) {
+                    addPath(entry);
+                }
+            }
+        }
+    }
+
+    List<SourceFile> getFiles() {
+        return files;
+    }
+
+    SessionValues getSession() {
+        return new SessionValues(options.timeZone, 0, 0, "", "", List.of(), 0);
+    }
+
+    /** Refuses a second currency in a column, and percentages among other numbers. {@code unit} may be empty. */
+    void requireSingleUnit(String columnName, String unit) {
+        String earlierUnit = unitsByColumnName.getOrDefault(columnName, unit);
+        boolean isBareAmount = (unit.isEmpty() || earlierUnit.isEmpty()) && !(unit + earlierUnit).contains("%");
+        if (!unit.equals(earlierUnit) && !isBareAmount) {
+            throw ValueErrors.createInvalidParameter(
+                    "the units '%s' and '%s' are mixed; move the unit to its own column, or load into a text column"
+                            .formatted(earlierUnit, unit));
+        }
+        unitsByColumnName.put(columnName, unit.isEmpty() ? earlierUnit : unit);
+    }
+
+    private SourceFile openFile(Path path) throws IOException {
+        if (!Files.isRegularFile(path)) {
+            throw new LoadException(path + (Files.exists(path) ? " is not a regular file" : " does not exist"));
+        }
+        try (InputStream input = Files.newInputStream(path)) {
+            String magic = new String(input.readNBytes(5), StandardCharsets.ISO_8859_1);
+            if (magic.startsWith("PK\003\004")
+                    || path.toString().matches("(?i).*\\.(bz2|xz|zst|7z|tar|tgz|tar\\.gz)")) {
+                throw new LoadException(path + " is an archive or a workbook; unpack it, or save the sheet as CSV");
+            }
+            boolean isParquet = path.toString().endsWith(".parquet") || magic.equals("PAR1\025");
+            return isParquet ? new ParquetFile(path, this) : new CsvFile(path, this);
+        }
+    }
+}
