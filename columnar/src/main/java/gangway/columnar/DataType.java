@@ -58,6 +58,11 @@ public record DataType(
         return kind == TypeKind.NUMERIC && scale != UNSPECIFIED;
     }
 
+    /** Returns whether this is {@code bpchar} without a length. A {@code character(n)} is stored without its padding. */
+    public boolean storesPadding() {
+        return kind == TypeKind.CHAR && precision == UNSPECIFIED;
+    }
+
     public DataType requireElementType() {
         return requireNonNull(elementType, "elementType");
     }

@@ -13,7 +13,7 @@ public enum AggregateFunction {
     AVG(State.SUM_AND_COUNT),
     MIN(State.RESULT),
     MAX(State.RESULT),
-    /** Any non-null input. */
+    /** The first non-null input if the call has an order, and otherwise any. */
     ANY_VALUE(State.RESULT),
     /** Also named {@code every}. */
     BOOL_AND(State.RESULT),
@@ -73,6 +73,11 @@ public enum AggregateFunction {
     /** Returns whether a call requires {@code WITHIN GROUP (ORDER BY ...)}. */
     public boolean isOrderedSet() {
         return this == PERCENTILE_CONT || this == PERCENTILE_DISC || this == MODE;
+    }
+
+    /** Returns whether the order of the rows can change the result by more than a rounding error. */
+    public boolean isOrderSensitive() {
+        return state == State.NONE || this == ANY_VALUE;
     }
 
     /** Returns whether a row whose first argument is NULL has no effect. */

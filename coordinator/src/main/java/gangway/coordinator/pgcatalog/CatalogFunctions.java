@@ -8,6 +8,7 @@ import com.google.common.primitives.Ints;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.columnar.TypeKind;
 import gangway.control.catalog.Privilege;
 import gangway.control.catalog.Segment;
 import gangway.coordinator.pgcatalog.CatalogObjects.ColumnEntry;
@@ -232,6 +233,9 @@ public final class CatalogFunctions {
     }
 
     private static String formatType(int oid, int modifier) {
+        if (oid == TypeKind.CHAR.getOid() && modifier == -1) {
+            return TypeKind.CHAR.getCatalogName(); // As a type name, "character" means character(1).
+        }
         return PostgresTypes.findType(oid)
                 // The precision of a time precedes the words about its zone.
                 .map(type -> PostgresTypes.applyModifier(type, modifier)

@@ -21,7 +21,9 @@ public final class Accumulators {
             case SUM -> createSum(type);
             case AVG ->
                 new AverageAccumulator(call, createSum(call.getStateTypes().getFirst()));
-            case MIN, ANY_VALUE, BOOL_AND -> createExtremum(type, false);
+            case ANY_VALUE ->
+                call.orderBy().isEmpty() ? createExtremum(type, false) : new FoldAccumulator(type, (first, _) -> first);
+            case MIN, BOOL_AND -> createExtremum(type, false);
             case MAX, BOOL_OR -> createExtremum(type, true);
             case BIT_AND -> new FoldAccumulator(type, (left, right) -> (Long) left & (Long) right);
             case BIT_OR -> new FoldAccumulator(type, (left, right) -> (Long) left | (Long) right);

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** Combines the boxed non-null values of each group with an associative and commutative operator. */
+/** Combines the boxed non-null values of each group in input order, with an associative operator. */
 final class FoldAccumulator implements MergeableAccumulator {
     private static final int ESTIMATED_BYTES_PER_GROUP = 64;
 

@@ -26,7 +26,9 @@ final class ComparisonTypes {
     static Expression coerceToFamily(Expression operand, DataType type) {
         boolean isInFamily = type.kind() != TypeKind.ARRAY
                 && getFamily(operand.type().kind()) == getFamily(type.kind())
-                && (type.kind() != TypeKind.CHAR || operand.type().kind() == TypeKind.CHAR);
+                && (type.kind() == TypeKind.CHAR
+                        ? operand.type().kind() == TypeKind.CHAR
+                        : !operand.type().storesPadding());
         return isInFamily ? operand : TypeCoercion.coerceToKind(operand, type);
     }
 

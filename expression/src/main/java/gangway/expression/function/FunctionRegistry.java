@@ -20,6 +20,7 @@ import gangway.expression.library.FunctionSignature;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** Resolves calls by name. Errors are 42883 (no such overload) and 42725 (ambiguous), without a position. */
 public final class FunctionRegistry {
@@ -29,6 +30,10 @@ public final class FunctionRegistry {
                 Lists.transform(FunctionCatalog.getAllDefinitions(), FunctionDefinition::getSignature),
                 FunctionSignature::name);
     }
+
+    /** These are not functions in PostgreSQL, so their results keep the modifiers that their arguments have in common. */
+    private static final Set<String> MODIFIER_PRESERVING_FORMS =
+            Set.of("array", "array_subscript", "array_slice", "greatest", "least");
 
     private FunctionRegistry() {}
 
@@ -68,6 +73,12 @@ public final class FunctionRegistry {
     public static Expression resolveFunction(String name, List<Expression> arguments) {
         if (name.equals("nullif") && arguments.size() == 2) {
             return SpecialForms.createNullIf(arguments.get(0), arguments.get(1));
+        }
+        if (name.equals("unnest")
+                && arguments.size() == 1
+                && arguments.getFirst().type().kind() == TypeKind.ARRAY) {
+            // A set-returning call cannot be enclosed in a cast.
+            return resolveCall(name, false, List.of(TypeCoercion.removeLimits(arguments.getFirst())));
         }
         Optional<DataType> castTarget = findCastTarget(name)
                 .filter(target -> arguments.size() == 1
@@ -131,7 +142,12 @@ public final class FunctionRegistry {
     private static Expression resolveCall(String name, boolean isOperator, List<Expression> arguments) {
         ResolvedCall<FunctionSignature> call =
                 new OverloadResolver(name, isOperator, arguments).resolveCall(NameIndex.OVERLOADS.get(name));
-        return FunctionCatalog.getDefinition(call.function().id()).createCall(call.arguments(), call.type());
+        FunctionDefinition definition =
+                FunctionCatalog.getDefinition(call.function().id());
+        Expression result = definition.createCall(call.arguments(), call.type());
+        return definition.returnsSet() || MODIFIER_PRESERVING_FORMS.contains(name)
+                ? result
+                : TypeCoercion.removeLimits(result);
     }
 
     /** Returns the target of a function-style cast such as {@code date(x)}. */

@@ -1,6 +1,8 @@
 package gangway.expression.function;
 
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -14,9 +16,12 @@ import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expression.Comparison;
 import gangway.expression.Expression.Constant;
 import gangway.expression.Expression.InList;
+import gangway.expression.Expressions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the type rules of the SQL constructs that are not function calls. */
@@ -74,6 +79,38 @@ public final class SpecialForms {
     }
 
     public static Expression createInList(Expression operand, List<Expression> members) {
+        List<Expression> values = Lists.asList(operand, members.toArray(Expression[]::new));
+        boolean mixesPadding = values.stream().anyMatch(value -> value.type().kind() == TypeKind.CHAR)
+                && values.stream().allMatch(value -> TypeCoercion.isImplicit(value.type(), DataType.of(TypeKind.CHAR)));
+        return mixesPadding ? createPaddedInList(operand, members) : createUniformInList(operand, members);
+    }
+
+    /**
+     * Whether trailing spaces are significant depends on each member's type. As in PostgreSQL, several members without
+     * columns first take their common type with {@code operand}.
+     */
+    private static Expression createPaddedInList(Expression operand, List<Expression> members) {
+        Predicate<Expression> isInvariant =
+                member -> Expressions.getColumnIndexes(member).isEmpty();
+        List<DataType> types = Stream.concat(
+                        Stream.of(operand), members.stream().filter(isInvariant))
+                .map(Expression::type)
+                .toList();
+        DataType commonType = TypeCoercion.getCommonType("IN", types);
+        ListMultimap<DataType, Expression> membersByType = Multimaps.index(
+                members.stream()
+                        .map(member -> types.size() > 2 && isInvariant.test(member)
+                                ? TypeCoercion.coerceToKind(member, commonType)
+                                : member)
+                        .toList(),
+                member -> ComparisonTypes.getComparisonType("=", operand, member));
+        List<Expression> lists = membersByType.keySet().stream()
+                .map(type -> createUniformInList(operand, membersByType.get(type)))
+                .toList();
+        return lists.size() == 1 ? lists.getFirst() : new Expression.Or(lists);
+    }
+
+    private static Expression createUniformInList(Expression operand, List<Expression> members) {
         DataType type = operand.type();
         for (Expression member : members) {
             if (member.type().kind() != TypeKind.UNKNOWN) {

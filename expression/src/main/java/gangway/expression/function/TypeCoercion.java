@@ -137,7 +137,22 @@ public final class TypeCoercion {
         if (types.size() == expressions.size() || type.kind() == TypeKind.CHAR) {
             return type;
         }
-        // As in PostgreSQL, a table that is created from such a column does not round or limit later values.
+        return removeLimits(type);
+    }
+
+    /** Returns the type in which the two sides of an equality have the same hash and bytes if they are equal. */
+    public static DataType getKeyType(DataType left, DataType right) {
+        DataType common = getCommonType("=", List.of(left, right));
+        return common.storesPadding() ? DataType.TEXT : common;
+    }
+
+    /** Gives the result of a function its type in PostgreSQL, which has no length or precision. */
+    public static Expression removeLimits(Expression result) {
+        return coerce(result, removeLimits(result.type()), CoercionContext.IMPLICIT);
+    }
+
+    /** Returns the type of the same values with which a table that is created from them does not round or limit later ones. */
+    static DataType removeLimits(DataType type) {
         return type.hasFixedScale() ? DataType.ofNumeric(DataType.UNSPECIFIED, type.scale()) : removeModifiers(type);
     }
 

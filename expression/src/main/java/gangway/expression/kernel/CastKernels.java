@@ -34,7 +34,8 @@ public final class CastKernels {
         boolean isUnlimited = target.precision() == DataType.UNSPECIFIED;
         return source.equals(target)
                 || switch (target.kind()) {
-                    case TEXT, VARCHAR, NAME -> isUnlimited && source.getRepresentation() == Representation.TEXT;
+                    case TEXT, VARCHAR, NAME ->
+                        isUnlimited && source.getRepresentation() == Representation.TEXT && !source.storesPadding();
                     case INTEGER, BIGINT ->
                         source.kind() == TypeKind.BOOLEAN
                                 || (Integers.isInteger(source.kind())

@@ -52,6 +52,11 @@ public final class Casts {
         TypeKind from = source.kind();
         TypeKind to = target.kind();
         boolean isSourceString = isString(from) || from == TypeKind.UNKNOWN;
+        if (from == TypeKind.CHAR && isString(to)) {
+            return target.storesPadding()
+                    ? TextCodec.forType(source, session)::formatValue
+                    : value -> Texts.applyModifiers(Texts.removePadding((String) value), target, isExplicit);
+        }
         if (isString(to)) {
             Function<Object, String> formatter = isSourceString || from == TypeKind.BOOLEAN
                     ? Object::toString

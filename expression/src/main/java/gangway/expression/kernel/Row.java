@@ -11,8 +11,8 @@ import gangway.columnar.Vector;
 import gangway.expression.EvaluationContext;
 import gangway.expression.Expression;
 import gangway.expression.SessionValues;
-import gangway.expression.text.JsonbSortKeys;
 import gangway.expression.text.OutputBuffer;
+import gangway.expression.text.SortKeys;
 import gangway.expression.text.TextCodec;
 import gangway.expression.text.TextRows;
 import gangway.expression.text.Utf8Slice;
@@ -182,9 +182,7 @@ public final class Row {
 
     /** Compares two values that have the type of the first argument, or of its elements, with NULL last. */
     public int compareValues(@Nullable Object left, @Nullable Object right) {
-        return JsonbSortKeys.isRequiredFor(getType(0))
-                ? Values.compareValues(JsonbSortKeys.encodeValue(left), JsonbSortKeys.encodeValue(right))
-                : Values.compareValues(left, right);
+        return Values.compareValues(SortKeys.encodeValue(getType(0), left), SortKeys.encodeValue(getType(0), right));
     }
 
     public EvaluationContext getContext() {

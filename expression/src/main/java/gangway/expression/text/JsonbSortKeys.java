@@ -1,23 +1,15 @@
 package gangway.expression.text;
 
 import com.google.common.base.CharMatcher;
-import gangway.columnar.DataType;
-import gangway.columnar.TypeKind;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes jsonb values as text whose equality and code point order are those of the values in PostgreSQL. */
 public final class JsonbSortKeys {
     private JsonbSortKeys() {}
-
-    /** Returns whether values of {@code type} must be compared by their keys. */
-    public static boolean isRequiredFor(DataType type) {
-        return Objects.requireNonNullElse(type.elementType(), type).kind() == TypeKind.JSONB;
-    }
 
     /** Returns the key of a boxed jsonb value, or the array of the keys of an array. */
     public static @Nullable Object encodeValue(@Nullable Object value) {

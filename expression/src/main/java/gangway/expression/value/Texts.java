@@ -72,6 +72,10 @@ public final class Texts {
                 throw new SqlException(SqlState.STRING_DATA_RIGHT_TRUNCATION, "value too long for type " + type);
             }
         }
-        return type.kind() == TypeKind.CHAR ? SPACE.trimTrailingFrom(result) : result;
+        return type.kind() == TypeKind.CHAR && !type.storesPadding() ? removePadding(result) : result;
+    }
+
+    public static String removePadding(String text) {
+        return SPACE.trimTrailingFrom(text);
     }
 }

@@ -1,6 +1,7 @@
 package gangway.planner.algebra;
 
 import gangway.columnar.DataType;
+import gangway.columnar.TypeKind;
 import gangway.expression.AggregateFunction;
 import gangway.expression.Expression;
 import gangway.expression.Expression.Constant;
@@ -40,9 +41,15 @@ public record AggregateComputation(
 
     /** Returns this call with the input order {@code keys}, or unchanged if its result does not depend on the order. */
     public AggregateComputation withOrder(List<OrderKey> keys) {
-        boolean isOrderSensitive = function == AggregateFunction.STRING_AGG
-                || function == AggregateFunction.ARRAY_AGG
-                || function.isOrderedSet();
-        return isOrderSensitive ? new AggregateComputation(function, arguments, isDistinct, filter, keys, type) : this;
+        return function.isOrderSensitive()
+                ? new AggregateComputation(function, arguments, isDistinct, filter, keys, type)
+                : this;
+    }
+
+    /** Like {@link #withOrder}, for the call's own {@code ORDER BY}, which also fixes the rounding of floats. */
+    public AggregateComputation withExplicitOrder(List<OrderKey> keys) {
+        return type.getRepresentation() == TypeKind.Representation.DOUBLE
+                ? new AggregateComputation(function, arguments, isDistinct, filter, keys, type)
+                : withOrder(keys);
     }
 }

@@ -89,7 +89,7 @@ final class Decorrelator {
         // The query can tell equal values such as '1 month' and '30 days' apart, so a domain must keep both.
         List<Definition<Expression>> texts = usedColumns.stream()
                 .filter(column -> hasDistinguishableEquals(column.type()))
-                .map(column -> allocator.defineColumn(new Expression.Cast(column, DataType.TEXT, true)))
+                .map(column -> allocator.defineColumn(FunctionRegistry.resolveFunction("output_text", List.of(column))))
                 .toList();
         texts.forEach(text -> ids.set(text.column().index()));
         this.outer = QueryNodes.addColumns(outer, texts);
@@ -100,7 +100,7 @@ final class Decorrelator {
     private static boolean hasDistinguishableEquals(DataType type) {
         return switch (type.kind()) {
             case REAL, DOUBLE, INTERVAL, JSONB -> true;
-            case NUMERIC -> type.precision() == DataType.UNSPECIFIED;
+            case NUMERIC, CHAR -> type.precision() == DataType.UNSPECIFIED;
             case ARRAY -> hasDistinguishableEquals(type.requireElementType());
             default -> false;
         };

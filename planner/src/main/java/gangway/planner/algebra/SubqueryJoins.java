@@ -44,7 +44,7 @@ public final class SubqueryJoins {
             case SingleRow(QueryNode query) -> joins.joinLateral(outer, query);
             case Subquery.SharedValue shared -> new Extend(outer, List.of(shared.definition()));
             case AnyRow any ->
-                attachDisjunction(outer, simplifyQuery(any.query(), any.test()), any.test(), any.result());
+                attachDisjunction(outer, prepareQuery(any.query(), any.test()), any.test(), any.result());
         };
     }
 
@@ -57,13 +57,25 @@ public final class SubqueryJoins {
             return new Filter(
                     attachSubquery(outer, subquery), expectedResult ? subquery.result() : new Not(subquery.result()));
         }
-        QueryNode query = simplifyQuery(subquery.query(), test);
+        QueryNode query = prepareQuery(subquery.query(), test);
         if (expectedResult) {
             return joins.createJoin(Join.Kind.SEMI, outer, query, test);
         }
         Expression isNotFalse =
                 test.equals(Constant.TRUE) ? test : new Coalesce(List.of(test, Constant.TRUE), DataType.BOOLEAN);
         return joins.createJoin(Join.Kind.ANTI, outer, query, isNotFalse);
+    }
+
+    /** Ends an uncorrelated {@code query} after {@code rowCount} rows, because it may be unbounded. */
+    public static QueryNode limitIfUncorrelated(QueryNode query, long rowCount) {
+        return QueryNodes.getFreeIds(query).isEmpty() && !DependentJoins.hasOneRow(query)
+                ? new Sort(query, List.of(), null, new Constant(rowCount, DataType.BIGINT))
+                : query;
+    }
+
+    private static QueryNode prepareQuery(QueryNode query, Expression test) {
+        QueryNode simplified = simplifyQuery(query, test);
+        return test.equals(Constant.TRUE) ? limitIfUncorrelated(simplified, 1) : simplified;
     }
 
     /** Removes the top operators that cannot change whether a row satisfies {@code test}. */

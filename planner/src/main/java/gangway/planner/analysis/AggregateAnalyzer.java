@@ -16,12 +16,13 @@ import gangway.expression.function.ResolvedCall;
 import gangway.expression.function.SpecialForms;
 import gangway.expression.function.TypeCoercion;
 import gangway.planner.algebra.AggregateComputation;
-import gangway.planner.algebra.JsonbComparisons;
 import gangway.planner.algebra.OrderKey;
 import gangway.planner.algebra.QueryNodes;
+import gangway.planner.algebra.SortKeyComparisons;
 import gangway.planner.syntax.SqlExpression.FunctionCall;
 import gangway.planner.syntax.SqlExpression.RowValue;
 import gangway.planner.syntax.SqlExpression.Star;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -82,7 +83,7 @@ final class AggregateAnalyzer {
                 FunctionRegistry.resolveOperator("+", value, Literals.createInteger(0)); // -0 + 0 is 0.
             case INTERVAL, ARRAY, JSON ->
                 throw SqlException.createUnsupported("count of a row with a field of type " + value.type());
-            default -> JsonbComparisons.convertValue(value);
+            default -> SortKeyComparisons.convertValue(value);
         };
         return TypeCoercion.coerce(canonical, DataType.TEXT, CoercionContext.EXPLICIT);
     }
@@ -104,18 +105,21 @@ final class AggregateAnalyzer {
                     SqlState.INVALID_COLUMN_REFERENCE,
                     "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
         }
+        AggregateFilter filter = AggregateFilter.analyzeFilter(context, expressions, call);
+        List<Expression> guardedArguments = new ArrayList<>(resolved.arguments());
+        // The direct arguments of an ordered-set aggregate belong to the group, and not to a row.
+        guardedArguments
+                .subList(0, call.isWithinGroup() ? 1 : guardedArguments.size())
+                .replaceAll(filter::guardOperand);
         AggregateComputation aggregation = new AggregateComputation(
                         resolved.function(),
-                        resolved.arguments(),
+                        List.copyOf(guardedArguments),
                         call.isDistinct(),
-                        expressions.analyzeCondition("FILTER", call.filter()),
+                        filter.condition(),
                         List.of(),
                         resolved.type())
-                .withOrder(
-                        call.isWithinGroup()
-                                ? OrderKey.mapExpressions(
-                                        orderBy, _ -> resolved.arguments().getFirst())
-                                : orderBy);
+                .withExplicitOrder(OrderKey.mapExpressions(
+                        orderBy, key -> call.isWithinGroup() ? guardedArguments.getFirst() : filter.guardOperand(key)));
         List<Expression> operands =
                 ImmutableList.copyOf(Iterables.concat(resolved.arguments(), sortValues, List.of(aggregation.filter())));
         operands.forEach(context.parameters::recordInferredTypes);

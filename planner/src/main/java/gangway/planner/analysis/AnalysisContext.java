@@ -97,9 +97,11 @@ final class AnalysisContext {
     /** Returns an expression that can be used several times in a row and has the same value each time. */
     Expression shareIfVolatile(Expression value) {
         countRepetition(List.of(value));
-        if (!FunctionRegistry.isVolatile(value)) {
-            return value;
-        }
+        return FunctionRegistry.isVolatile(value) ? shareValue(value) : value;
+    }
+
+    /** Returns a new column that holds {@code value}, and is computed where it is first used. */
+    Expression shareValue(Expression value) {
         Definition<Expression> definition = allocator.defineColumn(value);
         subqueries.put(definition.column().index(), new Subquery.SharedValue(definition));
         return definition.column();

@@ -7,10 +7,10 @@ import gangway.expression.Expression;
 import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.catalog.RelationResolver;
 import gangway.planner.OutputColumn;
-import gangway.planner.algebra.JsonbComparisons;
 import gangway.planner.algebra.NumericScales;
 import gangway.planner.algebra.QueryNode;
 import gangway.planner.algebra.QueryNodes;
+import gangway.planner.algebra.SortKeyComparisons;
 import gangway.planner.syntax.DataStatement;
 import gangway.planner.syntax.DataStatement.Delete;
 import gangway.planner.syntax.DataStatement.Insert;
@@ -104,12 +104,12 @@ public final class Analyzer {
         expressions.forEach(parameters::recordInferredTypes);
         expressions.forEach(context::rejectCompositeValues);
         NumericScales scales = new NumericScales(context.allocator);
-        QueryNode finalTree = new JsonbComparisons(context.allocator)
+        QueryNode finalTree = new SortKeyComparisons(context.allocator)
                 .rewriteNode(scales.rewriteNode(QueryNodes.mapAllExpressions(tree, parameters::renumberParameters)));
         List<Expression> finalOutputs = outputs.stream()
                 .map(parameters::renumberParameters)
                 .map(scales::rewriteOutput)
-                .map(JsonbComparisons::rewriteExpression)
+                .map(SortKeyComparisons::rewriteExpression)
                 .toList();
         return new AnalyzedStatement(
                 finalTree,

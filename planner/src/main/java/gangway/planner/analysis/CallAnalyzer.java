@@ -7,6 +7,7 @@ import gangway.expression.Expression;
 import gangway.expression.function.FunctionKind;
 import gangway.expression.function.FunctionRegistry;
 import gangway.expression.function.SpecialForms;
+import gangway.expression.function.TypeCoercion;
 import gangway.planner.syntax.SqlExpression;
 import gangway.planner.syntax.SqlExpression.FunctionCall;
 import gangway.planner.syntax.SqlExpression.Literal;
@@ -54,7 +55,8 @@ final class CallAnalyzer {
         }
         if (call.window() != null || kind == FunctionKind.AGGREGATE) {
             Scope argumentScope = call.window() == null ? scope : scope.withClause(Clause.WINDOW);
-            return deferCall(name, kind, call, new AggregateAnalyzer(context, argumentScope).analyzeArguments(call));
+            return TypeCoercion.removeLimits(
+                    deferCall(name, kind, call, new AggregateAnalyzer(context, argumentScope).analyzeArguments(call)));
         }
         if (kind == FunctionKind.WINDOW) {
             throw call.isWithinGroup()

@@ -16,7 +16,11 @@ import java.util.stream.Stream;
 
 /** The calls in one {@code SELECT} that an operator computes, each with the column that stands for its result. */
 final class DeferredCalls {
-    record WindowOrder(List<Expression> partitionBy, List<OrderKey> orderBy) {}
+    record WindowOrder(List<Expression> partitionBy, List<OrderKey> orderBy) {
+        boolean isEmpty() {
+            return partitionBy.isEmpty() && orderBy.isEmpty();
+        }
+    }
 
     final Map<String, WindowSpecification> namedWindows;
     final Map<AggregateComputation, ColumnReference> aggregates = new LinkedHashMap<>();

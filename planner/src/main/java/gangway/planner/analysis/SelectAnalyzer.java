@@ -1,6 +1,5 @@
 package gangway.planner.analysis;
 
-import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import gangway.columnar.SqlException;
@@ -8,25 +7,27 @@ import gangway.columnar.SqlState;
 import gangway.expression.Expression;
 import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expressions;
-import gangway.expression.function.FunctionKind;
 import gangway.planner.algebra.Definition;
 import gangway.planner.algebra.OrderKey;
 import gangway.planner.algebra.QueryNode.Generate;
 import gangway.planner.algebra.QueryNode.Window;
+import gangway.planner.algebra.QueryNodes;
 import gangway.planner.algebra.RankFilters;
 import gangway.planner.algebra.WindowComputation;
 import gangway.planner.syntax.QueryBody;
 import gangway.planner.syntax.SortItem;
 import gangway.planner.syntax.SqlExpression;
-import gangway.planner.syntax.SqlExpression.ColumnName;
 import gangway.planner.syntax.SqlExpression.Star;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** Analyzes one {@code SELECT}, and builds its operators in the order in which SQL evaluates its clauses. */
 final class SelectAnalyzer {
@@ -37,6 +38,8 @@ final class SelectAnalyzer {
     private final ExpressionAnalyzer expressions;
     private final NodeBuilder builder;
     private final IdentityHashMap<SqlExpression, Expression> itemValues = new IdentityHashMap<>();
+    /** The keys of {@code DISTINCT ON}, which the result must not evaluate again. */
+    private final Map<Expression, Expression> computedColumns = new HashMap<>();
 
     private SelectAnalyzer(
             AnalysisContext context, QueryBody.Select select, FromAnalyzer.Source source, Scope outerScope) {
@@ -56,35 +59,64 @@ final class SelectAnalyzer {
     }
 
     private QueryResult analyzeClauses(List<SortItem> orderBy) {
-        SelectList selectList = analyzeSelectList();
+        SelectList analyzedList = analyzeSelectList();
         builder.addFilter(createAnalyzer(Clause.WHERE).analyzeCondition("WHERE", select.where()));
         Expression having = createAnalyzer(Clause.HAVING).analyzeCondition("HAVING", select.having());
+        GroupKeyResolver keyResolver = new GroupKeyResolver(context, scope, analyzedList, itemValues);
+        List<Set<Expression>> sets = keyResolver.resolveSets(select);
+        SelectList selectList = keyResolver.getSelectList();
         List<OrderKey> ordering = selectList.resolveOrderBy(orderBy, expressions);
         List<Expression> distinctOn = select.distinctOn().stream()
                 .map(item -> Literals.resolveUnknown(selectList.resolveItem("DISTINCT ON", item, expressions)))
                 .toList();
         checkDistinctOrder(selectList, distinctOn, ordering);
 
+        // PostgreSQL keeps the order of a sorted subquery or view, and queries rely on it.
+        List<OrderKey> inputOrder = source.ordering();
+
         if (!select.groupBy().isEmpty()
                 || select.having() != null
                 || !scope.calls().aggregates.isEmpty()
                 || !scope.calls().groupings.isEmpty()) {
-            List<Set<Expression>> sets = new GroupingSets(key -> resolveGroupKey(key, selectList))
-                    .expandClause(select.groupBy(), select.isGroupByDistinct());
+
             addSetReturningCalls(findSetReturningCalls(Iterables.concat(sets)));
-            new AggregationBuilder(context, scope, builder, sets).addAggregation(source.ordering());
+            new AggregationBuilder(context, scope, builder, sets).addAggregation(inputOrder);
+            inputOrder = List.of();
             if (select.having() != null) {
                 builder.addFilter(having);
             }
+        }
+        for (var window : scope.calls().windows.entrySet()) {
+            addWindows(window.getKey(), window.getValue(), inputOrder);
+        }
+        if (!distinctOn.isEmpty()) {
+            ordering = keepFirstRows(distinctOn, ordering, inputOrder);
         } else if (ordering.isEmpty()
                 && !select.isDistinct()
-                && scope.calls().windows.isEmpty()) {
-            // PostgreSQL keeps the order of a sorted subquery or view, and queries rely on it.
-            ordering = source.ordering();
+                && scope.calls().windows.keySet().stream().allMatch(DeferredCalls.WindowOrder::isEmpty)) {
+            ordering = inputOrder;
         }
-        scope.calls().windows.forEach(this::addWindow);
         addSetReturningCalls(Definition.fromMap(scope.calls().setReturningCalls));
-        return addProjection(selectList.fields(), distinctOn, ordering);
+        return addProjection(selectList.fields(), ordering);
+    }
+
+    /** Applies {@code DISTINCT ON}, and returns the order of the result. */
+    private List<OrderKey> keepFirstRows(
+            List<Expression> distinctOn, List<OrderKey> orderBy, List<OrderKey> inputOrder) {
+        List<OrderKey> ranking = OrderKey.appendKeys(orderBy, inputOrder);
+        List<Expression> keys = QueryNodes.concatenate(distinctOn, Lists.transform(ranking, OrderKey::expression));
+        // PostgreSQL postpones set-returning calls only past an ORDER BY, and only if no key needs one.
+        if (orderBy.isEmpty() || !findSetReturningCalls(keys).isEmpty()) {
+            addSetReturningCalls(Definition.fromMap(scope.calls().setReturningCalls));
+        }
+        UnaryOperator<Expression> columns = builder.computeColumns(keys);
+        keys.forEach(key -> computedColumns.put(key, columns.apply(key)));
+        builder.addOperator(input -> RankFilters.keepFirstRows(
+                context.allocator,
+                input,
+                distinctOn.stream().map(columns).toList(),
+                OrderKey.mapExpressions(ranking, columns)));
+        return orderBy.isEmpty() ? inputOrder : orderBy;
     }
 
     private ExpressionAnalyzer createAnalyzer(Clause clause) {
@@ -123,21 +155,6 @@ final class SelectAnalyzer {
         return source.namespace().fields();
     }
 
-    /** Unlike in {@code ORDER BY}, an input column takes precedence over a result column of the same name. */
-    private Expression resolveGroupKey(SqlExpression item, SelectList selectList) {
-        ExpressionAnalyzer analyzer = createAnalyzer(Clause.GROUP_BY);
-        boolean isInputColumn = item instanceof ColumnName column
-                && !Field.selectByName(
-                                source.namespace().fields(), column.parts().getLast())
-                        .isEmpty();
-        Expression key = itemValues.get(item);
-        if (key == null) {
-            key = isInputColumn ? analyzer.analyzeExpression(item) : selectList.resolveItem("GROUP BY", item, analyzer);
-        }
-        scope.calls().rejectCalls(key, "GROUP BY", FunctionKind.AGGREGATE, FunctionKind.WINDOW);
-        return Literals.resolveUnknown(key);
-    }
-
     private void checkDistinctOrder(SelectList selectList, List<Expression> distinctOn, List<OrderKey> ordering) {
         List<Expression> sortValues =
                 ordering.stream().map(OrderKey::expression).distinct().toList();
@@ -155,25 +172,41 @@ final class SelectAnalyzer {
         }
     }
 
-    private void addWindow(DeferredCalls.WindowOrder order, Map<WindowComputation, ColumnReference> calls) {
+    /** Adds the calls of one window. Those that can observe the order of peers see them in {@code inputOrder}. */
+    private void addWindows(
+            DeferredCalls.WindowOrder order, Map<WindowComputation, ColumnReference> calls, List<OrderKey> inputOrder) {
+        var extendedOrder =
+                new DeferredCalls.WindowOrder(order.partitionBy(), OrderKey.appendKeys(order.orderBy(), inputOrder));
+        Map<DeferredCalls.WindowOrder, List<Definition<WindowComputation>>> windows = new LinkedHashMap<>();
+        calls.forEach((call, column) -> {
+            WindowComputation adapted = extendedOrder.equals(order)
+                    ? null
+                    : call.adaptToExtendedOrder(!order.orderBy().isEmpty());
+            windows.computeIfAbsent(adapted == null ? order : extendedOrder, _ -> new ArrayList<>())
+                    .add(new Definition<>(column, adapted == null ? call : adapted));
+        });
+        windows.forEach(this::addWindow);
+    }
+
+    private void addWindow(DeferredCalls.WindowOrder order, List<Definition<WindowComputation>> calls) {
         List<Expression> partitionBy = builder.prepareExpressions(order.partitionBy());
         List<OrderKey> orderBy = OrderKey.mapExpressions(order.orderBy(), builder::prepareExpression);
-        List<Definition<WindowComputation>> functions = new ArrayList<>();
-        calls.forEach((call, column) -> functions.add(new Definition<>(
-                column,
-                new WindowComputation(
+        List<Definition<WindowComputation>> functions = Definition.mapValues(
+                calls,
+                call -> new WindowComputation(
                         call.function(),
                         builder.prepareExpressions(call.arguments()),
                         builder.prepareExpression(call.filter()),
                         call.frame(),
-                        call.type()))));
+                        call.type()));
         builder.addOperator(input -> new Window(input, partitionBy, orderBy, functions));
     }
 
     /** Returns the set-returning calls on which {@code keys} depend. */
     private List<Definition<Expression>> findSetReturningCalls(Iterable<Expression> keys) {
         BitSet usedIds = new BitSet();
-        keys.forEach(key -> usedIds.or(Expressions.getColumnIndexes(key)));
+        keys.forEach(
+                key -> Expressions.getColumnIndexes(key).stream().forEach(id -> usedIds.or(context.findUsedIds(id))));
         List<Definition<Expression>> usedCalls = new ArrayList<>();
         // A call is registered after the calls in its arguments.
         for (Definition<Expression> call :
@@ -201,15 +234,14 @@ final class SelectAnalyzer {
         }
     }
 
-    private QueryResult addProjection(List<Field> selected, List<Expression> distinctOn, List<OrderKey> orderBy) {
+    private QueryResult addProjection(List<Field> selected, List<OrderKey> orderBy) {
         List<Field> typed = select.isDistinct() ? Field.mapValues(selected, Literals::resolveUnknown) : selected;
-        UnaryOperator<Expression> columns = builder.computeColumns(ImmutableList.copyOf(
-                Iterables.concat(Field.getValues(typed), distinctOn, Lists.transform(orderBy, OrderKey::expression))));
+        UnaryOperator<Expression> newColumns = builder.computeColumns(
+                Stream.concat(Field.getValues(typed).stream(), orderBy.stream().map(OrderKey::expression))
+                        .filter(value -> !computedColumns.containsKey(value))
+                        .toList());
+        UnaryOperator<Expression> columns = value -> computedColumns.computeIfAbsent(value, newColumns);
         List<OrderKey> ordering = OrderKey.mapExpressions(orderBy, columns);
-        if (!distinctOn.isEmpty()) {
-            builder.addOperator(input -> RankFilters.keepFirstRows(
-                    context.allocator, input, distinctOn.stream().map(columns).toList(), ordering));
-        }
         QueryResult result = new QueryResult(builder.getNode(), Field.mapValues(typed, columns), ordering);
         return select.isDistinct() ? result.groupByFields(context.allocator, List.of()) : result;
     }

@@ -11,7 +11,9 @@ import gangway.planner.syntax.SqlExpression.Literal;
 import gangway.planner.syntax.SqlExpression.OperatorCall;
 import gangway.planner.syntax.SqlText;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The result columns of a query, to which {@code ORDER BY}, {@code GROUP BY} and {@code DISTINCT ON} may refer. */
@@ -27,14 +29,21 @@ record SelectList(List<Field> fields) {
 
     /** Returns the result column that {@code item} gives by name or ordinal, or else analyzes it as an expression. */
     Expression resolveItem(String clause, SqlExpression item, ExpressionAnalyzer expressions) {
+        OptionalInt index = findField(clause, item);
+        return index.isPresent() ? fields.get(index.getAsInt()).value() : expressions.analyzeExpression(item);
+    }
+
+    /** Returns the index of the result column that {@code item} gives by name or ordinal. */
+    OptionalInt findField(String clause, SqlExpression item) {
         if (item instanceof Literal literal) {
-            return resolveOrdinal(clause, literal);
+            return OptionalInt.of(resolveOrdinal(clause, literal));
         }
         if (item instanceof OperatorCall call
                 && call.symbol().equals("-")
                 && call.operands().size() == 1
                 && call.operands().getFirst() instanceof Literal literal) {
-            return resolveOrdinal(clause, new Literal(literal.kind(), "-" + literal.text(), call.position()));
+            return OptionalInt.of(
+                    resolveOrdinal(clause, new Literal(literal.kind(), "-" + literal.text(), call.position())));
         }
         if (item instanceof ColumnName column && column.parts().size() == 1) {
             String name = column.parts().getFirst();
@@ -43,11 +52,11 @@ record SelectList(List<Field> fields) {
                 throw SqlText.createError(
                         SqlState.AMBIGUOUS_COLUMN, clause + " \"" + name + "\" is ambiguous", item.position());
             }
-            if (matches.size() == 1) {
-                return matches.iterator().next();
-            }
+            return IntStream.range(0, fields.size())
+                    .filter(index -> fields.get(index).name().equals(name))
+                    .findFirst();
         }
-        return expressions.analyzeExpression(item);
+        return OptionalInt.empty();
     }
 
     List<OrderKey> resolveOrderBy(List<SortItem> items, ExpressionAnalyzer expressions) {
@@ -59,7 +68,7 @@ record SelectList(List<Field> fields) {
                 .toList();
     }
 
-    private Expression resolveOrdinal(String clause, Literal literal) {
+    private int resolveOrdinal(String clause, Literal literal) {
         if (!(Literals.convertLiteral(literal).value() instanceof Long ordinal)) {
             throw SqlText.createError(SqlState.SYNTAX_ERROR, "non-integer constant in " + clause, literal.position());
         }
@@ -69,6 +78,6 @@ record SelectList(List<Field> fields) {
                     clause + " position " + ordinal + " is not in select list",
                     literal.position());
         }
-        return fields.get(ordinal.intValue() - 1).value();
+        return ordinal.intValue() - 1;
     }
 }

@@ -22,6 +22,7 @@ import gangway.planner.algebra.QueryNode.Aggregate;
 import gangway.planner.algebra.QueryNode.Extend;
 import gangway.planner.algebra.QueryNodes;
 import gangway.planner.algebra.Subquery;
+import gangway.planner.algebra.SubqueryJoins;
 import gangway.planner.syntax.Query;
 import gangway.planner.syntax.SqlExpression;
 import java.util.ArrayList;
@@ -76,7 +77,9 @@ final class SubqueryAnalyzer {
                     new Constant(null, value.type()),
                     value.type()));
         }
-        return registerSingleRow(new Aggregate(result.node(), List.of(), aggregates), checkedValues);
+        return registerSingleRow(
+                new Aggregate(SubqueryJoins.limitIfUncorrelated(result.node(), 2), List.of(), aggregates),
+                checkedValues);
     }
 
     Expression analyzeArray(Query query) {

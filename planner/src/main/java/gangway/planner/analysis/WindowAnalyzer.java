@@ -70,10 +70,11 @@ final class WindowAnalyzer {
             throw SqlException.createUnsupported(
                     name + " with EXCLUDE TIES in a ROWS frame that lacks the current row");
         }
+        AggregateFilter filter = AggregateFilter.analyzeFilter(context, expressions, call);
         WindowComputation computation = new WindowComputation(
                 resolved.function(),
-                resolved.arguments(),
-                expressions.analyzeCondition("FILTER", call.filter()),
+                filter.guardOperands(resolved.arguments()),
+                filter.condition(),
                 frame,
                 resolved.type());
         return scope.calls()

@@ -7,7 +7,6 @@ import gangway.expression.Expression.Comparison;
 import gangway.expression.function.CoercionContext;
 import gangway.expression.function.FunctionRegistry;
 import gangway.expression.function.TypeCoercion;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An equality that a hash join can evaluate. Both sides have the same representation and numeric scale. */
@@ -27,7 +26,7 @@ record KeyPair(Expression probe, Expression build, boolean nullsEqual) {
                 && probe.type().scale() == build.type().scale()) {
             return new KeyPair(probe, build, nullsEqual);
         }
-        DataType type = TypeCoercion.getCommonType("JOIN", List.of(probe.type(), build.type()));
+        DataType type = TypeCoercion.getKeyType(probe.type(), build.type());
         return new KeyPair(
                 TypeCoercion.coerce(probe, type, CoercionContext.IMPLICIT),
                 TypeCoercion.coerce(build, type, CoercionContext.IMPLICIT),

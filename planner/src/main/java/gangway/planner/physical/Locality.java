@@ -121,7 +121,7 @@ record Locality(Kind kind, int scheme, List<Set<Expression>> keys, int taskCount
                 target.kind() == TypeKind.NUMERIC
                         && (!target.hasFixedScale() || (source.hasFixedScale() && source.scale() <= target.scale()));
             case REAL -> target.kind() == TypeKind.DOUBLE;
-            case TEXT, VARCHAR, CHAR -> target.equals(DataType.TEXT);
+            case TEXT, VARCHAR, CHAR -> target.equals(DataType.TEXT) && !source.storesPadding();
             default -> false;
         };
     }

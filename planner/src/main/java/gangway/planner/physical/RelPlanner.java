@@ -188,6 +188,13 @@ final class RelPlanner {
     }
 
     private PlannedRel planSort(LogicalSort sort, BitSet requestedFields) {
+        long offset = pinRowCount(sort.offset, "OFFSET", SqlState.INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE)
+                .orElse(0);
+        long rowCount = pinRowCount(sort.fetch, "LIMIT", SqlState.INVALID_ROW_COUNT_IN_LIMIT_CLAUSE)
+                .orElse(Limit.UNLIMITED);
+        if (rowCount == 0) {
+            return PlannedRel.ofAllFields(sources.planValues(TypeBridge.getColumnTypes(sort), List.of()));
+        }
         List<SortKey> fieldKeys = RexBridge.toSortKeys(sort.getCollation());
         BitSet inputFields = (BitSet) requestedFields.clone();
         fieldKeys.forEach(key -> inputFields.set(key.column()));
@@ -198,10 +205,7 @@ final class RelPlanner {
                         key.isDescending(),
                         key.isNullsFirst()))
                 .toList();
-        long offset = pinRowCount(sort.offset, "OFFSET", SqlState.INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE)
-                .orElse(0);
-        long rowCount = pinRowCount(sort.fetch, "LIMIT", SqlState.INVALID_ROW_COUNT_IN_LIMIT_CLAUSE)
-                .orElse(Limit.UNLIMITED);
+
         return input.withPlan(SortPlanner.planSort(input.plan(), keys, offset, rowCount));
     }
 

@@ -32,7 +32,7 @@ final class SortPlanner {
     private static Subplan keepFirstRows(Subplan input, List<SortKey> keys, long rowCount) {
         double keptRowCount =
                 Math.min(input.rowCount(), (double) rowCount * input.locality().taskCount());
-        boolean isSorted = !keys.isEmpty() && rowCount > 0;
+        boolean isSorted = !keys.isEmpty();
         if (isSorted && rowCount <= MAX_TOP_N_ROW_COUNT) {
             return input.addNode(
                     new TopN(input.node(), keys, (int) rowCount),

@@ -23,6 +23,8 @@ import gangway.planner.relational.GangwayTableScan;
 import gangway.planner.rewrite.Predicates;
 import gangway.planner.template.BoundScan;
 import gangway.planner.template.ScanTemplate;
+import java.math.BigDecimal;
+import java.math.MathContext;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -105,11 +107,18 @@ final class SourcePlanner {
                 && arguments.get(0) instanceof Number start
                 && arguments.get(1) instanceof Number stop
                 && (arguments.size() == 2 ? Long.valueOf(1) : arguments.get(2)) instanceof Number step
-                && step.doubleValue() != 0) {
-            return Cardinality.clampRowCount((stop.doubleValue() - start.doubleValue()) / step.doubleValue() + 1);
+                && toDecimal(step).signum() != 0) {
+            BigDecimal stepCount =
+                    toDecimal(stop).subtract(toDecimal(start)).divide(toDecimal(step), MathContext.DECIMAL64);
+            return Cardinality.clampRowCount(stepCount.doubleValue() + 1);
         }
         return Iterators.advance(
                 Evaluator.generateRows(call, arguments, context.getEvaluationContext()), MAX_COUNTED_SET_SIZE);
+    }
+
+    /** A numeric may be beyond the range of a double. */
+    private static BigDecimal toDecimal(Number value) {
+        return value instanceof BigDecimal decimal ? decimal : BigDecimal.valueOf(value.longValue());
     }
 
     private Subplan createLeaf(PlanNode node, double rowCount) {

@@ -10,8 +10,10 @@ import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expression.Comparison;
 import gangway.expression.Expression.InList;
 import gangway.expression.Expressions;
+import gangway.expression.function.CoercionContext;
 import gangway.expression.function.FunctionRegistry;
-import gangway.expression.text.JsonbSortKeys;
+import gangway.expression.function.TypeCoercion;
+import gangway.expression.text.SortKeys;
 import gangway.planner.algebra.QueryNode.Aggregate;
 import gangway.planner.algebra.QueryNode.Recursion;
 import gangway.planner.algebra.QueryNode.Sort;
@@ -19,19 +21,16 @@ import gangway.planner.algebra.QueryNode.Window;
 import java.util.ArrayList;
 import java.util.List;
 
-/**
- * Makes a tree compare, sort and group jsonb values by their sort keys. The engine compares a jsonb value as its text, in
- * which 1.0 differs from 1.
- */
-public final class JsonbComparisons {
+/** Makes a tree compare, sort and group values by their {@link SortKeys}, because the engine compares only their text. */
+public final class SortKeyComparisons {
     private final ColumnAllocator allocator;
 
-    public JsonbComparisons(ColumnAllocator allocator) {
+    public SortKeyComparisons(ColumnAllocator allocator) {
         this.allocator = allocator;
     }
 
     public QueryNode rewriteNode(QueryNode original) {
-        QueryNode node = QueryNodes.mapNode(original, this::rewriteNode, JsonbComparisons::rewriteExpression);
+        QueryNode node = QueryNodes.mapNode(original, this::rewriteNode, SortKeyComparisons::rewriteExpression);
         return switch (node) {
             case Aggregate aggregate -> rewriteAggregate(aggregate);
             case Sort sort -> new Sort(sort.input(), convertOrder(sort.keys()), sort.offset(), sort.limit());
@@ -42,8 +41,8 @@ public final class JsonbComparisons {
                         convertOrder(window.orderBy()),
                         window.functions());
             case Recursion recursion
-            when recursion.isDistinct() && containsJsonb(recursion.terms().columns()) ->
-                throw SqlException.createUnsupported("a jsonb column in a recursive UNION without ALL");
+            when recursion.isDistinct() && requiresKeys(recursion.terms().columns()) ->
+                throw SqlException.createUnsupported("a jsonb or bpchar column in a recursive UNION without ALL");
             default -> node;
         };
     }
@@ -51,16 +50,22 @@ public final class JsonbComparisons {
     public static Expression rewriteExpression(Expression expression) {
         return Expressions.rewriteBottomUp(expression, node -> switch (node) {
             case Comparison _, InList _, ArrayComparison _ ->
-                Expressions.mapChildren(node, JsonbComparisons::convertValue);
+                Expressions.mapChildren(node, SortKeyComparisons::convertValue);
             default -> node;
         });
     }
 
-    /** Returns the sort key of a jsonb value or array, and any other value unchanged. */
+    /** Returns the sort key of {@code value}, which for most types is the value itself. */
     public static Expression convertValue(Expression value) {
-        return JsonbSortKeys.isRequiredFor(value.type())
+        if (!SortKeys.isRequiredFor(value.type())) {
+            return value;
+        }
+        return SortKeys.isJsonb(value.type())
                 ? FunctionRegistry.resolveFunction("jsonb_sort_key", List.of(value))
-                : value;
+                : TypeCoercion.coerce(
+                        value,
+                        value.type().elementType() == null ? DataType.TEXT : DataType.ofArray(DataType.TEXT),
+                        CoercionContext.IMPLICIT);
     }
 
     private QueryNode rewriteAggregate(Aggregate aggregate) {
@@ -68,7 +73,7 @@ public final class JsonbComparisons {
         List<Definition<AggregateComputation>> calls = new ArrayList<>();
         for (Definition<Expression> key : aggregate.keys()) {
             DataType type = key.column().type();
-            if (JsonbSortKeys.isRequiredFor(type)) {
+            if (SortKeys.isRequiredFor(type)) {
                 keys.add(allocator.defineColumn(convertValue(key.value())));
                 calls.add(new Definition<>(
                         key.column(), AggregateComputation.of(AggregateFunction.ANY_VALUE, type, key.value())));
@@ -79,7 +84,7 @@ public final class JsonbComparisons {
         QueryNode input = aggregate.input();
         for (Definition<AggregateComputation> definition : aggregate.aggregates()) {
             AggregateComputation call = rewriteCall(definition.value());
-            if (call.isDistinct() && containsJsonb(call.arguments())) {
+            if (call.isDistinct() && requiresKeys(call.arguments())) {
                 // The call needs the values themselves, so it reads the first row of each key.
                 ColumnReference rowNumber = allocator.createColumn(DataType.BIGINT);
                 List<Expression> partitionBy = new ArrayList<>(convertValues(call.arguments()));
@@ -96,34 +101,38 @@ public final class JsonbComparisons {
     }
 
     private static AggregateComputation rewriteCall(AggregateComputation call) {
-        List<Expression> arguments = switch (call.function()) {
-            case COUNT -> call.isDistinct() ? convertValues(call.arguments()) : call.arguments();
-            case ANY_VALUE, ARRAY_AGG -> call.arguments();
-            default -> {
-                if (containsJsonb(call.arguments())) {
-                    throw SqlException.createUnsupported("the minimum, maximum, mode or percentile of jsonb values");
-                }
-                yield call.arguments();
+        AggregateFunction function = call.function();
+        List<Expression> arguments = call.arguments();
+        List<OrderKey> orderBy = call.orderBy();
+        if (function == AggregateFunction.COUNT) {
+            arguments = call.isDistinct() ? convertValues(arguments) : arguments;
+        } else if (function != AggregateFunction.ANY_VALUE
+                && function != AggregateFunction.ARRAY_AGG
+                && requiresKeys(arguments)) {
+            if (SortKeys.isJsonb(call.type())) {
+                throw SqlException.createUnsupported("the minimum, maximum, mode or percentile of jsonb values");
             }
-        };
+            if (function == AggregateFunction.MODE) {
+                arguments = List.of(
+                        TypeCoercion.coerce(convertValue(arguments.getFirst()), call.type(), CoercionContext.IMPLICIT));
+            } else if (!function.isOrderedSet()) {
+                orderBy = List.of(new OrderKey(arguments.getFirst(), function == AggregateFunction.MAX, false));
+                function = AggregateFunction.ANY_VALUE;
+            }
+        }
         return new AggregateComputation(
-                call.function(),
-                arguments,
-                call.isDistinct(),
-                call.filter(),
-                convertOrder(call.orderBy()),
-                call.type());
+                function, arguments, call.isDistinct(), call.filter(), convertOrder(orderBy), call.type());
     }
 
-    private static boolean containsJsonb(List<? extends Expression> values) {
-        return values.stream().map(Expression::type).anyMatch(JsonbSortKeys::isRequiredFor);
+    private static boolean requiresKeys(List<? extends Expression> values) {
+        return values.stream().map(Expression::type).anyMatch(SortKeys::isRequiredFor);
     }
 
     private static List<Expression> convertValues(List<Expression> values) {
-        return values.stream().map(JsonbComparisons::convertValue).toList();
+        return values.stream().map(SortKeyComparisons::convertValue).toList();
     }
 
     private static List<OrderKey> convertOrder(List<OrderKey> keys) {
-        return OrderKey.mapExpressions(keys, JsonbComparisons::convertValue);
+        return OrderKey.mapExpressions(keys, SortKeyComparisons::convertValue);
     }
 }
