@@ -53,7 +53,18 @@ public final class BackupCommand implements Callable<Integer> {
             }
         }
         directory.writeManifest(manifestBytes);
-        System.out.println("Saved " + describeContents(BackupManifest.fromBytes(manifestBytes)));
+        BackupManifest manifest = BackupManifest.fromBytes(manifestBytes);
+        try (SegmentStore store = directory.openSegments()) {
+            long damagedCount = manifest.tables().parallelStream()
+                    .filter(table -> !new SavedTable(table, store).verifyRows())
+                    .count();
+            if (damagedCount > 0) {
+                throw new IOException(
+                        "%s of %s tables are damaged in the cluster, and only the others can be restored from this backup"
+                                .formatted(damagedCount, manifest.tables().size()));
+            }
+        }
+        System.out.println("Saved " + describeContents(manifest));
     }
 
     static String describeContents(BackupManifest manifest) {

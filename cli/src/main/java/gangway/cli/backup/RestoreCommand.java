@@ -1,7 +1,6 @@
 package gangway.cli.backup;
 
 import static com.google.common.base.Verify.verify;
-import static gangway.expression.text.SqlQuoting.quoteIdentifier;
 
 import gangway.cli.client.ConnectionOptions;
 import gangway.cli.client.CopyStream;
@@ -9,22 +8,21 @@ import gangway.columnar.Batch;
 import gangway.columnar.SqlException;
 import gangway.control.catalog.Table;
 import gangway.coordinator.backup.BackupManifest;
+import gangway.coordinator.pgcatalog.Identifiers;
 import gangway.formats.CopyColumn;
-import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.catalog.QualifiedName;
-import gangway.storage.ScanCursor;
 import gangway.storage.SegmentStore;
-import gangway.storage.ShardVersion;
-import gangway.storage.StoredColumn;
 import gangway.storage.UnreadableSegmentException;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -35,6 +33,10 @@ public final class RestoreCommand implements Callable<Integer> {
 
     @Mixin
     BackupDirectory directory = new BackupDirectory();
+
+    @ArgGroup(exclusive = false)
+    @Nullable
+    TableSelection selection;
 
     @Override
     public Integer call() throws IOException {
@@ -50,41 +52,62 @@ public final class RestoreCommand implements Callable<Integer> {
     private void restoreBackup(Connection connection) throws IOException, SQLException {
         byte[] manifestBytes = directory.readManifest();
         BackupManifest manifest = BackupManifest.fromBytes(manifestBytes);
+        String encodedManifest = Base64.getEncoder().encodeToString(manifestBytes);
         connection.setAutoCommit(false);
-        // As a parameter, the manifest's password verifiers stay out of the statement text that sessions display.
-        try (PreparedStatement statement = connection.prepareStatement("SELECT gangway_import_manifest(?)")) {
-            statement.setString(1, Base64.getEncoder().encodeToString(manifestBytes));
-            statement.execute();
-        }
         try (SegmentStore store = directory.openSegments()) {
-            for (Table table : manifest.tables()) {
-                System.out.printf("%s: %,d rows%n", table.definition().name(), restoreRows(connection, table, store));
+            if (selection == null) {
+                restoreEverything(connection, manifest, encodedManifest, store);
+            } else {
+                Table table = selection.findTable(manifest);
+                QualifiedName name = selection.getNewName(table);
+                executeSql(
+                        connection,
+                        "SELECT gangway_import_table(?, ?, ?, ?)",
+                        encodedManifest,
+                        table.getId(),
+                        name.schema(),
+                        name.name());
+                restoreRows(connection, new SavedTable(table, store), name);
+                connection.commit();
+                System.out.println("Restored table " + name);
+            }
+        }
+    }
+
+    private static void restoreEverything(
+            Connection connection, BackupManifest manifest, String encodedManifest, SegmentStore store)
+            throws IOException, SQLException {
+        // As a parameter, the manifest's password verifiers stay out of the statement text that sessions display.
+        executeSql(connection, "SELECT gangway_import_manifest(?)", encodedManifest);
+        List<QualifiedName> damagedNames = new ArrayList<>();
+        for (Table table : manifest.tables()) {
+            SavedTable saved = new SavedTable(table, store);
+            QualifiedName name = table.definition().name();
+            if (saved.verifyRows()) {
+                restoreRows(connection, saved, name);
+            } else {
+                executeSql(connection, "DROP TABLE " + Identifiers.quoteName(name) + " CASCADE");
+                damagedNames.add(name);
             }
         }
         connection.commit();
+        if (!damagedNames.isEmpty()) {
+            throw new IOException("everything was restored except the damaged tables %s and the views that read them"
+                    .formatted(damagedNames));
+        }
         System.out.println("Restored " + BackupCommand.describeContents(manifest));
     }
 
-    private static long restoreRows(Connection connection, Table table, SegmentStore store) throws SQLException {
-        List<ColumnDefinition> columns = table.definition().columns();
-        List<ShardVersion> shards = IntStream.range(0, table.shards().size())
-                .mapToObj(shard ->
-                        new ShardVersion(shard, table.shards().get(shard).getWriteIds()))
-                .toList();
-        List<StoredColumn> storedColumns = columns.stream()
-                .map(column -> new StoredColumn(column.id(), column.type(), column.missingValue()))
-                .toList();
-        ScanCursor cursor =
-                store.openScan(table.getId(), shards, storedColumns, List.of()).openCursor();
-        QualifiedName name = table.definition().name();
+    private static void restoreRows(Connection connection, SavedTable saved, QualifiedName name) throws SQLException {
+        Table table = saved.table();
         CopyStream copy = new CopyStream(
                 connection,
-                quoteIdentifier(name.schema()) + "." + quoteIdentifier(name.name()),
-                columns.stream()
+                Identifiers.quoteName(name),
+                table.definition().columns().stream()
                         .map(column -> new CopyColumn(column.name(), column.type(), true))
                         .toList(),
-                columns.stream().map(ColumnDefinition::type).toList());
-        for (Batch batch = cursor.readBatch(() -> {}); batch != null; batch = cursor.readBatch(() -> {})) {
+                table.definition().getColumnTypes());
+        for (Batch batch : saved.readBatches()) {
             copy.sendBatch(batch);
         }
         long rowCount = copy.finishCopy();
@@ -94,6 +117,15 @@ public final class RestoreCommand implements Callable<Integer> {
                 name,
                 rowCount,
                 table.rowCount());
-        return rowCount;
+        System.out.printf("%s: %,d rows%n", name, rowCount);
+    }
+
+    private static void executeSql(Connection connection, String sql, Object... parameters) throws SQLException {
+        try (PreparedStatement statement = connection.prepareStatement(sql)) {
+            for (int index = 0; index < parameters.length; index++) {
+                statement.setObject(index + 1, parameters[index]);
+            }
+            statement.execute();
+        }
     }
 }

@@ -33,8 +33,7 @@ class BackupTest {
             assertFailure(runCommand("restore", target, "sales", directory), "must be an administrator");
             assertDamageIsRefused(target, directory.resolve("manifest"), 3, "format version is 0");
             assertDamageIsRefused(target, directory.resolve("manifest"), 20, "does not match its checksum");
-            assertDamageIsRefused(
-                    target, MoreFiles.listFiles(directory.resolve("segments")).getLast(), 0, "checksum mismatch");
+
             assertThat(target.queryRows("SELECT table_name FROM gangway.shards"))
                     .isEmpty();
 
@@ -46,6 +45,33 @@ class BackupTest {
             assertThat(target.queryRows("SELECT n FROM debits ORDER BY n"))
                     .isNotEmpty()
                     .isEqualTo(target.queryRows("SELECT n FROM credits ORDER BY n"));
+        }
+    }
+
+    @Test
+    void restoresIntactTablesAndSingleTables() throws Exception {
+        try (TestCluster cluster = TestCluster.start("--managers", 1, "--coordinators", 1, "--workers", 1)) {
+            cluster.executeSql("CREATE TABLE ports AS SELECT 'HAM' AS code", "CREATE TABLE berths (id int)");
+            runCommand("backup", cluster, "admin", directory).requireSuccess();
+            cluster.executeSql("DROP TABLE ports, berths");
+
+            assertDamageIsRefused(
+                    cluster,
+                    MoreFiles.listFiles(directory.resolve("segments")).getLast(),
+                    0,
+                    "except the damaged tables [public.ports]");
+            assertThat(cluster.queryRows("SELECT DISTINCT table_name FROM gangway.shards"))
+                    .containsExactly("berths");
+
+            runCommand("restore", cluster, "admin", directory, "--table", "ports")
+                    .requireSuccess();
+            runCommand("restore", cluster, "admin", directory, "--table", "public.Ports", "--as", "\"Old ports\"")
+                    .requireSuccess();
+            assertFailure(runCommand("restore", cluster, "admin", directory, "--table", "ports"), "already exists");
+            assertFailure(
+                    runCommand("restore", cluster, "admin", directory, "--table", "docks"),
+                    "has no table public.docks");
+            assertThat(cluster.queryRows("SELECT * FROM ports, \"Old ports\"")).containsExactly("HAM|HAM");
         }
     }
 

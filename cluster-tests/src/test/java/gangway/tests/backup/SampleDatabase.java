@@ -8,6 +8,7 @@ import gangway.tests.fixture.TestCluster;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.stream.Stream;
 
 /** A small database with every kind of object and every segment encoding. */
 final class SampleDatabase {
@@ -58,9 +59,12 @@ final class SampleDatabase {
                 .containsExactly("7");
     }
 
-    static GangwayCommand.Result runCommand(String command, TestCluster cluster, String user, Path directory) {
+    static GangwayCommand.Result runCommand(
+            String command, TestCluster cluster, String user, Path directory, Object... options) {
         String url = "postgresql://%s@127.0.0.1:%s/gangway"
                 .formatted(user, cluster.getNode("coordinator-0").sqlPort());
-        return GangwayCommand.runGangway(command, "--url", url, "--directory", directory);
+        return GangwayCommand.runGangway(
+                Stream.concat(Stream.of(command, "--url", url, "--directory", directory), Stream.of(options))
+                        .toArray());
     }
 }

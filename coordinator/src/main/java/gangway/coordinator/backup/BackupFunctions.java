@@ -4,6 +4,7 @@ import gangway.control.catalog.FileId;
 import gangway.coordinator.execution.ControlPlane;
 import gangway.coordinator.pgcatalog.FunctionArguments;
 import gangway.coordinator.state.SessionState;
+import gangway.plan.catalog.QualifiedName;
 import gangway.rpc.query.ReadChunk;
 import java.util.Base64;
 
@@ -41,10 +42,27 @@ public final class BackupFunctions {
 
     /** {@code gangway_import_manifest(manifest)}: adds everything but the tables' rows to the current transaction. */
     public String importManifest(FunctionArguments arguments) {
-        session.getTransaction().requireWritable("gangway_import_manifest");
-        String userName = session.getCatalogView().getAccess().identity().userName();
-        new ManifestImporter(session.getTransaction(), controlPlane::allocateObjectId, userName)
-                .importManifest(BackupManifest.fromBytes(Base64.getDecoder().decode(arguments.getString(0))));
+        createImporter().importManifest(decodeManifest(arguments));
         return "";
+    }
+
+    /** {@code gangway_import_table(manifest, table_id, schema, name)}: adds one empty table to the current transaction. */
+    public String importTable(FunctionArguments arguments) {
+        createImporter()
+                .importSingleTable(
+                        decodeManifest(arguments),
+                        arguments.getLong(1),
+                        new QualifiedName(arguments.getString(2), arguments.getString(3)));
+        return "";
+    }
+
+    private ManifestImporter createImporter() {
+        session.getTransaction().requireWritable("a restore");
+        String userName = session.getCatalogView().getAccess().identity().userName();
+        return new ManifestImporter(session.getTransaction(), controlPlane::allocateObjectId, userName);
+    }
+
+    private static BackupManifest decodeManifest(FunctionArguments arguments) {
+        return BackupManifest.fromBytes(Base64.getDecoder().decode(arguments.getString(0)));
     }
 }

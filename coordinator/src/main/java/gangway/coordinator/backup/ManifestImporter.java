@@ -1,5 +1,6 @@
 package gangway.coordinator.backup;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import gangway.control.catalog.AttributeChange;
 import gangway.control.catalog.CatalogChange;
@@ -44,10 +45,22 @@ final class ManifestImporter {
             }
         }
         manifest.schemas().forEach(this::importSchema);
-        manifest.tables().forEach(this::importTable);
+        manifest.tables()
+                .forEach(table ->
+                        importTable(table.definition(), table.definition().name(), table.attributes()));
         Map<QualifiedName, View> remainingViews = new HashMap<>(
                 Maps.uniqueIndex(manifest.views(), view -> view.definition().name()));
         manifest.views().forEach(view -> importView(view.definition().name(), remainingViews));
+    }
+
+    /** Keeps the table's owner and comments. It omits the privileges, which may have been revoked since the backup. */
+    void importSingleTable(BackupManifest manifest, long tableId, QualifiedName name) {
+        Table table = Iterables.find(manifest.tables(), candidate -> candidate.getId() == tableId);
+        importTable(
+                table.definition(),
+                name,
+                new ObjectAttributes(
+                        table.attributes().owner(), Map.of(), table.attributes().comments()));
     }
 
     private void importTeam(Team team) {
@@ -78,13 +91,11 @@ final class ManifestImporter {
         importAttributes(attributes, editor);
     }
 
-    private void importTable(Table table) {
-        TableDefinition saved = table.definition();
+    private void importTable(TableDefinition saved, QualifiedName name, ObjectAttributes attributes) {
         TableDefinition definition = new TableDefinition(
-                idAllocator.getAsLong(), saved.name(), saved.columns(), saved.distribution(), 0, saved.nextColumnId());
-        transaction.addChange(
-                new CatalogChange.CreateTable(definition, table.attributes().owner()));
-        importRelationAttributes(definition.id(), table.attributes());
+                idAllocator.getAsLong(), name, saved.columns(), saved.distribution(), 0, saved.nextColumnId());
+        transaction.addChange(new CatalogChange.CreateTable(definition, attributes.owner()));
+        importRelationAttributes(definition.id(), attributes);
     }
 
     /** Imports the view {@code name} after the views that it reads, unless it is imported already or is a table. */

@@ -66,6 +66,7 @@ final class StatementContext implements EvaluationContext {
             case "pg_terminate_backend" -> signalSession(arguments.getInt(0), true);
             case "gangway_export_manifest" -> new BackupFunctions(session).exportManifest();
             case "gangway_read_segment" -> new BackupFunctions(session).readSegment(arguments);
+            case "gangway_import_table" -> new BackupFunctions(session).importTable(arguments);
             case "gangway_import_manifest" -> new BackupFunctions(session).importManifest(arguments);
             default -> {
                 if (catalogFunctions == null) {

@@ -75,6 +75,7 @@ final class SessionFunctions {
     private static final ImmutableList<String> COMMAND_FUNCTIONS = ImmutableList.of(
             "gangway_export_manifest() text",
             "gangway_import_manifest(text) void",
+            "gangway_import_table(text,int8,text,text) void",
             "gangway_read_segment(int8,int4,int8,int8,int4) text",
             "set_config(text,text,bool) text",
             "pg_cancel_backend(int4) bool",
