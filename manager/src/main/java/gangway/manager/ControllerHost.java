@@ -6,6 +6,7 @@ import gangway.control.protocol.LogEntry;
 import gangway.control.protocol.ManagerMessage;
 import gangway.manager.raft.RaftHost;
 import gangway.manager.raft.RaftPacket;
+import gangway.manager.raft.ReplicationProgress;
 import gangway.rpc.RpcEndpoint;
 import gangway.rpc.node.StartupException;
 import gangway.transport.NodeAddress;
@@ -19,6 +20,7 @@ import org.slf4j.LoggerFactory;
 final class ControllerHost implements RaftHost {
     private final ManagerController controller;
     private final LogApplier applier;
+    private final RecoveryHorizon recoveryHorizon = new RecoveryHorizon();
     private final RpcEndpoint endpoint;
     private final PeerNetwork peers;
     private final LongSupplier clock;
@@ -28,6 +30,7 @@ final class ControllerHost implements RaftHost {
 
     ControllerHost(String name, RpcEndpoint endpoint, PeerNetwork peers, LongSupplier clock) {
         controller = new ManagerController(name, LoggerFactory.getLogger(ManagerController.class)::warn);
+        controller.setReplicatedStateIndex(0);
         applier = new LogApplier(controller);
         this.endpoint = endpoint;
         this.peers = peers;
@@ -44,7 +47,9 @@ final class ControllerHost implements RaftHost {
         controller.onConnectionLost(peer.toString());
     }
 
-    void onTick() {
+    void onTick(ReplicationProgress progress) {
+        controller.setReplicatedStateIndex(
+                recoveryHorizon.updateStateIndex(progress, controller.getState().getStateIndex(), clock.getAsLong()));
         controller.onTick(clock.getAsLong());
     }
 
@@ -62,8 +67,23 @@ final class ControllerHost implements RaftHost {
     }
 
     @Override
-    public void restoreState(byte[] state) {
-        applier.restoreState(state);
+    public Runnable prepareRestore(byte[] state) {
+        return applier.prepareRestore(state);
+    }
+
+    @Override
+    public long readClusterIdOfPayload(byte[] payload) {
+        return StateEncoding.readWallTimeMillis(payload);
+    }
+
+    @Override
+    public long readClusterIdOfState(byte[] state) {
+        return StateEncoding.readClusterId(state);
+    }
+
+    @Override
+    public boolean isSnapshotRequired() {
+        return applier.isSnapshotRequired();
     }
 
     @Override
@@ -93,6 +113,13 @@ final class ControllerHost implements RaftHost {
     public void onGroupReplaced() {
         throw new StartupException("\"gangway recover\" has formed a new manager group without this manager's log;"
                 + " move its data directory away and start it again");
+    }
+
+    @Override
+    public void onForeignLog(long ownClusterId, long groupClusterId) {
+        throw new StartupException(("--data-directory belongs to cluster %s, but the other managers serve cluster %s;"
+                        + " move it away and start this manager again")
+                .formatted(ownClusterId, groupClusterId));
     }
 
     private void reportLeadership() {

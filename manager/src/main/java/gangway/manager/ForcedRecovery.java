@@ -33,7 +33,7 @@ public final class ForcedRecovery {
         ManagerController controller = new ManagerController("recovery", _ -> {});
         LogApplier applier = new LogApplier(controller);
         if (state.snapshot().position().index() > 0) {
-            applier.restoreState(state.snapshot().state());
+            applier.prepareRestore(state.snapshot().state()).run();
         }
         for (RaftEntry entry : state.entries()) {
             if (entry.payload().length > 0) {

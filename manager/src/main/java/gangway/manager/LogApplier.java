@@ -3,6 +3,7 @@ package gangway.manager;
 import gangway.control.manager.ManagerController;
 import gangway.control.manager.OutboundMessage;
 import gangway.control.state.ClusterSnapshot;
+import gangway.control.state.ClusterStateMachine;
 import gangway.migration.ReleasedState;
 import java.util.List;
 import java.util.function.Supplier;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class LogApplier {
     private final ManagerController controller;
     private @Nullable ReleasedState releasedState;
+    private boolean isSnapshotRequired;
 
     LogApplier(ManagerController controller) {
         this.controller = controller;
@@ -24,6 +26,11 @@ final class LogApplier {
     /** While this is true, the controller lacks the state and must get no message. */
     boolean isAwaitingConversion() {
         return releasedState != null;
+    }
+
+    /** Returns whether the state was converted after the latest snapshot. */
+    boolean isSnapshotRequired() {
+        return isSnapshotRequired;
     }
 
     List<OutboundMessage> applyEntry(byte[] entry, long nowMillis) {
@@ -41,6 +48,7 @@ final class LogApplier {
     void convertReleasedState() {
         if (releasedState != null) {
             controller.restoreSnapshot(releasedState.convertState());
+            isSnapshotRequired = true;
             releasedState = null;
         }
     }
@@ -51,16 +59,22 @@ final class LogApplier {
             byte[] encoded = releasedState.encodeSnapshot();
             return () -> encoded;
         }
+        isSnapshotRequired = false;
         ClusterSnapshot snapshot = controller.createSnapshot();
         return () -> StateEncoding.encodeSnapshot(snapshot);
     }
 
-    void restoreState(byte[] snapshot) {
-        if (StateEncoding.hasCurrentFormat(snapshot)) {
-            controller.restoreSnapshot(StateEncoding.decodeSnapshot(snapshot));
-            releasedState = null;
-        } else {
-            releasedState = new ReleasedState(snapshot);
+    /** Decodes {@code snapshot}, on any thread. The returned action replaces the state with it. */
+    Runnable prepareRestore(byte[] snapshot) {
+        if (!StateEncoding.hasCurrentFormat(snapshot)) {
+            ReleasedState decoded = new ReleasedState(snapshot);
+            return () -> releasedState = decoded;
         }
+        ClusterStateMachine state = new ClusterStateMachine(StateEncoding.decodeSnapshot(snapshot));
+        return () -> {
+            controller.restoreState(state);
+            releasedState = null;
+            isSnapshotRequired = false;
+        };
     }
 }

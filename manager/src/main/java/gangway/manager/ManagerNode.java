@@ -121,7 +121,7 @@ public final class ManagerNode implements AutoCloseable {
             }
             handleEvent(replica -> {
                 replica.raft().onTick(getTimeMillis());
-                replica.controller().onTick();
+                replica.controller().onTick(replica.raft().getReplicationProgress());
                 logStatus(replica.raft().getStatus());
             });
             Uninterruptibles.sleepUninterruptibly(TICK_INTERVAL);

@@ -16,7 +16,7 @@ import java.util.concurrent.Executors;
 record ManagerReplica(RaftReplica raft, ControllerHost controller, RaftFiles files, ExecutorService snapshotExecutor)
         implements Closeable {
     static final int SNAPSHOT_INTERVAL = 1 << 15;
-    private static final int MAX_APPEND_BYTES = 256 << 10;
+    private static final int MAX_MESSAGE_BYTES = 256 << 10;
     private static final long COMPACTION_BYTES = 16 << 20;
 
     static ManagerReplica open(Path directory, ManagerGroup group, ControllerHost controller, long nowMillis)
@@ -30,7 +30,7 @@ record ManagerReplica(RaftReplica raft, ControllerHost controller, RaftFiles fil
                             .formatted(members, directory, contents.members()));
         }
         ReplicaConfig config =
-                new ReplicaConfig(members.size(), group.self(), MAX_APPEND_BYTES, SNAPSHOT_INTERVAL, COMPACTION_BYTES);
+                new ReplicaConfig(members.size(), group.self(), MAX_MESSAGE_BYTES, SNAPSHOT_INTERVAL, COMPACTION_BYTES);
         ExecutorService executor = Executors.newSingleThreadExecutor(
                 Thread.ofPlatform().name("snapshot").daemon().factory());
         RaftReplica raft =

@@ -47,6 +47,13 @@ final class StateEncoding {
         return hasCurrentFormat(entry) ? decodeEntry(entry).wallTimeMillis() : ReleasedState.readWallTimeMillis(entry);
     }
 
+    /** Decodes only the first component of a snapshot, which is the cluster id in either format version. */
+    static long readClusterId(byte[] snapshot) {
+        ByteReader reader = openRecord(snapshot);
+        reader.readUnsigned(); // The component count.
+        return reader.readSigned();
+    }
+
     private static byte[] encodeRecord(Codec<?> codec, Record value) {
         ByteWriter writer = new ByteWriter(0);
         writer.writeByte(0);

@@ -18,6 +18,7 @@ final class SnapshotConverter {
                 new CoordinatorRegistry.Snapshot(released.coordinators().lastCoordinatorId(), List.of()),
                 TicketConverter.convertScheduler(released),
                 TicketConverter.convertTickets(released),
+                List.of(),
                 List.of());
     }
 }

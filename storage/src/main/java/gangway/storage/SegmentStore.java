@@ -106,6 +106,15 @@ public final class SegmentStore implements AutoCloseable {
         closeSegment(id);
     }
 
+    /** Moves the segment to the directory {@code quarantine} beside the store's, and returns its new path. */
+    public synchronized Path quarantineSegment(SegmentId id) throws IOException {
+        Path target = Files.createDirectories(directory.resolveSibling("quarantine"))
+                .resolve(getPath(id).getFileName());
+        Files.move(getPath(id), target, StandardCopyOption.ATOMIC_MOVE);
+        deleteSegment(id);
+        return target;
+    }
+
     @Override
     public void close() {
         openSegments.keySet().forEach(this::closeSegment);

@@ -7,14 +7,18 @@ import gangway.cli.cluster.LocalNode;
 import gangway.cli.cluster.NodeRole;
 import gangway.manager.raft.StoredState;
 import gangway.manager.store.RaftFiles;
+import gangway.tests.fixture.GangwayCommand;
 import gangway.tests.fixture.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,12 +43,9 @@ class ReleasedClusterTest {
     @MethodSource("listArchives")
     void opensTheClusterOfARelease(ReleaseArchive archive) throws Exception {
         try (TestCluster cluster = startCluster()) {
-            cluster.stopCluster();
-            for (LocalNode node : cluster.readClusterFile().nodes()) {
-                cluster.deleteNodeData(node.name());
-            }
-            archive.extractMembers(cluster, listArchivedNames(cluster));
-            replaceManagerAddresses(cluster);
+            assertThat(installArchive(archive, cluster))
+                    .allMatch(state -> state.snapshot().position().index() > 0
+                            && !state.entries().isEmpty());
             cluster.startCluster();
             waitUntilAsserted(
                     () -> assertThat(cluster.queryRows("SELECT address FROM gangway.nodes WHERE state <> 'dead'"))
@@ -58,6 +59,37 @@ class ReleasedClusterTest {
             waitUntilAsserted(() -> assertThat(listTickets(cluster, "admission_index"))
                     .containsExactly("1|succeeded", "2|succeeded", "3|succeeded"));
             assertThat(cluster.queryRows("SELECT id FROM findings ORDER BY id")).containsExactly("1", "2", "3");
+        }
+    }
+
+    /**
+     * The archive's five managers were killed one after another, with a queued ticket and an insert between the kills.
+     * A fourth ticket, which was never confirmed, reached only {@code manager-2} and {@code manager-4}.
+     */
+    @Test
+    void opensAKilledClusterWhoseLogTailsDifferDespiteKillsDuringTheConversion() throws Exception {
+        try (TestCluster cluster = TestCluster.start("--managers", 5, "--coordinators", 1, "--workers", 2)) {
+            assertThat(installArchive(new ReleaseArchive("0.2.0-killed.tar.gz"), cluster).stream()
+                            .map(StoredState::getLastPosition)
+                            .distinct())
+                    .hasSizeGreaterThanOrEqualTo(4);
+            killManagersAfterEvent(cluster, "Waiting for an election");
+            killManagersAfterEvent(cluster, "Leading");
+
+            cluster.startCluster();
+
+            assertThat(cluster.queryRows("SELECT count(*), sum(id) FROM numbers"))
+                    .containsExactly("300|45150");
+            assertThat(listTickets(cluster, "sequence")).startsWith("1|queued", "2|queued", "3|queued");
+            cluster.executeSql("ALTER TEAM audit RESUME");
+            waitUntilAsserted(() -> assertThat(listTickets(cluster, "admission_index"))
+                    .startsWith("1|succeeded", "2|succeeded", "3|succeeded"));
+            assertThat(cluster.queryRows("SELECT id FROM findings WHERE id <= 3 ORDER BY id"))
+                    .containsExactly("1", "2", "3");
+            for (LocalNode manager : cluster.readClusterFile().listNodes(NodeRole.MANAGER)) {
+                waitUntilAsserted(() ->
+                        assertThat(Path.of(manager.dataDirectory(), "snapshot")).exists());
+            }
         }
     }
 
@@ -144,16 +176,53 @@ class ReleasedClusterTest {
                 "SELECT request_id, state FROM gangway.tickets WHERE team = 'audit' ORDER BY " + orderColumn);
     }
 
-    /** The archived managers listened on other ports. Unlike forced recovery, this keeps their snapshots and entries. */
-    private static void replaceManagerAddresses(TestCluster cluster) throws IOException {
+    /** Replaces the cluster's directories and returns the managers' states. They were archived with other ports. */
+    private static List<StoredState> installArchive(ReleaseArchive archive, TestCluster cluster) throws IOException {
+        cluster.stopCluster();
+        for (LocalNode node : cluster.readClusterFile().nodes()) {
+            cluster.deleteNodeData(node.name());
+        }
+        archive.extractMembers(cluster, List.of());
         List<LocalNode> managers = cluster.readClusterFile().listNodes(NodeRole.MANAGER);
+        List<StoredState> states = new ArrayList<>();
         for (LocalNode manager : managers) {
             try (RaftFiles files = new RaftFiles(Path.of(manager.dataDirectory()), listAddresses(managers))) {
                 StoredState state = files.readContents().state();
-                assertThat(state.snapshot().position().index()).isPositive();
-                assertThat(state.entries()).isNotEmpty();
                 files.replaceLog(state.hardState(), state.snapshot().position(), state.entries());
+                states.add(state);
             }
+        }
+        return states;
+    }
+
+    /** Starts only the managers, and kills all of them as soon as one logs {@code message}. */
+    private static void killManagersAfterEvent(TestCluster cluster, String message) throws Exception {
+        List<LocalNode> managers = cluster.readClusterFile().listNodes(NodeRole.MANAGER);
+        Path logFile = Files.createTempFile(cluster.getDirectory(), "managers", ".log");
+        List<Process> processes = new ArrayList<>();
+        try {
+            for (LocalNode manager : managers) {
+                processes.add(GangwayCommand.prepareGangway(
+                                "manager",
+                                "--name",
+                                manager.name(),
+                                "--data-directory",
+                                manager.dataDirectory(),
+                                "--port",
+                                manager.port(),
+                                "--managers",
+                                String.join(",", listAddresses(managers)))
+                        .redirectErrorStream(true)
+                        .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()))
+                        .start());
+            }
+            Awaitility.await()
+                    .atMost(Duration.ofMinutes(2))
+                    .pollInterval(Duration.ofMillis(2))
+                    .until(() -> Files.readString(logFile).contains(message));
+        } finally {
+            processes.forEach(Process::destroyForcibly);
+            processes.forEach(process -> process.onExit().join());
         }
     }
 

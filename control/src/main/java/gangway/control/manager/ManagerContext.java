@@ -20,6 +20,9 @@ final class ManagerContext {
     ClusterStateMachine state = new ClusterStateMachine();
     long leaderTerm = NOT_LEADER;
 
+    /** Forced recovery may return to any state from this index on, so workers keep the files of those states. */
+    long replicatedStateIndex = Long.MAX_VALUE - 1;
+
     ManagerContext(Consumer<String> warnings) {
         this.warnings = warnings;
     }

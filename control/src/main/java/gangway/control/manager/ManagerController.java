@@ -140,7 +140,17 @@ public final class ManagerController {
     }
 
     public void restoreSnapshot(ClusterSnapshot snapshot) {
-        context.state = new ClusterStateMachine(snapshot);
+        restoreState(new ClusterStateMachine(snapshot));
+    }
+
+    /** Like {@link #restoreSnapshot}, with a state machine that the host has built on another thread. */
+    public void restoreState(ClusterStateMachine state) {
+        context.state = state;
+    }
+
+    /** Reports a state index that every manager's log has reached. */
+    public void setReplicatedStateIndex(long stateIndex) {
+        context.replicatedStateIndex = stateIndex;
     }
 
     /**

@@ -8,6 +8,7 @@ import gangway.control.catalog.Shard;
 import gangway.control.catalog.Table;
 import gangway.control.catalog.Worker;
 import gangway.control.protocol.LiveGrants;
+import gangway.control.protocol.LostWrites;
 import gangway.control.protocol.StorageManifest;
 import gangway.control.state.ClusterStateMachine;
 import java.util.ArrayList;
@@ -28,6 +29,7 @@ final class ManifestIndex {
     private final long stateIndex;
     private final Catalog catalog;
     private final List<Long> openWriteIds;
+    private final List<LostWrites> lostWrites;
     private final List<List<Assignment>> assignmentsByWorker;
     private final BitSet workersWithMissingFiles;
 
@@ -35,6 +37,7 @@ final class ManifestIndex {
         stateIndex = state.getStateIndex();
         catalog = state.getCatalog();
         openWriteIds = state.listOpenWriteIds();
+        lostWrites = state.listLostWrites();
         if (previous != null && previous.catalog.version() == catalog.version()) {
             assignmentsByWorker = previous.assignmentsByWorker;
             workersWithMissingFiles = previous.workersWithMissingFiles;
@@ -68,7 +71,7 @@ final class ManifestIndex {
     }
 
     /** Returns the worker's manifest. {@code liveGrants} must be at least as new as this index. */
-    StorageManifest createManifest(int workerIndex, LiveGrants liveGrants) {
+    StorageManifest createManifest(int workerIndex, LiveGrants liveGrants, long replicatedStateIndex) {
         List<FileId> storedFiles = new ArrayList<>();
         List<StorageManifest.MissingFile> missingFiles = new ArrayList<>();
         for (Assignment assignment : assignmentsByWorker.get(workerIndex)) {
@@ -86,7 +89,14 @@ final class ManifestIndex {
                 ? liveGrants.stateIndex() + 1
                 : liveGrants.grantIndexes()[0];
         return new StorageManifest(
-                workerIndex, stateIndex, catalog.version(), storedFiles, missingFiles, openWriteIds, oldestGrantIndex);
+                workerIndex,
+                stateIndex,
+                catalog.version(),
+                storedFiles,
+                missingFiles,
+                openWriteIds,
+                Math.min(oldestGrantIndex, replicatedStateIndex + 1),
+                lostWrites);
     }
 
     /** Each destination starts at a different replica, which spreads the copies of a replicated table. */

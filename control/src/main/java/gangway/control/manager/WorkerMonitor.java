@@ -138,7 +138,10 @@ final class WorkerMonitor {
                         worker.registrationIndex(),
                         needsLiveGrants ? state.listLiveGrants(worker.index()) : null,
                         needsManifest
-                                ? manifestIndex.createManifest(worker.index(), state.listLiveGrants(worker.index()))
+                                ? manifestIndex.createManifest(
+                                        worker.index(),
+                                        state.listLiveGrants(worker.index()),
+                                        context.replicatedStateIndex)
                                 : null));
     }
 

@@ -2,7 +2,9 @@ package gangway.control.state;
 
 import gangway.control.admission.AdmissionScheduler;
 import gangway.control.catalog.Catalog;
+import gangway.control.protocol.LostWrites;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The whole replicated state as an immutable value, which any thread may encode. */
 public record ClusterSnapshot(
@@ -14,12 +16,14 @@ public record ClusterSnapshot(
         CoordinatorRegistry.Snapshot coordinators,
         AdmissionScheduler.Snapshot scheduler,
         TicketRegistry.Snapshot tickets,
-        List<DeferredReply> deferredReplies) {
+        List<DeferredReply> deferredReplies,
+        List<LostWrites> lostWrites) {
     private static final long SKIPPED_INDEX_COUNT = 1_000_000_000_000L;
     private static final int SKIPPED_COORDINATOR_COUNT = 1_000_000;
 
     /** Removes the coordinators, and advances all counters so that no ticket, write or table gets the id of a lost one. */
-    ClusterSnapshot skipLostHistory() {
+    ClusterSnapshot skipLostHistory(long firstLostWriteId) {
+        LostWrites lost = new LostWrites(firstLostWriteId, stateIndex + SKIPPED_INDEX_COUNT);
         return new ClusterSnapshot(
                 clusterId,
                 stateIndex + SKIPPED_INDEX_COUNT,
@@ -35,6 +39,7 @@ public record ClusterSnapshot(
                         tickets.liveTickets(),
                         tickets.history(),
                         tickets.usageByTeam()),
-                deferredReplies);
+                deferredReplies,
+                Stream.concat(lostWrites.stream(), Stream.of(lost)).toList());
     }
 }

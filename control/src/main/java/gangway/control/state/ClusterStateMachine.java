@@ -15,6 +15,7 @@ import gangway.control.protocol.Event;
 import gangway.control.protocol.LiveGrants;
 import gangway.control.protocol.LogEntry;
 import gangway.control.protocol.LogRecord;
+import gangway.control.protocol.LostWrites;
 import gangway.control.protocol.ReadRequest;
 import gangway.control.protocol.ReadResult;
 import java.util.ArrayList;
@@ -40,6 +41,7 @@ public final class ClusterStateMachine {
             new CoordinatorRegistry.Snapshot(0, List.of()),
             new AdmissionScheduler.Snapshot(Map.of(), 0, 0),
             new TicketRegistry.Snapshot(0, 0, List.of(), new TicketHistory.Snapshot(0, List.of(), List.of()), Map.of()),
+            List.of(),
             List.of());
 
     /** While a deadline is pending, cluster time is logged this often, so that a restart loses little of it. */
@@ -52,6 +54,7 @@ public final class ClusterStateMachine {
     private final TicketRegistry tickets;
     private final List<DeferredReply> deferredReplies;
 
+    private final List<LostWrites> lostWrites;
     private long clusterId;
     private Catalog catalog;
 
@@ -64,6 +67,7 @@ public final class ClusterStateMachine {
         context.stateIndex = snapshot.stateIndex();
         context.clusterTimeMillis = snapshot.clusterTimeMillis();
         catalog = snapshot.catalog();
+        lostWrites = snapshot.lostWrites();
         deferredReplies = new ArrayList<>(snapshot.deferredReplies());
         coordinators = new CoordinatorRegistry(snapshot.coordinators());
         scheduler.setTeams(catalog.teams());
@@ -143,6 +147,10 @@ public final class ClusterStateMachine {
         return tickets.listOpenWriteIds();
     }
 
+    public List<LostWrites> listLostWrites() {
+        return lostWrites;
+    }
+
     public ReadResult readState(ReadRequest request) {
         return new StateReader(catalog, scheduler, tickets, coordinators).readState(request);
     }
@@ -160,7 +168,8 @@ public final class ClusterStateMachine {
                 coordinators.createSnapshot(),
                 scheduler.createSnapshot(),
                 tickets.createSnapshot(),
-                List.copyOf(deferredReplies));
+                List.copyOf(deferredReplies),
+                lostWrites);
     }
 
     /**
@@ -168,8 +177,9 @@ public final class ClusterStateMachine {
      * have received events that this state lacks. It registers again.
      */
     public ClusterSnapshot createRecoverySnapshot() {
+        long firstLostWriteId = listOpenWriteIds().stream().findFirst().orElse(context.stateIndex + 1);
         coordinators.listLeaseHolders().forEach(this::expireLease);
-        return createSnapshot().skipLostHistory();
+        return createSnapshot().skipLostHistory(firstLostWriteId);
     }
 
     private void applyRecord(LogRecord logRecord) {

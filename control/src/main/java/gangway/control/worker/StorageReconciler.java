@@ -24,6 +24,9 @@ public final class StorageReconciler {
         boolean copyFile(FileId file, String sourceAddress);
 
         void deleteFile(FileId file);
+
+        /** Removes {@code file} from the store, but keeps its bytes for the operator. */
+        void quarantineFile(FileId file);
     }
 
     private final FileStore store;
@@ -69,10 +72,12 @@ public final class StorageReconciler {
             }
             long sinceIndex = unreferencedSince.getOrDefault(file, manifest.stateIndex());
             // A grant reads the catalog as of its own index, so only an older grant can need the file.
-            if (manifest.oldestGrantIndex() > sinceIndex) {
-                store.deleteFile(file);
-            } else {
+            if (manifest.oldestGrantIndex() <= sinceIndex) {
                 pinnedFiles.put(file, sinceIndex);
+            } else if (manifest.lostWrites().stream().anyMatch(lost -> lost.containsWrite(file.writeId()))) {
+                store.quarantineFile(file);
+            } else {
+                store.deleteFile(file);
             }
         }
         unreferencedSince = pinnedFiles;

@@ -1,5 +1,7 @@
 package gangway.manager.raft;
 
+import static java.util.Objects.requireNonNull;
+
 import gangway.manager.raft.PeerMessage.Acknowledgment;
 import gangway.manager.raft.PeerMessage.Append;
 import gangway.manager.raft.PeerMessage.Candidacy;
@@ -9,7 +11,6 @@ import gangway.manager.raft.PeerMessage.SnapshotTransfer;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
 import io.microraft.RaftNodeStatus;
-import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.statemachine.StateMachine;
 import io.microraft.transport.Transport;
@@ -42,6 +43,11 @@ final class MicroRaftDriver {
     private final LogPosition[] acknowledgedPositions;
 
     private @Nullable ReceivedRejection currentRejection;
+    private @Nullable SnapshotReceiver snapshotReceiver;
+
+    /** The chunk that the reply to the current message requests or carries. */
+    private int currentChunkIndex;
+
     private boolean isHandlingAcknowledgment;
     private @Nullable Throwable stateMachineFailure;
     private long appliedIndex;
@@ -72,7 +78,7 @@ final class MicroRaftDriver {
         StoredState state = log.getState();
         node = RaftNode.newBuilder()
                 .setGroupId(MicroRaftModel.GROUP_ID)
-                .setRestoredState(model.toRestoredState(state))
+                .setRestoredState(model.toRestoredState(state, host))
                 .setConfig(MicroRaftScheduler.configureTimeouts()
                         .setCommitCountToTakeSnapshot(snapshotInterval)
                         .setMaxPendingLogEntryCount(state.entries().size() + snapshotInterval)
@@ -92,6 +98,17 @@ final class MicroRaftDriver {
         return MemberEndpoint.getIndex(node.getTerm().getLeaderEndpoint());
     }
 
+    ReplicationProgress getReplicationProgress() {
+        long replicatedIndex = isLeadershipReported ? appliedIndex : 0;
+        for (int member = 0; member < acknowledgedPositions.length; member++) {
+            LogPosition position = acknowledgedPositions[member];
+            if (member != self) {
+                replicatedIndex = Math.min(replicatedIndex, position.term() == getTerm() ? position.index() : 0);
+            }
+        }
+        return new ReplicationProgress(appliedIndex, replicatedIndex);
+    }
+
     boolean isReadyToPropose() {
         return isLeadershipReported && appliedIndex == log.getLastPosition().index();
     }
@@ -107,7 +124,7 @@ final class MicroRaftDriver {
      * discarded them. That many large entries would exhaust the heap, so the leader then appends empty ones.
      */
     void compactLog(long minimumBytes) {
-        long growthFactor = log.getGrowthFactor(minimumBytes);
+        long growthFactor = host.isSnapshotRequired() ? PADDING_GROWTH_FACTOR : log.getGrowthFactor(minimumBytes);
         if (growthFactor == 0 || getLeader() == HardState.NO_MEMBER) {
             return;
         }
@@ -154,14 +171,27 @@ final class MicroRaftDriver {
             case SnapshotTransfer transfer
             when transfer.term() == getTerm() && transfer.position().index() < appliedIndex ->
                 network.accept(new Acknowledgment(getTerm(), transfer.sequence(), appliedIndex), sender);
+            case SnapshotTransfer transfer -> handleTransfer(sender, transfer);
             case ChunkRequest request -> {
                 if (request.term() == getTerm() && getLeader() == self) {
                     lastTransferIndex = appliedIndex;
+                    currentChunkIndex = request.chunkIndex();
                     deliverMessage(sender, request);
                 }
             }
             default -> deliverMessage(sender, message);
         }
+    }
+
+    private void handleTransfer(int leader, SnapshotTransfer transfer) {
+        if (snapshotReceiver == null || snapshotReceiver.compareTransfer(transfer) > 0) {
+            snapshotReceiver = new SnapshotReceiver(log, host, transfer);
+        }
+        boolean isCurrent = snapshotReceiver.compareTransfer(transfer) == 0;
+        SnapshotContents contents = isCurrent ? snapshotReceiver.receiveChunk(transfer) : null;
+        currentChunkIndex = isCurrent ? snapshotReceiver.getNextChunkIndex() : 0;
+        node.handle(model.fromTransfer(new MemberEndpoint(leader), transfer, contents));
+        runTasks();
     }
 
     private void handleAcknowledgment(int follower, Acknowledgment acknowledgment) {
@@ -222,10 +252,10 @@ final class MicroRaftDriver {
         @Override
         public void send(RaftEndpoint target, RaftMessage outbound) {
             int member = MemberEndpoint.getIndex(target);
-            if (member == self || stateMachineFailure != null || isAwaitingEncoding(outbound)) {
+            PeerMessage message = model.toRecord(outbound, log.getLastPosition().index(), currentChunkIndex);
+            if (member == self || stateMachineFailure != null || message == null) {
                 return;
             }
-            PeerMessage message = model.toRecord(outbound, log.getLastPosition().index());
             if (message instanceof Append append) {
                 if (isHandlingAcknowledgment && append.sequence() == 0) {
                     // It carries only the new commit index, which the next entry or heartbeat carries too.
@@ -246,14 +276,6 @@ final class MicroRaftDriver {
                 }
             }
             network.accept(message, member);
-        }
-
-        private static boolean isAwaitingEncoding(RaftMessage message) {
-            return message instanceof InstallSnapshotRequest request
-                    && request.getSnapshotChunk() != null
-                    && !((ChunkContents) request.getSnapshotChunk().getOperation())
-                            .buffer()
-                            .isDone();
         }
 
         @Override
@@ -284,17 +306,18 @@ final class MicroRaftDriver {
 
         @Override
         public void takeSnapshot(long index, Consumer<Object> chunkConsumer) {
-            runGuarded(() -> ChunkContents.splitState(log.startCompaction(index, host.captureState()))
-                    .forEach(chunkConsumer));
+            runGuarded(() ->
+                    chunkConsumer.accept(new SnapshotContents(log.startCompaction(index, host.captureState()), null)));
         }
 
         @Override
         public void installSnapshot(long index, List<Object> chunks) {
             runGuarded(() -> {
-                byte[] state = ChunkContents.joinState(chunks);
-                log.installSnapshot(index, state);
+                SnapshotContents contents = (SnapshotContents) chunks.getFirst();
+                log.installSnapshot(index, contents.state().join());
                 appliedIndex = index;
-                host.restoreState(state);
+                snapshotReceiver = null;
+                requireNonNull(contents.restoreAction()).run();
             });
         }
 

@@ -27,9 +27,11 @@ import io.microraft.model.message.VoteRequest;
 import io.microraft.model.message.VoteResponse;
 import io.microraft.persistence.RestoredRaftState;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Converts between MicroRaft's objects and the records that are sent and stored. */
 final class MicroRaftModel {
@@ -50,13 +52,12 @@ final class MicroRaftModel {
                 .build();
     }
 
-    RestoredRaftState toRestoredState(StoredState state) {
+    RestoredRaftState toRestoredState(StoredState state, RaftHost host) {
         LogPosition base = state.snapshot().position();
-        List<SnapshotChunk> chunks = new ArrayList<>();
-        for (ChunkContents contents : ChunkContents.splitState(
-                CompletableFuture.completedFuture(state.snapshot().state()))) {
-            chunks.add(createChunk(base, chunks.size(), contents));
-        }
+        List<SnapshotChunk> chunks = base.index() == 0
+                ? List.of()
+                : List.of(createChunk(
+                        base, SnapshotContents.decodeState(state.snapshot().state(), host)));
         return new RestoredRaftState(
                 FACTORY.createRaftEndpointPersistentStateBuilder()
                         .setLocalEndpoint(new MemberEndpoint(config.self()))
@@ -76,8 +77,12 @@ final class MicroRaftModel {
                 toLogEntries(base.index(), state.entries()));
     }
 
-    /** Converts an outgoing message of a member whose log ends at {@code lastIndex}. */
-    PeerMessage toRecord(RaftMessage message, long lastIndex) {
+    /**
+     * Converts an outgoing message of a member whose log ends at {@code lastIndex}. A message of a snapshot transfer
+     * requests or carries chunk {@code chunkIndex}; the result is null if there is no such chunk yet.
+     */
+    @Nullable
+    PeerMessage toRecord(RaftMessage message, long lastIndex, int chunkIndex) {
         int term = message.getTerm();
         return switch (message) {
             case AppendEntriesRequest request ->
@@ -85,7 +90,7 @@ final class MicroRaftModel {
                         term,
                         request.getFlowControlSequenceNumber(),
                         new LogPosition(request.getPreviousLogTerm(), request.getPreviousLogIndex()),
-                        toEntries(request.getLogEntries(), config.maxAppendBytes()),
+                        toEntries(request.getLogEntries(), config.maxMessageBytes()),
                         request.getCommitIndex());
             case AppendEntriesSuccessResponse response ->
                 new Acknowledgment(term, response.getFlowControlSequenceNumber(), response.getLastLogIndex());
@@ -98,21 +103,10 @@ final class MicroRaftModel {
                 new Candidacy(term, false, new LogPosition(request.getLastLogTerm(), request.getLastLogIndex()));
             case PreVoteResponse response -> new Vote(term, true, response.isGranted());
             case VoteResponse response -> new Vote(term, false, response.isGranted());
-            case InstallSnapshotRequest request -> {
-                SnapshotChunk chunk = request.getSnapshotChunk();
-                yield new SnapshotTransfer(
-                        term,
-                        request.getFlowControlSequenceNumber(),
-                        new LogPosition(request.getSnapshotTerm(), request.getSnapshotIndex()),
-                        chunk == null ? 0 : chunk.getSnapshotChunkIndex(),
-                        chunk == null ? null : ((ChunkContents) chunk.getOperation()).copyBytes());
-            }
+            case InstallSnapshotRequest request -> toTransfer(request, chunkIndex);
             case InstallSnapshotResponse response ->
                 new ChunkRequest(
-                        term,
-                        response.getFlowControlSequenceNumber(),
-                        response.getSnapshotIndex(),
-                        response.getRequestedSnapshotChunkIndex());
+                        term, response.getFlowControlSequenceNumber(), response.getSnapshotIndex(), chunkIndex);
             default -> throw new IllegalArgumentException("unexpected MicroRaft message " + message);
         };
     }
@@ -180,26 +174,7 @@ final class MicroRaftModel {
                         .setTerm(vote.term())
                         .setGranted(vote.isGranted())
                         .build();
-            case SnapshotTransfer transfer ->
-                FACTORY.createInstallSnapshotRequestBuilder()
-                        .setGroupId(GROUP_ID)
-                        .setSender(sender)
-                        .setTerm(transfer.term())
-                        .setFlowControlSequenceNumber(transfer.sequence())
-                        .setSenderLeader(true)
-                        .setSnapshottedMembers(List.of(sender))
-                        .setGroupMembersView(members)
-                        .setSnapshotTerm(transfer.position().term())
-                        .setSnapshotIndex(transfer.position().index())
-                        .setTotalSnapshotChunkCount(ChunkContents.CHUNK_COUNT)
-                        .setSnapshotChunk(
-                                transfer.bytes() == null
-                                        ? null
-                                        : createChunk(
-                                                transfer.position(),
-                                                transfer.chunkIndex(),
-                                                ChunkContents.wrap(transfer.bytes())))
-                        .build();
+            case SnapshotTransfer transfer -> fromTransfer(sender, transfer, null);
             case ChunkRequest request ->
                 FACTORY.createInstallSnapshotResponseBuilder()
                         .setGroupId(GROUP_ID)
@@ -207,10 +182,45 @@ final class MicroRaftModel {
                         .setTerm(request.term())
                         .setFlowControlSequenceNumber(request.sequence())
                         .setSnapshotIndex(request.snapshotIndex())
-                        .setRequestedSnapshotChunkIndex(request.chunkIndex())
+                        .setRequestedSnapshotChunkIndex(0)
                         .build();
             case Probe _, ProbeReply _ -> throw new IllegalArgumentException("MicroRaft has no " + message);
         };
+    }
+
+    /** Without {@code contents}, the result is an offer, which MicroRaft answers with a request. */
+    RaftMessage fromTransfer(RaftEndpoint sender, SnapshotTransfer transfer, @Nullable SnapshotContents contents) {
+        return FACTORY.createInstallSnapshotRequestBuilder()
+                .setGroupId(GROUP_ID)
+                .setSender(sender)
+                .setTerm(transfer.term())
+                .setFlowControlSequenceNumber(transfer.sequence())
+                .setSenderLeader(true)
+                .setSnapshottedMembers(List.of(sender))
+                .setGroupMembersView(members)
+                .setSnapshotTerm(transfer.position().term())
+                .setSnapshotIndex(transfer.position().index())
+                .setTotalSnapshotChunkCount(1)
+                .setSnapshotChunk(contents == null ? null : createChunk(transfer.position(), contents))
+                .build();
+    }
+
+    private @Nullable SnapshotTransfer toTransfer(InstallSnapshotRequest request, int chunkIndex) {
+        LogPosition position = new LogPosition(request.getSnapshotTerm(), request.getSnapshotIndex());
+        long sequence = request.getFlowControlSequenceNumber();
+        if (request.getSnapshotChunk() == null) {
+            return new SnapshotTransfer(request.getTerm(), sequence, position, 0, null, false);
+        }
+        CompletableFuture<byte[]> state =
+                ((SnapshotContents) request.getSnapshotChunk().getOperation()).state();
+        int startOffset = chunkIndex * config.maxMessageBytes();
+        if (!state.isDone() || startOffset >= state.join().length) {
+            return null;
+        }
+        int endOffset = Math.min(startOffset + config.maxMessageBytes(), state.join().length);
+        byte[] bytes = Arrays.copyOfRange(state.join(), startOffset, endOffset);
+        return new SnapshotTransfer(
+                request.getTerm(), sequence, position, chunkIndex, bytes, endOffset == state.join().length);
     }
 
     /** Converts entries up to the first with which the payloads reach {@code maxBytes}. */
@@ -236,12 +246,12 @@ final class MicroRaftModel {
         return logEntries;
     }
 
-    private SnapshotChunk createChunk(LogPosition position, int chunkIndex, ChunkContents contents) {
+    private SnapshotChunk createChunk(LogPosition position, SnapshotContents contents) {
         return FACTORY.createSnapshotChunkBuilder()
                 .setTerm(position.term())
                 .setIndex(position.index())
-                .setSnapshotChunkIndex(chunkIndex)
-                .setSnapshotChunkCount(ChunkContents.CHUNK_COUNT)
+                .setSnapshotChunkIndex(0)
+                .setSnapshotChunkCount(1)
                 .setOperation(contents)
                 .setGroupMembersView(members)
                 .build();

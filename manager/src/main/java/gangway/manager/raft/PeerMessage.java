@@ -28,7 +28,8 @@ public sealed interface PeerMessage {
     record Rejection(int term, long sequence, long previousIndex, long lastIndex) implements PeerMessage {}
 
     /** Carries one chunk of a snapshot, or offers the snapshot if {@code bytes} is null. */
-    record SnapshotTransfer(int term, long sequence, LogPosition position, int chunkIndex, byte @Nullable [] bytes)
+    record SnapshotTransfer(
+            int term, long sequence, LogPosition position, int chunkIndex, byte @Nullable [] bytes, boolean isLast)
             implements PeerMessage {}
 
     record ChunkRequest(int term, long sequence, long snapshotIndex, int chunkIndex) implements PeerMessage {}

@@ -13,8 +13,17 @@ public interface RaftHost {
     /** Captures the current state. The supplier encodes it, and may run on any thread. */
     Supplier<byte[]> captureState();
 
-    /** Replaces the state machine's state. */
-    void restoreState(byte[] state);
+    /** Decodes {@code state}, on any thread. The returned action replaces the state machine's state with it. */
+    Runnable prepareRestore(byte[] state);
+
+    /** Returns the non-zero id of the cluster whose first committed payload is {@code payload}. */
+    long readClusterIdOfPayload(byte[] payload);
+
+    /** Returns the same id from an encoded state. */
+    long readClusterIdOfState(byte[] state);
+
+    /** Returns whether the state has changed its format since it was last captured or restored. */
+    boolean isSnapshotRequired();
 
     /** Reports that this member leads and has applied all entries of earlier terms. */
     void onLeadershipGained(long term);
@@ -24,4 +33,7 @@ public interface RaftHost {
 
     /** Reports that forced recovery has replaced this member's group, so its log must not be used again. */
     void onGroupReplaced();
+
+    /** Reports that a majority of the members have logs of another cluster, so this member's log must not be used. */
+    void onForeignLog(long ownClusterId, long groupClusterId);
 }

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -73,8 +74,15 @@ final class RaftLog implements RaftStore {
     /** Encodes and stores the state at {@code index} in the background, and returns the encoding. */
     CompletableFuture<byte[]> startCompaction(long index, Supplier<byte[]> state) {
         LogPosition position = new LogPosition(getEntryTerm(index), index);
-        pendingSnapshot = CompletableFuture.supplyAsync(() -> storeSnapshot(position, state.get()), snapshotExecutor);
+        pendingSnapshot = storeInBackground(position, state, Function.identity());
         return pendingSnapshot.thenApply(Snapshot::state);
+    }
+
+    /** Durably replaces the stored snapshot, and then applies {@code continuation} on the same background thread. */
+    <T> CompletableFuture<T> storeInBackground(
+            LogPosition position, Supplier<byte[]> state, Function<Snapshot, T> continuation) {
+        return CompletableFuture.supplyAsync(
+                () -> continuation.apply(storeSnapshot(position, state.get())), snapshotExecutor);
     }
 
     /** Discards the entries that the background snapshot covers, if it has become durable. */
@@ -86,10 +94,10 @@ final class RaftLog implements RaftStore {
         }
     }
 
-    /** Durably replaces the log with the snapshot whose chunks have just arrived, unless it is the stored one. */
+    /** Durably replaces the log with a received snapshot, which {@link #storeInBackground} has stored. */
     void installSnapshot(long index, byte[] state) {
         if (index > snapshot.position().index()) {
-            adoptSnapshot(storeSnapshot(new LogPosition(lastChunkTerm, index), state), entries.size());
+            adoptSnapshot(new Snapshot(new LogPosition(lastChunkTerm, index), state), entries.size());
         }
     }
 

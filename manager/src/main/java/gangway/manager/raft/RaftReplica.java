@@ -39,6 +39,7 @@ public final class RaftReplica {
     private final ReplicaConfig config;
     private final RaftLog log;
     private final RaftHost host;
+    private final ClusterIdentity identity;
     private final Random random;
     private final long startMillis;
 
@@ -65,6 +66,7 @@ public final class RaftReplica {
         this.host = host;
         this.random = random;
         log = new RaftLog(state, storage, snapshotExecutor);
+        identity = new ClusterIdentity(config.memberCount(), log, host);
         rejoin = new Rejoin(config.memberCount(), random.nextLong());
         startMillis = nowMillis;
         nextProbeMillis = nowMillis;
@@ -81,6 +83,10 @@ public final class RaftReplica {
             return Status.AWAITING_LEADER;
         }
         return driver.getLeader() == config.self() ? Status.LEADING : Status.FOLLOWING;
+    }
+
+    public ReplicationProgress getReplicationProgress() {
+        return driver == null ? new ReplicationProgress(0, 0) : driver.getReplicationProgress();
     }
 
     /** Returns whether this member leads and has no uncommitted entry. */
@@ -113,14 +119,18 @@ public final class RaftReplica {
     }
 
     public void onPacket(int sender, RaftPacket packet, long nowMillis) {
-        if (packet.generation() > log.getHardState().generation()) {
+        boolean isSameCluster = !identity.isForeign(sender, packet.clusterId());
+        if (driver == null) {
+            identity.discardUnrelatedLog(packet.clusterId());
+        }
+        if (isSameCluster && packet.generation() > log.getHardState().generation()) {
             if (log.getLastPosition().index() > 0 || driver != null) {
                 host.onGroupReplaced();
                 return;
             }
             log.setHardState(log.getHardState().withGeneration(packet.generation()));
         }
-        if (packet.generation() == log.getHardState().generation()) {
+        if (isSameCluster && packet.generation() == log.getHardState().generation()) {
             handleMessage(sender, packet.message());
             advanceRejoin(nowMillis);
         }
@@ -210,7 +220,9 @@ public final class RaftReplica {
     }
 
     private void sendMessage(PeerMessage message, int member) {
-        host.sendPacket(member, new RaftPacket(log.getHardState().generation(), message));
+        host.sendPacket(
+                member,
+                new RaftPacket(identity.getClusterId(), log.getHardState().generation(), message));
     }
 
     private void flushLog() {

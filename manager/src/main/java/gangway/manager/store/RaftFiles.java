@@ -93,21 +93,7 @@ public final class RaftFiles implements RaftStorage, Closeable {
             int term = Math.max(hardState.term(), snapshotPosition.term());
             hardState = hardState.withVote(term, HardState.NO_MEMBER).withDiskStatus(DiskStatus.DAMAGED);
         }
-        return new Contents(
-                header.members(),
-                new StoredState(hardState, snapshot, selectEntriesAfterSnapshot(header.base(), entries)));
-    }
-
-    /** The snapshot is replaced before the log, so after a crash the log may start before it or conflict with it. */
-    private List<RaftEntry> selectEntriesAfterSnapshot(LogPosition base, List<RaftEntry> entries) {
-        long coveredCount = snapshotPosition.index() - base.index();
-        if (coveredCount < 0 || coveredCount > entries.size()) {
-            return List.of();
-        }
-        long term = coveredCount == 0
-                ? base.term()
-                : entries.get((int) coveredCount - 1).term();
-        return term == snapshotPosition.term() ? entries.subList((int) coveredCount, entries.size()) : List.of();
+        return new Contents(header.members(), StoredState.combineFiles(hardState, snapshot, header.base(), entries));
     }
 
     /** Copies both files before they are replaced, because they may hold the only copy of some entries. */

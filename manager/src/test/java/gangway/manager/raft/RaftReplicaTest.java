@@ -7,6 +7,8 @@ import gangway.manager.raft.RaftReplica.Status;
 import gangway.manager.raft.SimulatedGroup.Member;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class RaftReplicaTest {
     private SimulatedGroup group;
@@ -136,6 +138,23 @@ final class RaftReplicaTest {
         forceRecovery(leader);
         group.runFor(1000);
         assertThat(followers).allMatch(follower -> follower.isReplaced);
+    }
+
+    @ParameterizedTest(name = "foreignRunTimeMillis={0}")
+    @ValueSource(ints = {2000, 20_000})
+    void logOfAnotherClusterIsRefusedAndDisturbsNoMember(int foreignRunTimeMillis) {
+        SimulatedGroup foreignGroup = new SimulatedGroup(3, 2);
+        foreignGroup.lastProposedValue = 1_000_000;
+        foreignGroup.runFor(foreignRunTimeMillis);
+        startGroup(3);
+        int expectedElectionCount = group.getElectionCount();
+
+        followers.getFirst().restartFrom(foreignGroup.members.getFirst().disk.getDurableState());
+
+        assertThat(group.runFor(5000)).isPositive();
+        assertThat(group.members).filteredOn(member -> member.hasForeignLog).containsExactly(followers.getFirst());
+        assertThat(followers.getFirst().appliedCount).isZero();
+        assertThat(group.getElectionCount()).isEqualTo(expectedElectionCount);
     }
 
     private static void forceRecovery(Member member) {

@@ -53,11 +53,11 @@ final class RejoinTest {
 
     private void answerProbe(int term, List<Integer> senders) {
         ProbeReply reply = new ProbeReply(term, ((Probe) member.lastSentMessage).nonce(), POSITION, DiskStatus.INTACT);
-        senders.forEach(sender -> member.receivePacket(sender, new RaftPacket(0, reply)));
+        senders.forEach(sender -> member.receivePacket(sender, new RaftPacket(0, 0, reply)));
     }
 
     private boolean requestVote(int term, LogPosition lastPosition) {
-        member.receivePacket(1, new RaftPacket(0, new Candidacy(term, false, lastPosition)));
+        member.receivePacket(1, new RaftPacket(0, 0, new Candidacy(term, false, lastPosition)));
         return member.lastSentMessage.equals(new Vote(term, false, true));
     }
 }

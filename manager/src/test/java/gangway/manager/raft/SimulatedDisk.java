@@ -2,6 +2,8 @@ package gangway.manager.raft;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.Executor;
 
 /** A disk that loses unflushed writes in a crash, and an executor whose tasks run only when the test says so. */
@@ -9,15 +11,19 @@ final class SimulatedDisk implements RaftStorage, Executor {
     private final List<Runnable> unflushedWrites = new ArrayList<>();
     private final List<Runnable> backgroundTasks = new ArrayList<>();
     private StoredState state;
-    private Snapshot latestSnapshot;
+    private final NavigableMap<Long, Snapshot> snapshotsByIndex = new TreeMap<>();
 
     SimulatedDisk(StoredState state) {
         this.state = state;
-        latestSnapshot = state.snapshot();
+        writeSnapshot(state.snapshot());
     }
 
     StoredState getDurableState() {
-        return state;
+        return StoredState.combineFiles(
+                state.hardState(),
+                snapshotsByIndex.lastEntry().getValue(),
+                state.snapshot().position(),
+                state.entries());
     }
 
     @Override
@@ -54,14 +60,12 @@ final class SimulatedDisk implements RaftStorage, Executor {
 
     @Override
     public void writeSnapshot(Snapshot snapshot) {
-        if (snapshot.position().index() > latestSnapshot.position().index()) {
-            latestSnapshot = snapshot;
-        }
+        snapshotsByIndex.put(snapshot.position().index(), snapshot);
     }
 
     @Override
     public void replaceLog(HardState hardState, LogPosition base, List<RaftEntry> entries) {
         unflushedWrites.clear();
-        state = new StoredState(hardState, latestSnapshot, List.copyOf(entries));
+        state = new StoredState(hardState, snapshotsByIndex.get(base.index()), List.copyOf(entries));
     }
 }

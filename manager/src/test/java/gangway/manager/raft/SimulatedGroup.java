@@ -3,6 +3,7 @@ package gangway.manager.raft;
 import static com.google.common.base.Verify.verify;
 
 import com.google.common.primitives.Ints;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -34,6 +35,7 @@ final class SimulatedGroup {
         PeerMessage lastSentMessage;
         boolean isPaused;
         boolean isReplaced;
+        boolean hasForeignLog;
         int appliedCount;
         int restoreCount;
 
@@ -64,16 +66,40 @@ final class SimulatedGroup {
 
         @Override
         public Supplier<byte[]> captureState() {
-            byte[] state = new byte[SNAPSHOT_BYTES];
-            System.arraycopy(Ints.toByteArray(appliedCount), 0, state, SNAPSHOT_BYTES - Integer.BYTES, Integer.BYTES);
+            byte[] state = ByteBuffer.allocate(SNAPSHOT_BYTES)
+                    .putInt(appliedCount == 0 ? 0 : committedValues.getFirst())
+                    .putInt(SNAPSHOT_BYTES - Integer.BYTES, appliedCount)
+                    .array();
             return () -> state;
         }
 
         @Override
-        public void restoreState(byte[] state) {
-            appliedCount =
-                    Ints.fromByteArray(Arrays.copyOfRange(state, SNAPSHOT_BYTES - Integer.BYTES, SNAPSHOT_BYTES));
-            restoreCount++;
+        public Runnable prepareRestore(byte[] state) {
+            verify(state.length == SNAPSHOT_BYTES, "the snapshot has %s bytes", state.length);
+            return () -> {
+                appliedCount = ByteBuffer.wrap(state).getInt(SNAPSHOT_BYTES - Integer.BYTES);
+                restoreCount++;
+            };
+        }
+
+        @Override
+        public long readClusterIdOfPayload(byte[] payload) {
+            return Ints.fromByteArray(payload);
+        }
+
+        @Override
+        public long readClusterIdOfState(byte[] state) {
+            return Ints.fromByteArray(state);
+        }
+
+        @Override
+        public boolean isSnapshotRequired() {
+            return false;
+        }
+
+        @Override
+        public void onForeignLog(long ownClusterId, long groupClusterId) {
+            hasForeignLog = true;
         }
 
         @Override
@@ -83,6 +109,9 @@ final class SimulatedGroup {
             if (message instanceof PeerMessage.Append) {
                 RaftReplica leader = leadersByTerm.computeIfAbsent(message.term(), _ -> replica);
                 verify(leader.equals(replica), "term %s has two leaders", message.term());
+            }
+            if (message instanceof PeerMessage.SnapshotTransfer transfer && transfer.bytes() != null) {
+                verify(transfer.bytes().length <= MAX_MESSAGE_BYTES, "a snapshot chunk exceeds MAX_MESSAGE_BYTES");
             }
             if (isLinkCut[index][member] || random.nextDouble() < messageFaultProbability) {
                 return;
@@ -132,7 +161,7 @@ final class SimulatedGroup {
     private final Map<Integer, RaftReplica> leadersByTerm = new HashMap<>();
     private final List<Integer> committedValues = new ArrayList<>();
     private long nowMillis;
-    private int lastProposedValue;
+    int lastProposedValue;
 
     SimulatedGroup(int memberCount, long seed) {
         random = new Random(seed);

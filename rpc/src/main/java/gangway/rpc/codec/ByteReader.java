@@ -56,7 +56,7 @@ public final class ByteReader {
         throw new CodecException("a varint exceeds 64 bits");
     }
 
-    long readSigned() {
+    public long readSigned() {
         long zigzag = readUnsigned();
         return (zigzag >>> 1) ^ -(zigzag & 1);
     }

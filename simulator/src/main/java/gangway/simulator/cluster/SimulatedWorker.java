@@ -80,6 +80,11 @@ final class SimulatedWorker extends SimulatedNode implements StorageReconciler.F
     }
 
     @Override
+    public void quarantineFile(FileId file) {
+        throw new IllegalStateException("no forced recovery has lost " + file);
+    }
+
+    @Override
     public void deleteFile(FileId file) {
         simulation.storageChecker.onFileDeleted(this, file);
         simulation.incrementCounter(Counter.DELETED_FILES);

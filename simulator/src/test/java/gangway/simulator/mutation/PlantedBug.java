@@ -93,7 +93,7 @@ enum PlantedBug {
             case UNCOMMITTED_FILES_DELETED ->
                 createEdit("worker/StorageReconciler", "openWriteIds.contains(file.writeId())", "false");
             case PINNED_FILES_DELETED ->
-                createEdit("worker/StorageReconciler", "manifest.oldestGrantIndex() > sinceIndex", "true");
+                createEdit("worker/StorageReconciler", "manifest.oldestGrantIndex() <= sinceIndex", "false");
         };
     }
 

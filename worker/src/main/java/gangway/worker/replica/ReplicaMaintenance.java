@@ -162,6 +162,17 @@ public final class ReplicaMaintenance implements AutoCloseable {
         }
 
         @Override
+        public void quarantineFile(FileId file) {
+            try {
+                LOG.warn(
+                        "Moved a file whose commit a forced recovery has lost to {}",
+                        store.quarantineSegment(toSegmentId(file)));
+            } catch (IOException exception) {
+                LOG.warn("Could not quarantine {}: {}", file, exception.toString());
+            }
+        }
+
+        @Override
         public void deleteFile(FileId file) {
             try {
                 store.deleteSegment(toSegmentId(file));
