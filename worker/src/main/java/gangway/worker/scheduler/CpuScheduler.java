@@ -103,9 +103,10 @@ public final class CpuScheduler {
         private volatile State state = State.DETACHED;
         private boolean isStarted;
         private boolean isResumePending;
+        private boolean isSliceCharged = true;
         private long sliceStartNanos;
         private long lastCheckNanos;
-        private long serviceNanos;
+        private final CpuStopwatch stopwatch = new CpuStopwatch();
 
         private ScheduledThread(CpuAccount account, Runnable body) {
             this.account = account;
@@ -140,12 +141,17 @@ public final class CpuScheduler {
             if (coreCount > 1 && nowNanos - sliceStartNanos >= TIME_SLICE_NANOS) {
                 CarrierPriority.lowerPriority();
             }
+            if (nowNanos - sliceStartNanos < TIME_SLICE_NANOS) {
+                synchronized (lock) {
+                    double lagNanos = runQueue.computeLagNanos(account.team);
+                    if (lagNanos > -TIME_SLICE_NANOS) {
+                        return idleCoreCount > 0 || lagNanos > TIME_SLICE_NANOS;
+                    }
+                }
+            }
+            stopwatch.endInterval();
             ScheduledThread next;
             synchronized (lock) {
-                double lagNanos = runQueue.computeLagNanos(account.team);
-                if (nowNanos - sliceStartNanos < TIME_SLICE_NANOS && lagNanos > -TIME_SLICE_NANOS) {
-                    return idleCoreCount > 0 || lagNanos > TIME_SLICE_NANOS;
-                }
                 next = enterState(State.RUNNABLE);
             }
             wakeThread(next);
@@ -155,13 +161,11 @@ public final class CpuScheduler {
 
         /** Waits without a core for {@link #resume}. Returns at once if that was called since the last suspension. */
         public void suspend() {
+            stopwatch.endInterval();
             ScheduledThread next;
             synchronized (lock) {
-                if (isResumePending) {
-                    isResumePending = false;
-                    return;
-                }
-                next = enterState(State.SUSPENDED);
+                next = isResumePending ? null : enterState(State.SUSPENDED);
+                isResumePending = false;
             }
             wakeThread(next);
             awaitCore();
@@ -181,6 +185,7 @@ public final class CpuScheduler {
 
         /** Releases the core before a blocking call. */
         public void releaseCore() {
+            stopwatch.endInterval();
             changeState(State.DETACHED);
         }
 
@@ -189,9 +194,9 @@ public final class CpuScheduler {
             awaitCore();
         }
 
-        /** Returns the time for which this thread, which must be running, has held a core. */
-        public long getServiceNanos() {
-            return serviceNanos + System.nanoTime() - sliceStartNanos;
+        /** Returns the CPU time of the calling thread, which must be this one. */
+        public long getCpuNanos() {
+            return stopwatch.readTotalNanos();
         }
 
         private void changeState(State newState) {
@@ -206,10 +211,11 @@ public final class CpuScheduler {
             long nowNanos = System.nanoTime();
             if (state == State.RUNNING) {
                 long sliceNanos = nowNanos - sliceStartNanos;
-                serviceNanos += sliceNanos;
+
                 account.deadline.chargeService(sliceNanos, nowNanos);
                 runQueue.chargeTeam(account.team, sliceNanos);
                 idleCoreCount++;
+                isSliceCharged = true;
             }
             state = newState;
             if (newState == State.RUNNABLE) {
@@ -222,8 +228,12 @@ public final class CpuScheduler {
             while (state != State.RUNNING) {
                 LockSupport.park(this);
             }
-            sliceStartNanos = System.nanoTime();
-            lastCheckNanos = sliceStartNanos;
+            stopwatch.startInterval();
+            if (isSliceCharged) {
+                isSliceCharged = false;
+                sliceStartNanos = System.nanoTime();
+                lastCheckNanos = sliceStartNanos;
+            }
         }
     }
 }

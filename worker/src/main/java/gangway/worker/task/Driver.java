@@ -41,9 +41,9 @@ public final class Driver implements DriverContext, Waiter {
         }
     }
 
-    /** Returns the time for which the calling driver has held a core. */
+    /** Returns the CPU time of the calling driver. */
     public long getCpuNanos() {
-        return thread.getServiceNanos();
+        return thread.getCpuNanos();
     }
 
     @Override

@@ -1,11 +1,13 @@
 package gangway.worker.scheduler;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -70,5 +72,18 @@ class CpuSchedulerTest {
         thread.set(account.createThread(() -> body.accept(thread.get())));
         thread.get().start();
         return thread.get();
+    }
+
+    @Test
+    void excludesTimeWithoutComputationFromCpuTime() {
+        CompletableFuture<Long> cpuNanos = new CompletableFuture<>();
+        AtomicReference<CpuScheduler.ScheduledThread> thread = new AtomicReference<>();
+        thread.set(new CpuScheduler(1).openAccount("finance", 1, 0).createThread(() -> {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(400));
+            cpuNanos.complete(requireNonNull(thread.get()).getCpuNanos());
+        }));
+        requireNonNull(thread.get()).start();
+
+        assertThat(cpuNanos.join()).isBetween(1L, Duration.ofMillis(200).toNanos());
     }
 }
