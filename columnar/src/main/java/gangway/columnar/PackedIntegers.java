@@ -114,22 +114,23 @@ public final class PackedIntegers {
     }
 
     /** Like {@link #unpackDistances}, for the first {@code count} indexes of {@code selection}. */
-    public static void gatherDistances(byte[] source, int width, int[] selection, int count, int[] distances) {
+    public static void gatherDistances(
+            byte[] source, int offset, int width, int[] selection, int count, int[] distances) {
         switch (width) {
             case 0 -> Arrays.fill(distances, 0, count, 0);
             case 1 -> {
                 for (int index = 0; index < count; index++) {
-                    distances[index] = source[selection[index]] & 0xFF;
+                    distances[index] = source[offset + selection[index]] & 0xFF;
                 }
             }
             case 2 -> {
                 for (int index = 0; index < count; index++) {
-                    distances[index] = (char) CHAR_VIEW.get(source, selection[index] * 2);
+                    distances[index] = (char) CHAR_VIEW.get(source, offset + selection[index] * 2);
                 }
             }
             default -> {
                 for (int index = 0; index < count; index++) {
-                    distances[index] = (int) INT_VIEW.get(source, selection[index] * width);
+                    distances[index] = (int) INT_VIEW.get(source, offset + selection[index] * width);
                 }
             }
         }

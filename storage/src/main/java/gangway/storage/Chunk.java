@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param payloads one per block if the integers are lengths, otherwise empty
  * @param minimum the least integer of all blocks
+ * @param bytesPerRow the mean size of a decoded row in the block where it is greatest
  */
 record Chunk(
         Encoding encoding,
@@ -24,7 +25,8 @@ record Chunk(
         @Nullable Dictionary dictionary,
         long minimum,
         long maximum,
-        boolean hasNulls) {
+        boolean hasNulls,
+        int bytesPerRow) {
 
     /** The meaning of a row's integer. The names are part of the format. */
     enum Encoding {
@@ -41,7 +43,11 @@ record Chunk(
     }
 
     static Chunk create(
-            Encoding encoding, List<IntegerBlock> blocks, List<Payload> payloads, @Nullable Dictionary dictionary) {
+            int rowCount,
+            Encoding encoding,
+            List<IntegerBlock> blocks,
+            List<Payload> payloads,
+            @Nullable Dictionary dictionary) {
         long minimum = Long.MAX_VALUE;
         long maximum = Long.MIN_VALUE;
         boolean hasNulls = false;
@@ -50,10 +56,16 @@ record Chunk(
             maximum = Math.max(maximum, block.maximum());
             hasNulls |= block.hasNulls();
         }
-        return new Chunk(encoding, blocks, payloads, dictionary, minimum, maximum, hasNulls);
+        int textBytes =
+                dictionary == null ? 0 : dictionary.getEntries().offsets()[dictionary.getSize()] / dictionary.getSize();
+        for (int blockIndex = 0; blockIndex < payloads.size(); blockIndex++) {
+            int blockRowCount = Math.min(RowGroup.BLOCK_ROW_COUNT, rowCount - blockIndex * RowGroup.BLOCK_ROW_COUNT);
+            textBytes = Math.max(textBytes, payloads.get(blockIndex).extent().length() / blockRowCount);
+        }
+        return new Chunk(encoding, blocks, payloads, dictionary, minimum, maximum, hasNulls, Long.BYTES + textBytes);
     }
 
-    static Chunk readFrom(DataInput input) throws IOException {
+    static Chunk readFrom(DataInput input, int rowCount) throws IOException {
         Encoding encoding = Encoding.valueOf(input.readUTF());
         List<IntegerBlock> blocks = new ArrayList<>();
         for (int remainingCount = input.readInt(); remainingCount > 0; remainingCount--) {
@@ -64,7 +76,7 @@ record Chunk(
             payloads.add(Payload.readFrom(input));
         }
         Dictionary dictionary = encoding == Encoding.DICTIONARY ? DictionaryCodec.readDictionary(input) : null;
-        return create(encoding, blocks, payloads, dictionary);
+        return create(rowCount, encoding, blocks, payloads, dictionary);
     }
 
     void writeTo(DataOutput output) throws IOException {
@@ -80,6 +92,10 @@ record Chunk(
         if (dictionary != null) {
             DictionaryCodec.writeDictionary(output, dictionary);
         }
+    }
+
+    boolean isText() {
+        return encoding == Encoding.TEXT || encoding == Encoding.DICTIONARY;
     }
 
     Dictionary requireDictionary() {

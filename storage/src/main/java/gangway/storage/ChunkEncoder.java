@@ -35,7 +35,8 @@ final class ChunkEncoder {
     Extent writeChunk(VectorBuilder column) {
         int rowCount = column.getRowCount();
         Chunk chunk = switch (column.build()) {
-            case LongVector longs -> Chunk.create(Encoding.INTEGER, writeBlocks(longs, rowCount), List.of(), null);
+            case LongVector longs ->
+                Chunk.create(rowCount, Encoding.INTEGER, writeBlocks(longs, rowCount), List.of(), null);
             case DoubleVector doubles -> writeFloats(doubles, rowCount);
             case TextVector text -> writeText(text, rowCount);
             case ObjectVector objects ->
@@ -49,7 +50,11 @@ final class ChunkEncoder {
         long[] keys = new long[rowCount];
         Arrays.setAll(keys, rowIndex -> FloatKeys.toKey(doubles.values()[rowIndex]));
         return Chunk.create(
-                Encoding.FLOAT, writeBlocks(new LongVector(keys, doubles.nulls()), rowCount), List.of(), null);
+                rowCount,
+                Encoding.FLOAT,
+                writeBlocks(new LongVector(keys, doubles.nulls()), rowCount),
+                List.of(),
+                null);
     }
 
     private Chunk writeText(TextVector text, int rowCount) {
@@ -59,7 +64,7 @@ final class ChunkEncoder {
             return writeVariableLength(Encoding.TEXT, removeBytesOfNulls(text, rowCount), rowCount);
         }
         List<IntegerBlock> blocks = writeBlocks(new LongVector(codes, text.nulls()), rowCount);
-        return Chunk.create(Encoding.DICTIONARY, blocks, List.of(), dictionary);
+        return Chunk.create(rowCount, Encoding.DICTIONARY, blocks, List.of(), dictionary);
     }
 
     /** A NULL row of a vector may have any bytes, but a payload has no length for it, so it must have none there. */
@@ -82,7 +87,7 @@ final class ChunkEncoder {
         for (int startRow = 0; startRow < rowCount; startRow += BLOCK_ROW_COUNT) {
             payloads.add(writePayload(values, startRow, Math.min(rowCount, startRow + BLOCK_ROW_COUNT)));
         }
-        return Chunk.create(encoding, blocks, payloads, null);
+        return Chunk.create(rowCount, encoding, blocks, payloads, null);
     }
 
     private List<IntegerBlock> writeBlocks(LongVector integers, int rowCount) {

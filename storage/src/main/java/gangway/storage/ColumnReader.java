@@ -2,12 +2,10 @@ package gangway.storage;
 
 import com.google.common.io.ByteStreams;
 import gangway.columnar.Buffers;
-import gangway.columnar.DataType;
 import gangway.columnar.Dictionary;
 import gangway.columnar.DictionaryVector;
 import gangway.columnar.DoubleVector;
 import gangway.columnar.FloatKeys;
-import gangway.columnar.Gatherer;
 import gangway.columnar.LongVector;
 import gangway.columnar.RowSelection;
 import gangway.columnar.TextVector;
@@ -20,14 +18,11 @@ import org.jspecify.annotations.Nullable;
 final class ColumnReader {
     private final StoredColumn column;
     private final IntegerBlockReader integers = new IntegerBlockReader();
-    private final RowSelection wholeBlock = new RowSelection();
-    private final Gatherer payloadGatherer = new Gatherer(DataType.TEXT);
+    private final PayloadReader payloads = new PayloadReader(integers);
     private final VectorBuilder builder;
     private @Nullable RowGroup currentRowGroup;
     private @Nullable Chunk currentChunk;
     private double[] doubles = {};
-    private byte[] payload = {};
-    private int[] offsets = {};
 
     ColumnReader(StoredColumn column) {
         this.column = column;
@@ -52,29 +47,26 @@ final class ColumnReader {
         return currentChunk;
     }
 
-    Vector readVector(RowGroup rowGroup, int blockIndex, RowSelection selection) {
-        Chunk chunk = findChunk(rowGroup);
+    Vector readVector(RowRange range, RowSelection selection) {
+        Chunk chunk = findChunk(range.rowGroup());
         if (chunk == null) {
-            return generateVector(rowGroup, blockIndex, selection);
+            return generateVector(range, selection);
         }
-        SegmentFile file = rowGroup.getFile();
-        IntegerBlock block = chunk.blocks().get(blockIndex);
+        IntegerBlock block = chunk.blocks().get(range.blockIndex());
         return switch (chunk.encoding()) {
-            case INTEGER -> readLongs(file, block, selection);
-            case FLOAT -> readDoubles(file, block, selection);
-            case DICTIONARY -> readCodes(file, block, chunk.requireDictionary(), selection);
-            case TEXT -> readPayload(file, block, chunk.payloads().get(blockIndex), selection);
-            case BOXED ->
-                deserializeValues(
-                        readPayload(file, block, chunk.payloads().get(blockIndex), selection), selection.getCount());
+            case INTEGER -> readLongs(range, block, selection);
+            case FLOAT -> readDoubles(range, block, selection);
+            case DICTIONARY -> readCodes(range, block, chunk.requireDictionary(), selection);
+            case TEXT -> payloads.readValues(range, chunk, selection);
+            case BOXED -> deserializeValues(payloads.readValues(range, chunk, selection), selection.getCount());
         };
     }
 
-    private Vector generateVector(RowGroup rowGroup, int blockIndex, RowSelection selection) {
+    private Vector generateVector(RowRange range, RowSelection selection) {
         builder.clear();
         boolean isRowIndex = column.columnId() == StoredColumn.ROW_INDEX.columnId();
-        long firstRowIndex = rowGroup.getFirstRowIndex(blockIndex);
-        Object constant = rowGroup.getConstantValue(column);
+        long firstRowIndex = range.getFirstRowIndex();
+        Object constant = range.rowGroup().getConstantValue(column);
         for (int index = 0; index < selection.getCount(); index++) {
             if (isRowIndex) {
                 builder.appendLong(firstRowIndex + selection.getRows()[index]);
@@ -85,13 +77,13 @@ final class ColumnReader {
         return builder.build();
     }
 
-    private LongVector readLongs(SegmentFile file, IntegerBlock block, RowSelection selection) {
-        long[] values = integers.readValues(file, block, selection);
+    private LongVector readLongs(RowRange range, IntegerBlock block, RowSelection selection) {
+        long[] values = integers.readValues(range, block, selection);
         return new LongVector(values, integers.findNullValues(block, selection.getCount()));
     }
 
-    private DoubleVector readDoubles(SegmentFile file, IntegerBlock block, RowSelection selection) {
-        LongVector keys = readLongs(file, block, selection);
+    private DoubleVector readDoubles(RowRange range, IntegerBlock block, RowSelection selection) {
+        LongVector keys = readLongs(range, block, selection);
         int count = selection.getCount();
         doubles = Buffers.ensureCapacity(doubles, count);
         for (int index = 0; index < count; index++) {
@@ -101,9 +93,9 @@ final class ColumnReader {
     }
 
     private DictionaryVector readCodes(
-            SegmentFile file, IntegerBlock block, Dictionary dictionary, RowSelection selection) {
+            RowRange range, IntegerBlock block, Dictionary dictionary, RowSelection selection) {
         int count = selection.getCount();
-        int[] codes = integers.readDistances(file, block, selection);
+        int[] codes = integers.readDistances(range, block, selection);
         boolean[] nulls = integers.findNullDistances(block, count);
         int lastCode = dictionary.getSize() - 1;
         int minimum = (int) Math.min(block.minimum(), lastCode);
@@ -114,35 +106,6 @@ final class ColumnReader {
             }
         }
         return new DictionaryVector(codes, dictionary, nulls);
-    }
-
-    private TextVector readPayload(SegmentFile file, IntegerBlock lengthBlock, Payload source, RowSelection selection) {
-        int blockRowCount = selection.getBatchRowCount();
-        boolean[] nulls = null;
-        offsets = Buffers.ensureCapacity(offsets, blockRowCount + 1);
-        if (lengthBlock.hasNulls() || lengthBlock.minimum() != lengthBlock.maximum()) {
-            wholeBlock.selectAll(blockRowCount);
-            LongVector lengths = readLongs(file, lengthBlock, wholeBlock);
-            nulls = lengths.nulls();
-            int offset = 0;
-            for (int rowIndex = 0; rowIndex < blockRowCount; rowIndex++) {
-                offset += lengths.isNull(rowIndex) ? 0 : (int) lengths.values()[rowIndex];
-                offsets[rowIndex + 1] = offset;
-            }
-        } else {
-            fillMultiples(offsets, blockRowCount + 1, (int) lengthBlock.minimum());
-        }
-        payload = file.readExtent(source.extent(), payload);
-        TextVector values = new TextVector(payload, offsets, nulls);
-        return selection.isWholeBatch()
-                ? values
-                : (TextVector) payloadGatherer.gather(values, selection.getRows(), selection.getCount());
-    }
-
-    private static void fillMultiples(int[] target, int count, int factor) {
-        for (int index = 0; index < count; index++) {
-            target[index] = index * factor;
-        }
     }
 
     private Vector deserializeValues(TextVector serialized, int rowCount) {

@@ -6,6 +6,8 @@ import java.io.ByteArrayOutputStream;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.function.Consumer;
 
 /** Lays out a segment's extents one after another, and emits the bytes in pieces of bounded size. */
@@ -24,7 +26,19 @@ final class ExtentWriter {
         this.output = output;
     }
 
+    /** Writes a data extent and the checksums of its pages. */
     Extent writeBytes(byte[] bytes, int offset, int length) {
+        Extent extent = writeExtent(bytes, offset, length);
+        byte[] checksums = new byte[extent.getPageCount() * Integer.BYTES];
+        ByteBuffer view = ByteBuffer.wrap(checksums).order(ByteOrder.LITTLE_ENDIAN);
+        for (int pageIndex = 0; pageIndex < extent.getPageCount(); pageIndex++) {
+            view.putInt(extent.computePageChecksum(pageIndex, bytes, offset + pageIndex * Extent.PAGE_BYTES));
+        }
+        writeExtent(checksums, 0, checksums.length);
+        return extent;
+    }
+
+    private Extent writeExtent(byte[] bytes, int offset, int length) {
         Extent extent = new Extent(byteCount, length, Extent.computeChecksum(bytes, offset, length));
         for (int writtenLength = 0; writtenLength < length; ) {
             int partLength = Math.min(length - writtenLength, PIECE_BYTES - piece.size());
@@ -46,7 +60,7 @@ final class ExtentWriter {
             throw new UncheckedIOException(exception);
         }
         byte[] bytes = metadata.toByteArray();
-        return writeBytes(bytes, 0, bytes.length);
+        return writeExtent(bytes, 0, bytes.length);
     }
 
     void flush() {

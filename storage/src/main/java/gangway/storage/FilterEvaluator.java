@@ -66,22 +66,22 @@ final class FilterEvaluator {
     }
 
     /** Retains the rows of {@code selection} that pass, in a block whose match is {@code UNKNOWN}. */
-    void filterRows(RowGroup rowGroup, Chunk chunk, int blockIndex, RowSelection selection) {
-        IntegerBlock block = chunk.blocks().get(blockIndex);
+    void filterRows(RowRange range, Chunk chunk, RowSelection selection) {
+        IntegerBlock block = chunk.blocks().get(range.blockIndex());
         if (domain instanceof ValueDomain.OnlyNull) {
-            integerFilter.filterNulls(rowGroup.getFile(), block, selection);
+            integerFilter.filterNulls(range, block, selection);
             return;
         }
         switch (chunk.encoding()) {
             case INTEGER, FLOAT, DICTIONARY ->
-                integerFilter.filterRows(rowGroup.getFile(), block, translateDomain(chunk), selection);
+                integerFilter.filterRows(range, block, translateDomain(chunk), selection);
             case TEXT -> {
-                TextVector text = (TextVector) reader.readVector(rowGroup, blockIndex, selection);
+                TextVector text = (TextVector) reader.readVector(range, selection);
                 TextDomain strings = textDomain.get();
                 selection.retainIf(index -> strings.containsRow(text, index));
             }
             case BOXED -> {
-                Vector values = reader.readVector(rowGroup, blockIndex, selection);
+                Vector values = reader.readVector(range, selection);
                 DataType type = reader.getColumn().type();
                 selection.retainIf(index -> boxedPredicate.get().test(Values.getValue(type, values, index)));
             }

@@ -7,57 +7,58 @@ import gangway.columnar.simd.FlagLoops;
 import gangway.columnar.simd.WidthLoops;
 import org.jspecify.annotations.Nullable;
 
-/** Decodes the selected rows of integer blocks. Each result is valid until the next call. Not thread-safe. */
+/** Decodes the selected rows of ranges of integer blocks. Each result is valid until the next call. Not thread-safe. */
 final class IntegerBlockReader {
-    private @Nullable IntegerBlock loadedBlock;
-    private byte[] packed = {};
+    private final ExtentReader packed = new ExtentReader();
     private int[] distances = {};
     private long[] values = {};
     private boolean[] nulls = {};
 
     /** Returns the distances, or for a wide block their lower 32 bits. The caller may overwrite them. */
-    int[] readDistances(SegmentFile file, IntegerBlock block, RowSelection selection) {
+    int[] readDistances(RowRange range, IntegerBlock block, RowSelection selection) {
         if (selection.isSparse()) {
-            loadBlock(file, block);
+            int offset = loadRange(range, block);
             distances = Buffers.ensureCapacity(distances, selection.getCount());
-            PackedIntegers.gatherDistances(packed, block.width(), selection.getRows(), selection.getCount(), distances);
+            PackedIntegers.gatherDistances(
+                    packed.getBytes(), offset, block.width(), selection.getRows(), selection.getCount(), distances);
         } else {
-            int[] blockDistances = readBlockDistances(file, block, selection.getBatchRowCount());
+            int[] rangeDistances = readAllDistances(range, block);
             if (!selection.isWholeBatch()) {
-                selection.gatherInts(blockDistances, blockDistances);
+                selection.gatherInts(rangeDistances, rangeDistances);
             }
         }
         return distances;
     }
 
-    /** Like {@link #readDistances}, for all {@code rowCount} rows of the block. */
-    int[] readBlockDistances(SegmentFile file, IntegerBlock block, int rowCount) {
-        loadBlock(file, block);
-        distances = Buffers.ensureCapacity(distances, rowCount);
-        PackedIntegers.unpackDistances(packed, 0, block.width(), rowCount, distances);
+    /** Like {@link #readDistances}, for all rows of the range. */
+    int[] readAllDistances(RowRange range, IntegerBlock block) {
+        int offset = loadRange(range, block);
+        distances = Buffers.ensureCapacity(distances, range.rowCount());
+        PackedIntegers.unpackDistances(packed.getBytes(), offset, block.width(), range.rowCount(), distances);
         return distances;
     }
 
     /** Returns the values, with the block's marker for NULL. */
-    long[] readValues(SegmentFile file, IntegerBlock block, RowSelection selection) {
+    long[] readValues(RowRange range, IntegerBlock block, RowSelection selection) {
         int count = selection.getCount();
         if (block.isWide() || (selection.isWholeBatch() && block.step() == 1)) {
-            long[] blockValues = readBlockValues(file, block, selection.getBatchRowCount());
+            long[] rangeValues = readAllValues(range, block);
             if (!selection.isWholeBatch()) {
-                selection.gatherLongs(blockValues, blockValues);
+                selection.gatherLongs(rangeValues, rangeValues);
             }
         } else {
             values = Buffers.ensureCapacity(values, count);
-            scaleDistances(readDistances(file, block, selection), count, block.minimum(), block.step(), values);
+            scaleDistances(readDistances(range, block, selection), count, block.minimum(), block.step(), values);
         }
         return values;
     }
 
-    /** Like {@link #readValues}, for all {@code rowCount} rows of the block. */
-    long[] readBlockValues(SegmentFile file, IntegerBlock block, int rowCount) {
-        loadBlock(file, block);
-        values = Buffers.ensureCapacity(values, rowCount);
-        PackedIntegers.unpackValues(packed, 0, block.width(), block.minimum(), rowCount, values);
+    /** Like {@link #readValues}, for all rows of the range, in a block whose step is 1. */
+    long[] readAllValues(RowRange range, IntegerBlock block) {
+        int offset = loadRange(range, block);
+        values = Buffers.ensureCapacity(values, range.rowCount());
+        PackedIntegers.unpackValues(
+                packed.getBytes(), offset, block.width(), block.minimum(), range.rowCount(), values);
         return values;
     }
 
@@ -81,12 +82,9 @@ final class IntegerBlockReader {
         return nulls;
     }
 
-    @SuppressWarnings("ReferenceEquality") // Equal records may describe blocks of different files.
-    private void loadBlock(SegmentFile file, IntegerBlock block) {
-        if (block != loadedBlock) {
-            packed = file.readExtent(block.extent(), packed);
-            loadedBlock = block;
-        }
+    private int loadRange(RowRange range, IntegerBlock block) {
+        return packed.loadRange(
+                range.rowGroup(), block.extent(), range.startRow() * block.width(), range.getEndRow() * block.width());
     }
 
     private static void scaleDistances(int[] distances, int count, long minimum, long step, long[] values) {

@@ -18,10 +18,10 @@ final class IntegerFilter {
     }
 
     /** Retains the rows of {@code selection} that are in {@code domain}, which must overlap the block's zone. */
-    void filterRows(SegmentFile file, IntegerBlock block, IntegerDomain domain, RowSelection selection) {
+    void filterRows(RowRange range, IntegerBlock block, IntegerDomain domain, RowSelection selection) {
         long[] members = domain.members();
         if (members == null) {
-            filterRange(file, block, domain.lower(), domain.upper(), selection);
+            filterRange(range, block, domain.lower(), domain.upper(), selection);
             return;
         }
         int start = IntegerDomain.findFirstAtLeast(members, block.minimum());
@@ -29,7 +29,7 @@ final class IntegerFilter {
                 ? members.length
                 : IntegerDomain.findFirstAtLeast(members, block.maximum() + 1);
         if (!block.isWide() && end - start <= MAX_COMPARED_MEMBER_COUNT) {
-            int[] distances = reader.readBlockDistances(file, block, selection.getBatchRowCount());
+            int[] distances = reader.readAllDistances(range, block);
             for (int index = start; index < end; index++) {
                 markRange(distances, block, members[index], members[index], selection);
             }
@@ -38,7 +38,7 @@ final class IntegerFilter {
         }
         if (!block.isWide() && end - start <= FLAG_COUNT) {
             setFlags(block, members, start, end, (byte) 1);
-            int[] distances = reader.readDistances(file, block, selection);
+            int[] distances = reader.readDistances(range, block, selection);
             replaceByFlags(distances, selection.getCount(), flags);
             selection.retainAccepted(distances);
             setFlags(block, members, start, end, (byte) 0);
@@ -46,46 +46,36 @@ final class IntegerFilter {
                 return; // No two distances share a flag, so the flags were exact.
             }
         }
-        long[] values = reader.readValues(file, block, selection);
+        long[] values = reader.readValues(range, block, selection);
         selection.retainIf(index -> Arrays.binarySearch(members, start, end, values[index]) >= 0
                 && !(block.hasNulls() && values[index] == block.nullMarker()));
     }
 
-    void filterNulls(SegmentFile file, IntegerBlock block, RowSelection selection) {
+    void filterNulls(RowRange range, IntegerBlock block, RowSelection selection) {
         long nullMarker = block.nullMarker();
         if (block.isWide()) {
-            long[] values = reader.readValues(file, block, selection);
+            long[] values = reader.readValues(range, block, selection);
             selection.retainIf(index -> values[index] == nullMarker);
         } else {
-            markRange(
-                    reader.readBlockDistances(file, block, selection.getBatchRowCount()),
-                    block,
-                    nullMarker,
-                    nullMarker,
-                    selection);
+            markRange(reader.readAllDistances(range, block), block, nullMarker, nullMarker, selection);
             selection.retainMarked();
         }
     }
 
-    private void filterRange(SegmentFile file, IntegerBlock block, long lower, long upper, RowSelection selection) {
+    private void filterRange(RowRange range, IntegerBlock block, long lower, long upper, RowSelection selection) {
         long first = Math.max(lower, block.minimum());
         long last = Math.min(upper, block.maximum());
         if (block.isWide()) {
             long nullMarker = block.nullMarker();
             boolean spansNullMarker = block.hasNulls() && first <= nullMarker && nullMarker <= last;
-            long[] values = reader.readBlockValues(file, block, selection.getBatchRowCount());
+            long[] values = reader.readAllValues(range, block);
             selection.retainBetween(values, first, last);
             if (spansNullMarker) {
                 int[] rows = selection.getRows();
                 selection.retainIf(index -> values[rows[index]] != nullMarker);
             }
         } else {
-            markRange(
-                    reader.readBlockDistances(file, block, selection.getBatchRowCount()),
-                    block,
-                    first,
-                    last,
-                    selection);
+            markRange(reader.readAllDistances(range, block), block, first, last, selection);
             selection.retainMarked();
         }
     }

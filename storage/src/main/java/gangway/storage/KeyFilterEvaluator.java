@@ -38,13 +38,13 @@ final class KeyFilterEvaluator {
                 || (block.minimum() <= block.maximum() && keys.mayOverlap(block.minimum(), block.maximum()));
     }
 
-    void filterRows(RowGroup rowGroup, int blockIndex, RowSelection selection) {
-        IntegerBlock block = findBlock(rowGroup, blockIndex);
+    void filterRows(RowRange range, RowSelection selection) {
+        IntegerBlock block = findBlock(range.rowGroup(), range.blockIndex());
         if (block == null || (passRate > MAX_USEFUL_PASS_RATE && ++skippedBlockCount % SAMPLING_INTERVAL != 0)) {
             return;
         }
         int testedCount = selection.getCount();
-        int[] distances = reader.getIntegerReader().readDistances(rowGroup.getFile(), block, selection);
+        int[] distances = reader.getIntegerReader().readDistances(range, block, selection);
         keys.testDistances(distances, testedCount, block.minimum(), block.step());
         selection.retainAccepted(distances);
         passRate += (selection.getCount() - passRate * testedCount) / RowGroup.BLOCK_ROW_COUNT;

@@ -1,5 +1,7 @@
 package gangway.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import gangway.columnar.Batch;
 import java.lang.ref.SoftReference;
 import java.util.Map;
@@ -14,10 +16,17 @@ final class RowGroup {
     private final SegmentFile file;
     private final int firstRowIndex;
     private final SegmentFooter.RowGroupEntry entry;
-    private final ShiftedTextCheck textCheck;
+    private final int formatVersion;
+    private final @Nullable ShiftedTextCheck textCheck;
     private final Map<Integer, SoftReference<Chunk>> cachedChunks = new ConcurrentHashMap<>();
 
-    RowGroup(SegmentFile file, int firstRowIndex, SegmentFooter.RowGroupEntry entry, ShiftedTextCheck textCheck) {
+    RowGroup(
+            SegmentFile file,
+            int formatVersion,
+            int firstRowIndex,
+            SegmentFooter.RowGroupEntry entry,
+            @Nullable ShiftedTextCheck textCheck) {
+        this.formatVersion = formatVersion;
         this.textCheck = textCheck;
         this.file = file;
         this.firstRowIndex = firstRowIndex;
@@ -26,6 +35,10 @@ final class RowGroup {
 
     SegmentFile getFile() {
         return file;
+    }
+
+    boolean hasPageChecksums() {
+        return formatVersion >= 2;
     }
 
     int getRowCount() {
@@ -53,16 +66,22 @@ final class RowGroup {
         if (chunk != null) {
             return chunk;
         }
-        Extent extent = entry.chunksByColumnId().get(columnId);
-        if (extent == null) {
+        chunk = readChunk(columnId);
+        if (chunk == null) {
             return null;
         }
-        chunk = file.readMetadata(extent, Chunk::readFrom);
-        if (chunk.encoding() == Chunk.Encoding.TEXT || chunk.encoding() == Chunk.Encoding.DICTIONARY) {
+        if (textCheck != null && chunk.isText()) {
             textCheck.requireIntactColumn(columnId);
         }
         cachedChunks.put(columnId, new SoftReference<>(chunk));
         return chunk;
+    }
+
+    /** Like {@link #findChunk}, without the cache and the check for shifted text. */
+    @Nullable
+    Chunk readChunk(int columnId) {
+        Extent extent = entry.chunksByColumnId().get(columnId);
+        return extent == null ? null : file.readMetadata(extent, input -> Chunk.readFrom(input, getRowCount()));
     }
 
     /** Returns the value in every row of a column that has no chunk. */
@@ -78,14 +97,14 @@ final class RowGroup {
     }
 
     void verifyChecksums() {
-        byte[] buffer = {};
-        for (Extent extent : entry.chunksByColumnId().values()) {
-            Chunk chunk = file.readMetadata(extent, Chunk::readFrom);
+        ExtentReader reader = new ExtentReader();
+        for (int columnId : entry.chunksByColumnId().keySet()) {
+            Chunk chunk = requireNonNull(readChunk(columnId));
             for (IntegerBlock block : chunk.blocks()) {
-                buffer = file.readExtent(block.extent(), buffer);
+                reader.verifyExtent(this, block.extent());
             }
             for (Payload payload : chunk.payloads()) {
-                buffer = file.readExtent(payload.extent(), buffer);
+                reader.verifyExtent(this, payload.extent());
             }
         }
     }

@@ -18,6 +18,8 @@ import org.roaringbitmap.RoaringBitmap;
  * filters in order on the rows that remain, and decodes the output columns for those rows only. Not thread-safe.
  */
 public final class ScanCursor {
+    private static final int MAX_BATCH_BYTES = 1 << 20;
+
     private final TableScan scan;
     private final ColumnReader[] readers;
     private final FilterEvaluator[] filters;
@@ -33,6 +35,8 @@ public final class ScanCursor {
     private final RowSelection selection = new RowSelection();
     private @Nullable Morsel morsel;
     private int nextBlockIndex;
+    private int nextRow;
+    private int maxBatchRowCount;
     private long scannedRowCount;
 
     ScanCursor(TableScan scan, List<StoredColumn> columns, List<ColumnFilter> columnFilters) {
@@ -75,14 +79,21 @@ public final class ScanCursor {
                     return null;
                 }
             }
-            int blockIndex = nextBlockIndex++;
-            if (mayMatchBlock(current.source().rowGroup, blockIndex)) {
-                selectRows(current, blockIndex);
-                if (selection.getCount() > 0) {
-                    return decodeRows(current.source().rowGroup, blockIndex);
-                }
-                checkpoint.run();
+            RowGroup rowGroup = current.source().rowGroup;
+            int remainingRowCount = rowGroup.getBlockRowCount(nextBlockIndex) - nextRow;
+            if (remainingRowCount == 0 || !mayMatchBlock(rowGroup, nextBlockIndex)) {
+                nextBlockIndex++;
+                nextRow = 0;
+                continue;
             }
+            RowRange range =
+                    new RowRange(rowGroup, nextBlockIndex, nextRow, Math.min(remainingRowCount, maxBatchRowCount));
+            nextRow = range.getEndRow();
+            selectRows(current, range);
+            if (selection.getCount() > 0) {
+                return decodeRows(range);
+            }
+            checkpoint.run();
         }
     }
 
@@ -95,11 +106,24 @@ public final class ScanCursor {
         for (morsel = scan.takeMorsel(); morsel != null; morsel = scan.takeMorsel()) {
             if (mayMatchRowGroup(morsel.source().rowGroup)) {
                 nextBlockIndex = morsel.startBlockIndex();
+                maxBatchRowCount = computeMaxBatchRowCount(morsel.source().rowGroup);
                 return morsel;
             }
             morsel.source().isExcluded = true;
         }
         return null;
+    }
+
+    private int computeMaxBatchRowCount(RowGroup rowGroup) {
+        long bytesPerRow = 1;
+        for (ColumnReader reader : readers) {
+            Chunk chunk = reader.findChunk(rowGroup);
+            bytesPerRow += chunk == null ? Long.BYTES : chunk.bytesPerRow();
+        }
+        for (Chunk chunk : filterChunks) {
+            bytesPerRow = Math.max(bytesPerRow, chunk == null ? 0 : chunk.bytesPerRow());
+        }
+        return (int) Math.ceilDiv(MAX_BATCH_BYTES, bytesPerRow);
     }
 
     private boolean mayMatchRowGroup(RowGroup rowGroup) {
@@ -131,29 +155,27 @@ public final class ScanCursor {
         return scan.isWithinSortBound(rowGroup, blockIndex);
     }
 
-    private void selectRows(Morsel current, int blockIndex) {
-        RowGroup rowGroup = current.source().rowGroup;
-        int blockRowCount = rowGroup.getBlockRowCount(blockIndex);
-        scannedRowCount += blockRowCount;
-        selection.selectAll(blockRowCount);
+    private void selectRows(Morsel current, RowRange range) {
+        scannedRowCount += range.rowCount();
+        selection.selectAll(range.rowCount());
         for (int index = 0; index < filters.length && selection.getCount() > 0; index++) {
             Chunk chunk = filterChunks[index];
             if (chunk != null && isFilterUndecided[index]) {
-                filters[index].filterRows(rowGroup, chunk, blockIndex, selection);
+                filters[index].filterRows(range, chunk, selection);
             }
         }
-        applyKeyFilters(rowGroup, blockIndex);
+        applyKeyFilters(range);
         RoaringBitmap deletedRows = current.source().deletedRows;
-        int firstRowIndex = rowGroup.getFirstRowIndex(blockIndex);
-        if (deletedRows != null && deletedRows.intersects(firstRowIndex, (long) firstRowIndex + blockRowCount)) {
+        int firstRowIndex = range.getFirstRowIndex();
+        if (deletedRows != null && deletedRows.intersects(firstRowIndex, (long) firstRowIndex + range.rowCount())) {
             int[] rows = selection.getRows();
             selection.retainIf(index -> !deletedRows.contains(firstRowIndex + rows[index]));
         }
     }
 
-    private void applyKeyFilters(RowGroup rowGroup, int blockIndex) {
+    private void applyKeyFilters(RowRange range) {
         for (int index = 0; index < keyFilters.size() && selection.getCount() > 0; index++) {
-            keyFilters.get(index).filterRows(rowGroup, blockIndex, selection);
+            keyFilters.get(index).filterRows(range, selection);
             if (index > 0
                     && keyFilters.get(index).getPassRate()
                             < keyFilters.get(index - 1).getPassRate()) {
@@ -162,11 +184,10 @@ public final class ScanCursor {
         }
     }
 
-    private Batch decodeRows(RowGroup rowGroup, int blockIndex) {
+    private Batch decodeRows(RowRange range) {
         Vector[] columns = new Vector[readers.length];
         for (int index = 0; index < readers.length; index++) {
-
-            columns[index] = readers[index].readVector(rowGroup, blockIndex, selection);
+            columns[index] = readers[index].readVector(range, selection);
         }
         return new Batch(selection.getCount(), columns);
     }

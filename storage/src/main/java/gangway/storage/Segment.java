@@ -19,10 +19,10 @@ record Segment(SegmentFile file, List<RowGroup> rowGroups, Map<Long, RoaringBitm
             throw exception;
         }
         List<RowGroup> rowGroups = new ArrayList<>();
-        ShiftedTextCheck textCheck = new ShiftedTextCheck(file, footer);
+        ShiftedTextCheck textCheck = footer.formatVersion() == 1 ? new ShiftedTextCheck(rowGroups) : null;
         int firstRowIndex = 0;
         for (SegmentFooter.RowGroupEntry entry : footer.rowGroups()) {
-            rowGroups.add(new RowGroup(file, firstRowIndex, entry, textCheck));
+            rowGroups.add(new RowGroup(file, footer.formatVersion(), firstRowIndex, entry, textCheck));
             firstRowIndex += entry.rowCount();
         }
         return new Segment(file, rowGroups, footer.deletionsByWriteId());

@@ -98,7 +98,7 @@ public final class SegmentEncoder {
     /** Emits the remaining bytes, and returns the size of the segment. */
     public long finishSegment() {
         flushRowGroup();
-        new SegmentFooter(id, rowGroups, deletionsByWriteId).writeTo(writer);
+        new SegmentFooter(SegmentFooter.FORMAT_VERSION, id, rowGroups, deletionsByWriteId).writeTo(writer);
         writer.flush();
         return writer.getByteCount();
     }

@@ -82,6 +82,11 @@ final class SegmentFile implements AutoCloseable {
         return bytes;
     }
 
+    void copyUnverified(long offset, byte[] target, int length) {
+        checkBounds(offset, length);
+        copyBytes(offset, target, length);
+    }
+
     UnreadableSegmentException createException(String reason, @Nullable Throwable cause) {
         return new UnreadableSegmentException(id, reason, cause);
     }

@@ -22,18 +22,21 @@ import org.roaringbitmap.RoaringBitmap;
  *
  * @param deletionsByWriteId the rows of earlier segments of the shard that this write deletes
  */
-record SegmentFooter(SegmentId id, List<RowGroupEntry> rowGroups, Map<Long, RoaringBitmap> deletionsByWriteId) {
-    static final int FORMAT_VERSION = 1;
+record SegmentFooter(
+        int formatVersion, SegmentId id, List<RowGroupEntry> rowGroups, Map<Long, RoaringBitmap> deletionsByWriteId) {
+    static final int FORMAT_VERSION = 2;
 
     private static final int MAGIC = 0x47575347;
     private static final int TRAILER_BYTES = Extent.ENCODED_BYTES + 2 * Integer.BYTES;
 
     record RowGroupEntry(int rowCount, Map<Integer, Extent> chunksByColumnId) {}
 
+    private record Trailer(Extent footer, int formatVersion) {}
+
     static SegmentFooter readFrom(SegmentFile file) {
         byte[] trailer = file.readUnverified(file.getByteCount() - TRAILER_BYTES, TRAILER_BYTES);
-        Extent extent = file.parseMetadata(trailer, SegmentFooter::parseTrailer);
-        SegmentFooter footer = file.readMetadata(extent, SegmentFooter::parseFields);
+        Trailer fields = file.parseMetadata(trailer, SegmentFooter::parseTrailer);
+        SegmentFooter footer = file.readMetadata(fields.footer(), input -> parseFields(input, fields.formatVersion()));
         if (!footer.id.equals(file.getId())) {
             throw file.createException("its file holds " + footer.id, null);
         }
@@ -44,25 +47,25 @@ record SegmentFooter(SegmentId id, List<RowGroupEntry> rowGroups, Map<Long, Roar
         Extent extent = writer.writeMetadata(this::writeFields);
         writer.writeMetadata(trailer -> {
             extent.writeTo(trailer);
-            trailer.writeInt(FORMAT_VERSION);
+            trailer.writeInt(formatVersion);
             trailer.writeInt(MAGIC);
         });
     }
 
-    private static Extent parseTrailer(DataInput input) throws IOException {
+    private static Trailer parseTrailer(DataInput input) throws IOException {
         Extent extent = Extent.readFrom(input);
         int formatVersion = input.readInt();
         if (input.readInt() != MAGIC || extent.length() == 0) {
             throw new IOException("its file does not end with a segment trailer");
         }
-        if (formatVersion != FORMAT_VERSION) {
-            throw new IOException("its format version is %s, but this release reads version %s"
+        if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
+            throw new IOException("its format version is %s, but this release reads versions 1 to %s"
                     .formatted(formatVersion, FORMAT_VERSION));
         }
-        return extent;
+        return new Trailer(extent, formatVersion);
     }
 
-    private static SegmentFooter parseFields(DataInput input) throws IOException {
+    private static SegmentFooter parseFields(DataInput input, int formatVersion) throws IOException {
         SegmentId id = new SegmentId(input.readLong(), input.readInt(), input.readLong());
         List<RowGroupEntry> rowGroups = new ArrayList<>();
         for (int remainingGroups = input.readInt(); remainingGroups > 0; remainingGroups--) {
@@ -78,7 +81,7 @@ record SegmentFooter(SegmentId id, List<RowGroupEntry> rowGroups, Map<Long, Roar
             deletions.put(input.readLong(), rowIndexes);
             rowIndexes.deserialize(input);
         }
-        return new SegmentFooter(id, rowGroups, deletions);
+        return new SegmentFooter(formatVersion, id, rowGroups, deletions);
     }
 
     private void writeFields(DataOutput output) throws IOException {

@@ -3,6 +3,7 @@ package gangway.storage;
 import gangway.columnar.RowSelection;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -12,46 +13,43 @@ import java.util.concurrent.ConcurrentHashMap;
  * the segment unreadable. Thread-safe.
  */
 final class ShiftedTextCheck {
-    private final SegmentFile file;
-    private final SegmentFooter footer;
+    private final List<RowGroup> rowGroups;
     private final Set<Integer> intactColumnIds = ConcurrentHashMap.newKeySet();
 
-    ShiftedTextCheck(SegmentFile file, SegmentFooter footer) {
-        this.file = file;
-        this.footer = footer;
+    ShiftedTextCheck(List<RowGroup> rowGroups) {
+        this.rowGroups = rowGroups;
     }
 
     void requireIntactColumn(int columnId) {
         if (intactColumnIds.contains(columnId)) {
             return;
         }
-        for (SegmentFooter.RowGroupEntry rowGroup : footer.rowGroups()) {
-            Extent extent = rowGroup.chunksByColumnId().get(columnId);
-            if (extent != null && hasShiftedBlock(file.readMetadata(extent, Chunk::readFrom), rowGroup.rowCount())) {
+        for (RowGroup rowGroup : rowGroups) {
+            Chunk chunk = rowGroup.readChunk(columnId);
+            if (chunk != null && hasShiftedBlock(rowGroup, chunk)) {
                 throw new SqlException(
                         SqlState.DATA_CORRUPTED,
                         "the text of column id %s in %s is damaged: version 0.1.0 shifted its values"
-                                .formatted(columnId, file.getId()),
+                                .formatted(columnId, rowGroup.getFile().getId()),
                         "Load the table again from its source.");
             }
         }
         intactColumnIds.add(columnId);
     }
 
-    private boolean hasShiftedBlock(Chunk chunk, int rowCount) {
+    private static boolean hasShiftedBlock(RowGroup rowGroup, Chunk chunk) {
         IntegerBlockReader reader = new IntegerBlockReader();
-        RowSelection selection = new RowSelection();
         for (int blockIndex = 0; blockIndex < chunk.payloads().size(); blockIndex++) {
             IntegerBlock block = chunk.blocks().get(blockIndex);
             if (!block.hasNulls()) {
                 continue;
             }
-            selection.selectAll(Math.min(RowGroup.BLOCK_ROW_COUNT, rowCount - blockIndex * RowGroup.BLOCK_ROW_COUNT));
-            long[] lengths = reader.readValues(file, block, selection);
+            RowRange range = RowRange.ofBlock(rowGroup, blockIndex);
+            long[] lengths = reader.readValues(range, block, new RowSelection().selectAll(range.rowCount()));
             long byteCount = 0;
             boolean hasNull = false;
             boolean hasValueAfterNull = false;
-            for (int rowIndex = 0; rowIndex < selection.getCount(); rowIndex++) {
+            for (int rowIndex = 0; rowIndex < range.rowCount(); rowIndex++) {
                 if (lengths[rowIndex] == block.nullMarker()) {
                     hasNull = true;
                 } else {

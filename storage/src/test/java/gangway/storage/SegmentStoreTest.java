@@ -9,14 +9,14 @@ import gangway.columnar.Batch;
 import gangway.columnar.DataType;
 import gangway.columnar.Interval;
 import gangway.columnar.KeyFilter;
-import gangway.columnar.LongVector;
 import gangway.columnar.SortBound;
 import gangway.columnar.ValueDomain;
 import gangway.columnar.Vector;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -24,7 +24,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.Semaphore;
@@ -306,7 +305,7 @@ class SegmentStoreTest {
         try (PendingSegment copy = store.createSegment(id)) {
             copy.appendBytes(bytes);
             assertThatThrownBy(copy::commit)
-                    .hasMessageEndingWith("its format version is 99, but this release reads version 1");
+                    .hasMessageEndingWith("its format version is 99, but this release reads versions 1 to 2");
         }
         assertThat(scanRows(List.of(KEY), List.of(), 1)).containsExactly(List.of(1L));
     }
@@ -330,25 +329,21 @@ class SegmentStoreTest {
     }
 
     @Test
-    void refusesAPayloadThatHasTheBytesOfANullRow() throws IOException {
-        SegmentId id = new SegmentId(TABLE_ID, SHARD, 1);
-        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-        ExtentWriter writer = new ExtentWriter(bytes::writeBytes);
-        IntegerBlock lengths = new IntegerBlockEncoder(writer)
-                .writeBlock(new LongVector(new long[] {1, 1}, new boolean[] {true, false}), 0, 2);
-        Payload payload =
-                new Payload(writer.writeBytes(new byte[] {'a', 'b'}, 0, 2), new byte[] {'b'}, new byte[] {'b'});
-        Extent chunk = writer.writeMetadata(
-                Chunk.create(Chunk.Encoding.TEXT, List.of(lengths), List.of(payload), null)::writeTo);
-        new SegmentFooter(id, List.of(new SegmentFooter.RowGroupEntry(2, Map.of(NAME.columnId(), chunk))), Map.of())
-                .writeTo(writer);
-        writer.flush();
-        try (PendingSegment segment = store.createSegment(id)) {
-            segment.appendBytes(bytes.toByteArray());
-            segment.commit();
-        }
+    void boundsTheBytesOfABatchAndVerifiesEachPartOfABlock() throws IOException {
+        List<List<Object>> rows = IntStream.range(0, 500)
+                .mapToObj(
+                        index -> Collections.<Object>singletonList(index % 7 == 0 ? null : index + "x".repeat(20_000)))
+                .toList();
+        writeSegment(1, List.of(NAME), rows);
 
-        assertThatThrownBy(() -> scanRows(List.of(NAME), List.of(), 1)).hasMessageContaining("shifted its values");
+        assertThat(openCursor(List.of(NAME), List.of(), 1).readBatch(() -> {}).rowCount())
+                .isBetween(50, 70);
+        assertThat(scanRows(List.of(NAME), List.of(), 1)).isEqualTo(rows);
+
+        try (FileChannel file = FileChannel.open(directory.resolve("7_3_1.segment"), StandardOpenOption.WRITE)) {
+            file.write(ByteBuffer.wrap(new byte[] {'y', 'y'}), file.size() / 2);
+        }
+        assertThatThrownBy(() -> scanRows(List.of(NAME), List.of(), 1)).hasMessageContaining("checksum mismatch");
     }
 
     @Test

@@ -1,6 +1,5 @@
 package gangway.cli.load;
 
-import com.google.common.base.Throwables;
 import com.google.common.collect.Streams;
 import dev.hardwood.InputFile;
 import dev.hardwood.reader.ColumnReader;
@@ -26,7 +25,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.logging.Level;
 import java.util.logging.Logger;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A Parquet file whose columns are scalars or lists of scalars. */
@@ -175,14 +173,6 @@ final class ParquetFile implements SourceFile {
     }
 
     private LoadException createReadError(Exception cause) {
-        return new LoadException(
-                "cannot read Parquet file %s: %s"
-                        .formatted(
-                                path,
-                                Throwables.getCausalChain(cause).stream()
-                                        .map(Throwable::getMessage)
-                                        .distinct()
-                                        .collect(Collectors.joining(": "))),
-                cause);
+        return new LoadException("cannot read Parquet file %s: %s".formatted(path, cause.getMessage()), cause);
     }
 }

@@ -1,0 +1,77 @@
+package gangway.storage;
+
+import static gangway.storage.Extent.PAGE_BYTES;
+
+import gangway.columnar.Buffers;
+import gangway.columnar.ByteWords;
+import org.jspecify.annotations.Nullable;
+
+/** Copies and verifies parts of data extents, and keeps the latest one. Not thread-safe. */
+final class ExtentReader {
+    private byte[] bytes = {};
+    private byte[] pageChecksums = {};
+    private @Nullable Extent loadedExtent;
+    private int loadedStart;
+    private int loadedEnd;
+
+    byte[] getBytes() {
+        return bytes;
+    }
+
+    /** Loads the bytes of {@code extent} from {@code start} up to {@code end}, and returns their offset in {@link #getBytes}. */
+    @SuppressWarnings("ReferenceEquality") // Equal records may describe extents of different files.
+    int loadRange(RowGroup rowGroup, Extent extent, int start, int end) {
+        if (extent != loadedExtent || start < loadedStart || end > loadedEnd) {
+            loadedExtent = null;
+            if (rowGroup.hasPageChecksums() && end - start + PAGE_BYTES < extent.length()) {
+                loadPages(rowGroup.getFile(), extent, start / PAGE_BYTES, Math.ceilDiv(end, PAGE_BYTES));
+            } else {
+                bytes = rowGroup.getFile().readExtent(extent, bytes);
+                loadedStart = 0;
+                loadedEnd = extent.length();
+            }
+            loadedExtent = extent;
+        }
+        return start - loadedStart;
+    }
+
+    /** Like {@link #loadRange}, but moves the bytes to offset 0. */
+    void loadRangeAtZero(RowGroup rowGroup, Extent extent, int start, int end) {
+        int offset = loadRange(rowGroup, extent, start, end);
+        if (offset > 0) {
+            System.arraycopy(bytes, offset, bytes, 0, loadedEnd - start);
+            loadedStart = start;
+        }
+    }
+
+    /** Verifies the checksum of the extent, and those of its pages. */
+    void verifyExtent(RowGroup rowGroup, Extent extent) {
+        loadRange(rowGroup, extent, 0, extent.length());
+        if (rowGroup.hasPageChecksums()) {
+            verifyPages(rowGroup.getFile(), extent, 0, extent.getPageCount());
+        }
+    }
+
+    private void loadPages(SegmentFile file, Extent extent, int startPage, int endPage) {
+        loadedStart = startPage * PAGE_BYTES;
+        loadedEnd = (int) Math.min((long) endPage * PAGE_BYTES, extent.length());
+        bytes = Buffers.ensureCapacity(bytes, loadedEnd - loadedStart);
+        file.copyUnverified(extent.offset() + loadedStart, bytes, loadedEnd - loadedStart);
+        verifyPages(file, extent, startPage, endPage);
+    }
+
+    private void verifyPages(SegmentFile file, Extent extent, int startPage, int endPage) {
+        int byteCount = (endPage - startPage) * Integer.BYTES;
+        pageChecksums = Buffers.ensureCapacity(pageChecksums, byteCount + Integer.BYTES);
+        file.copyUnverified(
+                extent.offset() + extent.length() + (long) startPage * Integer.BYTES, pageChecksums, byteCount);
+        for (int index = 0; index < endPage - startPage; index++) {
+            if (extent.computePageChecksum(startPage + index, bytes, index * PAGE_BYTES)
+                    != (int) ByteWords.readWord(pageChecksums, index * Integer.BYTES)) {
+                throw file.createException(
+                        "checksum mismatch at offset " + (extent.offset() + (long) (startPage + index) * PAGE_BYTES),
+                        null);
+            }
+        }
+    }
+}
