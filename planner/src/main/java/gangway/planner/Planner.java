@@ -56,7 +56,8 @@ public final class Planner implements AutoCloseable {
         NormalizedStatement normalized = SqlText.normalizeStatement(sql);
         CacheKey key = new CacheKey(normalized.key(), List.copyOf(parameterTypes), List.copyOf(searchPath));
         if (normalized.occurrences().size() > MAX_CACHED_LITERAL_COUNT) {
-            return new PreparedQuery(analyzeStatement(sql, null, key, relations, context), normalized);
+            return new PreparedQuery(
+                    analyzeStatement(sql, null, key, relations, context), normalized, context.getSession());
         }
         CachedStatement statement = statements
                 .get(key)
@@ -68,7 +69,7 @@ public final class Planner implements AutoCloseable {
                                 : null,
                         () -> analyzeStatement(sql, normalized, key, relations, context),
                         Function.identity());
-        return new PreparedQuery(statement, normalized);
+        return new PreparedQuery(statement, normalized, context.getSession());
     }
 
     /** Plans the insertion of a stream of batches, which have every column of {@code table}. */
@@ -104,7 +105,8 @@ public final class Planner implements AutoCloseable {
             RecordingResolver resolver = new RecordingResolver(relations);
             AnalyzedStatement analysis = Analyzer.analyzeStatement(
                     SqlParser.parseStatement(sql), normalized, key.parameterTypes, resolver, key.searchPath);
-            return new CachedStatement(analysis, resolver.getLookups(), pool);
+            return new CachedStatement(
+                    normalized == null ? analysis.bindLiterals(context) : analysis, resolver.getLookups(), pool);
         });
     }
 }

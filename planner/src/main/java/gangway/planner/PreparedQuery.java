@@ -2,6 +2,7 @@ package gangway.planner;
 
 import gangway.columnar.DataType;
 import gangway.expression.EvaluationContext;
+import gangway.expression.SessionValues;
 import gangway.plan.catalog.DataLayout;
 import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.RelationResolver;
@@ -19,12 +20,15 @@ public final class PreparedQuery {
     private final CachedStatement statement;
     private final AnalyzedStatement analysis;
     private final NormalizedStatement text;
+    private final SessionValues literalSession;
 
     /** The table that a statement modifies, and how. The components are those of {@link AnalyzedStatement.Write}. */
     public record WriteTarget(
             TableDefinition table, TableWrite.Operation operation, Set<TableWrite.Operation> actions) {}
 
-    PreparedQuery(CachedStatement statement, NormalizedStatement text) {
+    /** The time and the time zone of {@code literalSession} give the literals their values in every execution. */
+    PreparedQuery(CachedStatement statement, NormalizedStatement text, SessionValues literalSession) {
+        this.literalSession = literalSession;
         this.statement = statement;
         this.analysis = statement.getAnalysis();
         this.text = text;
@@ -66,8 +70,7 @@ public final class PreparedQuery {
             EvaluationContext context,
             DataLayout layout,
             VirtualTableReader virtualTables) {
-        Bindings bindings =
-                new Bindings(analysis.literals().bindParameters(values, text, context.getSession()), context);
+        Bindings bindings = new Bindings(analysis.literals().bindParameters(values, text, literalSession), context);
         return new BoundQuery(statement, bindings, layout, virtualTables);
     }
 }

@@ -127,4 +127,16 @@ class SchemaChangeTest extends ClientTestBase {
     void refusesAnInvalidStatement(String expectedState, String sql) {
         client.assertError(expectedState, sql);
     }
+
+    @Test
+    void showsAViewDefinitionThatRunsAfterItsTableChanged() throws SQLException {
+        client.execute(
+                "CREATE TABLE stops AS SELECT 1 AS id, 'Oslo' AS city",
+                "CREATE VIEW stop_list AS SELECT stops.id, city FROM stops UNION ALL TABLE stops",
+                "ALTER TABLE stops RENAME city TO town",
+                "ALTER TABLE stops ADD city int",
+                "ALTER TABLE stops RENAME TO halts");
+        client.assertRows(
+                client.queryRows("SELECT pg_get_viewdef('stop_list'::regclass)").getFirst(), "1|Oslo", "1|Oslo");
+    }
 }

@@ -1,68 +1,75 @@
 package gangway.coordinator.ddl;
 
-import com.google.common.collect.Maps;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
-import gangway.control.catalog.CatalogChange;
-import gangway.coordinator.pgcatalog.Identifiers;
+import gangway.coordinator.local.ScanRequest;
 import gangway.coordinator.state.SessionState;
 import gangway.coordinator.state.Transaction;
-import gangway.expression.SessionValues;
+import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.catalog.QualifiedName;
+import gangway.plan.catalog.TableDefinition;
 import gangway.plan.catalog.ViewDefinition;
-import gangway.planner.OutputColumn;
-import java.util.List;
-import java.util.Map;
+import gangway.planner.analysis.StoredTexts;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 
-/**
- * Protects views from changes to the columns that they read. A view is stored as text, so such a change could alter its
- * meaning; the views are therefore analyzed before and after it.
- */
+/** Protects views from changes to the columns that they read. */
 final class DependentViews {
-    private final SessionState session;
+    private static final String HINT = "Drop the view and create it again afterwards, in one transaction.";
 
-    DependentViews(SessionState session) {
-        this.session = session;
+    private final Transaction transaction;
+    private final TableDefinition table;
+    private final ColumnDefinition column;
+    private final Set<QualifiedName> viewNames = new TreeSet<>();
+
+    /** Finds the views that read {@code column}, including the temporary views of other sessions. */
+    DependentViews(SessionState session, TableDefinition table, ColumnDefinition column) {
+        this.table = table;
+        this.column = column;
+        transaction = session.getTransaction();
+        ScanRequest relations = session.getCatalogView().createScanRequest();
+        for (ViewDefinition view : DropPlanner.findDependentViews(transaction.getCatalog(), table.name())) {
+            if (readsColumn(view, relations)) {
+                viewNames.add(view.name());
+            }
+        }
     }
 
-    /** Adds a change of {@code relationName}. A view that it affects is dropped if {@code isCascade}, or else 2BP01 is thrown. */
-    void applyChange(QualifiedName relationName, CatalogChange change, boolean isCascade) {
-        Transaction transaction = session.getTransaction();
-        Map<ViewDefinition, List<OutputColumn>> oldOutputs = Maps.toMap(
-                DropPlanner.findDependentViews(transaction.getCatalog(), relationName), this::analyzeOutputs);
-        transaction.addChange(change);
-        Set<QualifiedName> affectedNames = oldOutputs.entrySet().stream()
-                .filter(entry -> !analyzeOutputs(entry.getKey()).equals(entry.getValue()))
-                .map(entry -> entry.getKey().name())
-                .collect(Collectors.toCollection(TreeSet::new));
-        if (!affectedNames.isEmpty() && !isCascade) {
+    /** Drops the views if {@code isCascade}, and otherwise throws 2BP01 if there are any. */
+    void prepareDrop(boolean isCascade) {
+        if (!viewNames.isEmpty() && !isCascade) {
             throw new SqlException(
                     SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-                    "cannot change the columns of %s because view %s depends on them"
-                            .formatted(relationName, affectedNames.iterator().next()),
-                    "Drop the view and create it again afterwards, in one transaction.");
+                    "cannot drop column %s of table %s because view %s depends on it"
+                            .formatted(
+                                    column.name(),
+                                    table.name(),
+                                    viewNames.iterator().next()),
+                    HINT);
         }
-        DropPlanner.planRelationDrops(transaction.getCatalog(), affectedNames, true)
-                .forEach(transaction::addChange);
+        DropPlanner.planRelationDrops(transaction.getCatalog(), viewNames, true).forEach(transaction::addChange);
     }
 
-    /** Returns the sources and types of the view's columns, or none if its query is invalid. */
-    private List<OutputColumn> analyzeOutputs(ViewDefinition view) {
+    void checkTypeChange() {
+        if (!viewNames.isEmpty()) {
+            throw new SqlException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "cannot alter type of column %s of table %s because view %s depends on it"
+                            .formatted(
+                                    column.name(),
+                                    table.name(),
+                                    viewNames.iterator().next()),
+                    HINT);
+        }
+    }
+
+    private boolean readsColumn(ViewDefinition view, ScanRequest relations) {
         try {
-            return session.getServices()
-                    .planner()
-                    .prepareQuery(
-                            "TABLE " + Identifiers.quoteName(view.name()),
-                            List.of(),
-                            session.getCatalogView(),
-                            List.of(),
-                            () -> SessionValues.DEFAULT)
-                    .getColumns();
+            return StoredTexts.findReferencedColumnIds(view, table, relations::findRelation)
+                    .contains(column.id());
         } catch (SqlException _) {
-            return List.of();
+            // An invalid view may be repaired through a view that it reads, so it keeps all the columns that it had.
+            return view.getOriginalColumnNames(table).containsKey(column.id());
         }
     }
 }

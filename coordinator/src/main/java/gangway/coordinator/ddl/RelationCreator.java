@@ -2,7 +2,6 @@ package gangway.coordinator.ddl;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Streams;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
@@ -18,12 +17,14 @@ import gangway.coordinator.security.DefaultPrivileges;
 import gangway.coordinator.state.CatalogView;
 import gangway.coordinator.state.SessionState;
 import gangway.coordinator.state.Transaction;
+import gangway.expression.SessionValues;
 import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.TableDefinition;
 import gangway.plan.catalog.ViewDefinition;
 import gangway.planner.PreparedQuery;
+import gangway.planner.analysis.StoredTexts;
 import gangway.planner.syntax.SchemaStatement;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -58,7 +59,7 @@ public final class RelationCreator {
             for (SchemaStatement.ColumnSource source : statement.columns()) {
                 switch (source) {
                     case SchemaStatement.ColumnSpecification column ->
-                        columns.add(TableDefinitions.createColumn(columns.size(), column));
+                        columns.add(TableDefinitions.createColumn(columns.size(), column, getSessionValues()));
                     case SchemaStatement.LikeClause like -> copyColumns(like, columns);
                 }
             }
@@ -67,6 +68,10 @@ public final class RelationCreator {
             statement.constraints().forEach(constraint -> TableDefinitions.checkConstraint(table, constraint));
         }
         return "CREATE TABLE";
+    }
+
+    private SessionValues getSessionValues() {
+        return queries.createContext(view).getSession();
     }
 
     private void copyColumns(SchemaStatement.LikeClause like, List<ColumnDefinition> columns) {
@@ -123,6 +128,10 @@ public final class RelationCreator {
             throw new SqlException(SqlState.UNDEFINED_PARAMETER, "a view cannot have parameters");
         }
         List<Relation> relations = query.prepared().getReadRelations();
+        // A view restricts the DDL of what it reads, so its creator needs the privileges now, not only when it is read.
+        CatalogView currentView = session.getCatalogView();
+        relations.forEach(currentView.getAccess()::requireReadable);
+        String sql = StoredTexts.bindQuery(query.sql(), currentView, query.searchPath(), getSessionValues());
         List<QualifiedName> dependencies =
                 relations.stream().map(Relation::name).toList();
         QualifiedName name = resolveNewName(
@@ -135,12 +144,10 @@ public final class RelationCreator {
         List<String> searchPath = query.searchPath().stream()
                 .filter(schema -> schema.equals(name.schema()) || !CatalogView.isTemporarySchema(schema))
                 .toList();
-        List<Map<Integer, String>> columnNames = relations.stream()
-                .<Map<Integer, String>>map(relation -> relation.columns().stream()
-                        .collect(ImmutableMap.toImmutableMap(ColumnDefinition::id, ColumnDefinition::name)))
-                .toList();
-        LongFunction<ViewDefinition> definitions = id ->
-                new ViewDefinition(id, name, columns, query.sql(), searchPath, dependencies, dependencies, columnNames);
+        List<Map<Integer, String>> columnNames =
+                relations.stream().map(ViewDefinition::getColumnNames).toList();
+        LongFunction<ViewDefinition> definitions =
+                id -> new ViewDefinition(id, name, columns, sql, searchPath, dependencies, dependencies, columnNames);
         if (statement.orReplace() && view.findRelation(name) instanceof ViewDefinition oldView) {
             replaceView(oldView, definitions.apply(oldView.id()));
         } else {
@@ -157,8 +164,7 @@ public final class RelationCreator {
             throw new SqlException(SqlState.INVALID_TABLE_DEFINITION, "cannot drop columns from view");
         }
         Streams.forEachPair(oldView.columns().stream(), newView.columns().stream(), (oldColumn, newColumn) -> {
-            if (!oldColumn.name().equals(newColumn.name())
-                    || oldColumn.type().getOid() != newColumn.type().getOid()) {
+            if (!oldColumn.name().equals(newColumn.name()) || !keepsType(oldView, oldColumn, newColumn.type())) {
                 throw new SqlException(
                         SqlState.INVALID_TABLE_DEFINITION,
                         "cannot change name or data type of view column \"%s\"".formatted(oldColumn.name()));
@@ -170,7 +176,15 @@ public final class RelationCreator {
                     "view \"%s\" would depend on itself"
                             .formatted(oldView.name().name()));
         }
-        new DependentViews(session).applyChange(oldView.name(), new CatalogChange.AlterView(newView), false);
+        transaction.addChange(new CatalogChange.AlterView(newView));
+    }
+
+    /** A view from a release with other type rules can be replaced by its own text. */
+    private boolean keepsType(ViewDefinition oldView, ColumnDefinition oldColumn, DataType newType) {
+        return TableDefinitions.toStoredType(oldColumn.type()).equals(TableDefinitions.toStoredType(newType))
+                || StoredTexts.deriveQueryTypes(oldView, view::findRelation)
+                        .get(oldColumn.id())
+                        .equals(newType);
     }
 
     private boolean dependsOn(ViewDefinition dependent, QualifiedName target, Set<QualifiedName> visitedNames) {

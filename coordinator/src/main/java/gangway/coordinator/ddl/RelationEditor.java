@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
@@ -18,6 +19,7 @@ import gangway.coordinator.state.CatalogView;
 import gangway.coordinator.state.SessionState;
 import gangway.coordinator.state.Transaction;
 import gangway.expression.Expression;
+import gangway.expression.SessionValues;
 import gangway.expression.evaluation.Evaluator;
 import gangway.expression.function.FunctionRegistry;
 import gangway.plan.catalog.ColumnDefinition;
@@ -25,12 +27,15 @@ import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.TableDefinition;
 import gangway.plan.catalog.ViewDefinition;
+import gangway.planner.analysis.Analyzer;
+import gangway.planner.analysis.StoredTexts;
 import gangway.planner.analysis.TypeNames;
 import gangway.planner.syntax.AlterAction;
 import gangway.planner.syntax.SqlText;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -40,11 +45,19 @@ final class RelationEditor {
     private static final ImmutableList<TypeKind> INTEGER_KINDS =
             ImmutableList.of(TypeKind.SMALLINT, TypeKind.INTEGER, TypeKind.BIGINT);
     private static final ImmutableSet<TypeKind> STRING_KINDS = Sets.immutableEnumSet(TypeKind.TEXT, TypeKind.VARCHAR);
-    private static final String CONVERTED_COLUMN_NAME = "$converted";
+    private static final String CONVERTED_COLUMN_PREFIX = "$converted";
 
     private final SessionState session;
     private final Transaction transaction;
     private final QueryRunner queries;
+
+    private enum Phase {
+        DROP,
+        CHANGE_TYPE,
+        ADD_COLUMN,
+        OTHER,
+        VALIDATE
+    }
 
     RelationEditor(SessionState session, QueryRunner queries) {
         this.session = session;
@@ -52,8 +65,30 @@ final class RelationEditor {
         transaction = session.getTransaction();
     }
 
-    void applyAction(CatalogView view, Relation relation, AlterAction action) {
-        switch (action) {
+    /** Orders the actions of one statement as PostgreSQL does. All type changes form one step, and any other action its own. */
+    static List<List<AlterAction>> planSteps(List<AlterAction> actions) {
+        List<List<AlterAction>> steps = new ArrayList<>();
+        actions.stream()
+                .collect(Collectors.groupingBy(RelationEditor::getPhase, TreeMap::new, Collectors.toList()))
+                .forEach((phase, members) ->
+                        steps.addAll(Lists.partition(members, phase == Phase.CHANGE_TYPE ? members.size() : 1)));
+        return steps;
+    }
+
+    private static Phase getPhase(AlterAction action) {
+        return switch (action) {
+            case AlterAction.DropColumn _ -> Phase.DROP;
+            case AlterAction.SetDefault set -> set.defaultText() == null ? Phase.DROP : Phase.OTHER;
+            case AlterAction.SetNotNull set -> set.isNotNull() ? Phase.VALIDATE : Phase.DROP;
+            case AlterAction.SetColumnType _ -> Phase.CHANGE_TYPE;
+            case AlterAction.AddColumn _ -> Phase.ADD_COLUMN;
+            default -> Phase.OTHER;
+        };
+    }
+
+    /** Applies one element of the result of {@link #planSteps}. */
+    void applyStep(CatalogView view, Relation relation, List<AlterAction> step) {
+        switch (step.getFirst()) {
             case AlterAction.Rename(String newName) ->
                 renameRelation(view, relation, new QualifiedName(relation.name().schema(), newName));
             case AlterAction.SetSchema(String schema) -> {
@@ -75,22 +110,12 @@ final class RelationEditor {
             case AlterAction.AddColumn add -> addColumn(requireTable(relation), add);
             case AlterAction.DropColumn drop -> dropColumn(requireTable(relation), drop);
             case AlterAction.RenameColumn(String columnName, String newName) ->
-                editColumn(
-                        requireTable(relation),
-                        columnName,
-                        old -> new ColumnDefinition(
-                                old.id(), newName, old.type(), old.isNullable(), old.defaultSql(), old.missingValue()));
+                renameColumn(relation, columnName, newName);
             case AlterAction.SetDefault set ->
                 editColumn(
                         requireTable(relation),
                         set.columnName(),
-                        old -> new ColumnDefinition(
-                                old.id(),
-                                old.name(),
-                                old.type(),
-                                old.isNullable(),
-                                set.defaultText(),
-                                old.missingValue()));
+                        old -> TableDefinitions.bindDefault(old.withDefault(set.defaultText()), getSessionValues()));
             case AlterAction.SetNotNull(String columnName, boolean isNotNull) -> {
                 if (isNotNull) {
                     requireNoNulls(requireTable(relation), columnName, SqlText.quoteIdentifier(columnName));
@@ -101,7 +126,8 @@ final class RelationEditor {
                         old -> new ColumnDefinition(
                                 old.id(), old.name(), old.type(), !isNotNull, old.defaultSql(), old.missingValue()));
             }
-            case AlterAction.SetColumnType set -> changeColumnType(requireTable(relation), set);
+            case AlterAction.SetColumnType _ ->
+                changeColumnTypes(requireTable(relation), Lists.transform(step, AlterAction.SetColumnType.class::cast));
             case AlterAction.AddConstraint add ->
                 TableDefinitions.checkConstraint(requireTable(relation), add.constraint());
         }
@@ -123,14 +149,31 @@ final class RelationEditor {
         }
     }
 
+    private void renameColumn(Relation relation, String columnName, String newName) {
+        int columnIndex = CatalogView.requireColumnIndex(relation, columnName);
+        List<ColumnDefinition> columns = new ArrayList<>(relation.columns());
+        columns.set(columnIndex, columns.get(columnIndex).withName(newName));
+        if (relation instanceof ViewDefinition view) {
+            TableDefinitions.checkColumns(columns);
+            transaction.addChange(new CatalogChange.AlterView(view.withColumns(List.copyOf(columns))));
+        } else {
+            setColumns(requireTable(relation), columns);
+        }
+    }
+
+    private SessionValues getSessionValues() {
+        return queries.createContext(session.getCatalogView()).getSession();
+    }
+
     private void addColumn(TableDefinition table, AlterAction.AddColumn action) {
         if (action.ifNotExists() && table.findColumnIndex(action.column().name()) >= 0) {
             session.sendNotice("column \"%s\" of relation \"%s\" already exists, skipping"
                     .formatted(action.column().name(), table.name().name()));
             return;
         }
-        ColumnDefinition column = TableDefinitions.createColumn(table.nextColumnId(), action.column());
-        Expression defaultValue = TableDefinitions.analyzeDefault(column);
+        ColumnDefinition column =
+                TableDefinitions.createColumn(table.nextColumnId(), action.column(), getSessionValues());
+        Expression defaultValue = Analyzer.analyzeDefault(column);
         if (FunctionRegistry.isVolatile(defaultValue)) {
             throw new SqlException(
                     SqlState.FEATURE_NOT_SUPPORTED,
@@ -161,38 +204,51 @@ final class RelationEditor {
         int columnIndex = CatalogView.requireColumnIndex(table, action.columnName());
         requireOutsideDistributionKey(table, columnIndex);
         List<ColumnDefinition> columns = new ArrayList<>(table.columns());
-        columns.remove(columnIndex);
-        setColumns(table, columns, action.isCascade());
+        new DependentViews(session, table, columns.remove(columnIndex)).prepareDrop(action.isCascade());
+        setColumns(table, columns);
     }
 
-    private void changeColumnType(TableDefinition table, AlterAction.SetColumnType action) {
-        int columnIndex = CatalogView.requireColumnIndex(table, action.columnName());
-        ColumnDefinition old = table.columns().get(columnIndex);
-        DataType newType = TypeNames.resolveType(action.type());
-        if (action.usingText() == null && preservesStoredValues(old.type(), newType)) {
-            editColumn(
-                    table,
+    /** Converts all columns in one {@code UPDATE} of temporary columns, so that every {@code USING} clause reads the old row. */
+    private void changeColumnTypes(TableDefinition table, List<AlterAction.SetColumnType> actions) {
+        List<ColumnDefinition> finalColumns = new ArrayList<>(table.columns());
+        List<ColumnDefinition> interimColumns = new ArrayList<>(table.columns());
+        List<String> assignments = new ArrayList<>();
+        for (AlterAction.SetColumnType action : actions) {
+            int columnIndex = CatalogView.requireColumnIndex(table, action.columnName());
+            ColumnDefinition old = table.columns().get(columnIndex);
+            if (!finalColumns.get(columnIndex).type().equals(old.type())) {
+                throw new SqlException(
+                        SqlState.FEATURE_NOT_SUPPORTED,
+                        "cannot alter type of column \"%s\" twice".formatted(old.name()));
+            }
+            new DependentViews(session, table, old).checkTypeChange();
+            DataType newType = TypeNames.resolveType(action.type());
+            boolean keepsValues = action.usingText() == null && preservesStoredValues(old.type(), newType);
+            ColumnDefinition column = new ColumnDefinition(
+                    keepsValues ? old.id() : table.nextColumnId() + assignments.size(),
                     old.name(),
-                    _ -> new ColumnDefinition(
-                            old.id(), old.name(), newType, old.isNullable(), old.defaultSql(), old.missingValue()));
-            return;
+                    newType,
+                    old.isNullable(),
+                    old.type().getOid() == newType.getOid() ? old.defaultSql() : StoredTexts.getTypedDefault(old),
+                    keepsValues ? old.missingValue() : null);
+            finalColumns.set(columnIndex, TableDefinitions.bindDefault(column, getSessionValues()));
+            if (!keepsValues) {
+                requireOutsideDistributionKey(table, columnIndex);
+                String interimName = CONVERTED_COLUMN_PREFIX + column.id();
+                interimColumns.add(new ColumnDefinition(column.id(), interimName, newType, old.isNullable()));
+                assignments.add(SqlText.quoteIdentifier(interimName) + " = "
+                        + requireNonNullElse(action.usingText(), SqlText.quoteIdentifier(old.name())));
+            }
         }
-        requireOutsideDistributionKey(table, columnIndex);
-        ColumnDefinition converted = new ColumnDefinition(
-                table.nextColumnId(), old.name(), newType, old.isNullable(), old.defaultSql(), null);
-        TableDefinitions.analyzeDefault(converted);
-        excludeConcurrentWrites(table);
-        TableDefinition widenedTable = appendColumn(
-                table, new ColumnDefinition(converted.id(), CONVERTED_COLUMN_NAME, newType, old.isNullable()));
-        String updateSql = "UPDATE %s SET %s = %s"
-                .formatted(
-                        Identifiers.quoteName(table.name()),
-                        SqlText.quoteIdentifier(CONVERTED_COLUMN_NAME),
-                        requireNonNullElse(action.usingText(), SqlText.quoteIdentifier(old.name())));
-        queries.runWrite(queries.analyzeQuery(updateSql, List.of()), List.of());
-        List<ColumnDefinition> columns = new ArrayList<>(table.columns());
-        columns.set(columnIndex, converted);
-        setColumns(widenedTable, columns, false);
+        TableDefinition interimTable = table;
+        if (!assignments.isEmpty()) {
+            excludeConcurrentWrites(table);
+            interimTable = setColumns(table, interimColumns);
+            String updateSql =
+                    "UPDATE %s SET %s".formatted(Identifiers.quoteName(table.name()), String.join(", ", assignments));
+            queries.runWrite(queries.analyzeQuery(updateSql, List.of()), List.of());
+        }
+        setColumns(interimTable, finalColumns);
     }
 
     /** Returns whether every value of {@code oldType} is valid, and has the same representation, in {@code newType}. */
@@ -207,25 +263,23 @@ final class RelationEditor {
         return oldType.equals(newType) || (isSameFamily && isWider);
     }
 
-    private TableDefinition appendColumn(TableDefinition table, ColumnDefinition column) {
-        return setColumns(
+    private void appendColumn(TableDefinition table, ColumnDefinition column) {
+        setColumns(
                 table,
                 ImmutableList.<ColumnDefinition>builder()
                         .addAll(table.columns())
                         .add(column)
-                        .build(),
-                false);
+                        .build());
     }
 
     private void editColumn(TableDefinition table, String columnName, UnaryOperator<ColumnDefinition> edit) {
         int columnIndex = CatalogView.requireColumnIndex(table, columnName);
         List<ColumnDefinition> columns = new ArrayList<>(table.columns());
         columns.set(columnIndex, edit.apply(columns.get(columnIndex)));
-        TableDefinitions.analyzeDefault(columns.get(columnIndex));
-        setColumns(table, columns, false);
+        setColumns(table, columns);
     }
 
-    private TableDefinition setColumns(TableDefinition table, List<ColumnDefinition> columns, boolean isCascade) {
+    private TableDefinition setColumns(TableDefinition table, List<ColumnDefinition> columns) {
         TableDefinitions.checkColumns(columns);
         int nextColumnId = columns.stream().mapToInt(column -> column.id() + 1).reduce(table.nextColumnId(), Math::max);
         TableDefinition newTable = new TableDefinition(
@@ -235,7 +289,7 @@ final class RelationEditor {
                 table.distribution(),
                 table.schemaVersion() + 1,
                 nextColumnId);
-        new DependentViews(session).applyChange(table.name(), new CatalogChange.AlterTable(newTable), isCascade);
+        transaction.addChange(new CatalogChange.AlterTable(newTable));
         return newTable;
     }
 

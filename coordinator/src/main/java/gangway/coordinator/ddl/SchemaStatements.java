@@ -139,17 +139,17 @@ public final class SchemaStatements {
     }
 
     private String alterObject(SchemaStatement.Alter statement) {
-        for (AlterAction action : statement.actions()) {
+        for (List<AlterAction> step : RelationEditor.planSteps(statement.actions())) {
             CatalogView view = session.getCatalogView();
             if (statement.kind() == ObjectKind.SCHEMA) {
-                alterSchema(view, statement.name().getName(), action);
+                alterSchema(view, statement.name().getName(), step.getFirst());
             } else if (!skipIfMissing(view, statement.kind(), statement.name(), statement.ifExists())) {
                 // As in PostgreSQL, ALTER TABLE also accepts a view.
                 ObjectKind kind = view.requireRelation(statement.name()) instanceof ViewDefinition
                         ? ObjectKind.VIEW
                         : statement.kind();
                 new RelationEditor(session, queries)
-                        .applyAction(view, requireOwnedRelation(view, kind, statement.name()), action);
+                        .applyStep(view, requireOwnedRelation(view, kind, statement.name()), step);
             }
         }
         return "ALTER " + statement.kind();

@@ -9,12 +9,12 @@ import gangway.control.catalog.Catalog;
 import gangway.control.catalog.Worker;
 import gangway.coordinator.state.CatalogView;
 import gangway.coordinator.state.SettingValue;
-import gangway.expression.Expression;
+import gangway.expression.SessionValues;
 import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.catalog.Distribution;
 import gangway.plan.catalog.TableDefinition;
 import gangway.planner.OutputColumn;
-import gangway.planner.analysis.Analyzer;
+import gangway.planner.analysis.StoredTexts;
 import gangway.planner.analysis.TypeNames;
 import gangway.planner.syntax.Option;
 import gangway.planner.syntax.SchemaStatement;
@@ -34,7 +34,8 @@ final class TableDefinitions {
 
     private TableDefinitions() {}
 
-    static ColumnDefinition createColumn(int columnId, SchemaStatement.ColumnSpecification specification) {
+    static ColumnDefinition createColumn(
+            int columnId, SchemaStatement.ColumnSpecification specification, SessionValues session) {
         ColumnDefinition column = new ColumnDefinition(
                 columnId,
                 specification.name(),
@@ -42,14 +43,13 @@ final class TableDefinitions {
                 !specification.isNotNull(),
                 specification.defaultText(),
                 null);
-        analyzeDefault(column);
-        return column;
+        return bindDefault(column, session);
     }
 
-    /** Analyzes a default. An error has no position, since that would refer to the text of the default alone. */
-    static Expression analyzeDefault(ColumnDefinition column) {
+    /** Validates and binds a default. An error has no position, since that would refer to the text of the default alone. */
+    static ColumnDefinition bindDefault(ColumnDefinition column, SessionValues session) {
         try {
-            return Analyzer.analyzeDefault(column);
+            return StoredTexts.bindDefault(column, session);
         } catch (SqlException exception) {
             throw new SqlException(exception.getError().withPosition(0), exception);
         }

@@ -4,6 +4,8 @@ import gangway.columnar.ValueDomain;
 import gangway.control.catalog.Catalog;
 import gangway.coordinator.security.AccessControl;
 import gangway.coordinator.security.Identity;
+import gangway.plan.catalog.QualifiedName;
+import gangway.plan.catalog.Relation;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
@@ -38,5 +40,12 @@ public record ScanRequest(
 
     ScanRequest withColumnNames(Set<String> newColumnNames) {
         return new ScanRequest(access, virtualTables, settings, domains, newColumnNames);
+    }
+
+    /** Looks up a stored or virtual relation, whichever session or team it belongs to. */
+    public @Nullable Relation findRelation(QualifiedName name) {
+        return virtualTables.getSchemaNames().contains(name.schema())
+                ? virtualTables.findDefinition(name)
+                : catalog().findRelation(name);
     }
 }

@@ -92,7 +92,7 @@ public final class CatalogFunctions {
             case "pg_get_function_result" ->
                 FunctionEntry.findEntry(arguments.getInt(0)).map(FunctionEntry::formatResult);
             case "pg_get_expr" -> Optional.of(arguments.getString(0));
-            case "pg_get_viewdef" -> findRelation(arguments).map(RelationEntry::findViewSql);
+            case "pg_get_viewdef" -> findRelation(arguments).map(entry -> entry.findViewSql(view.createScanRequest()));
             case "pg_relation_is_publishable" -> findRelation(arguments).map(_ -> false);
             case "pg_encoding_to_char" -> Optional.of(arguments.getInt(0) == ServerRows.UTF8_ENCODING ? "UTF8" : "");
             case "obj_description" ->

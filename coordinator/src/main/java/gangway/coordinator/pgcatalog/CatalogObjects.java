@@ -14,6 +14,7 @@ import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.TableDefinition;
 import gangway.plan.catalog.ViewDefinition;
+import gangway.planner.analysis.StoredTexts;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -43,8 +44,10 @@ record CatalogObjects(ScanRequest request) {
         }
 
         @Nullable
-        String findViewSql() {
-            return isReadable && relation instanceof ViewDefinition view ? view.querySql() : null;
+        String findViewSql(ScanRequest request) {
+            return isReadable && relation instanceof ViewDefinition view
+                    ? StoredTexts.formatCurrentQuery(view, request::findRelation, Identifiers::quoteIfNeeded)
+                    : null;
         }
 
         Stream<ColumnEntry> listColumns() {

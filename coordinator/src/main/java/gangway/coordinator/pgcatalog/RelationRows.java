@@ -182,7 +182,7 @@ final class RelationRows {
                         .set("schemaname", entry.getSchema())
                         .set("viewname", entry.getName())
                         .set("viewowner", entry.attributes().owner())
-                        .set("definition", entry.findViewSql()));
+                        .set("definition", entry.findViewSql(objects.request())));
     }
 
     private static List<String> formatDistribution(TableDefinition table) {

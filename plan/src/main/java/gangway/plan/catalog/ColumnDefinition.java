@@ -27,4 +27,12 @@ public record ColumnDefinition(
     public ColumnDefinition(int id, String name, DataType type, boolean isNullable) {
         this(id, name, type, isNullable, null, null);
     }
+
+    public ColumnDefinition withName(String newName) {
+        return new ColumnDefinition(id, newName, type, isNullable, defaultSql, missingValue);
+    }
+
+    public ColumnDefinition withDefault(@Nullable String newDefaultSql) {
+        return new ColumnDefinition(id, name, type, isNullable, newDefaultSql, missingValue);
+    }
 }

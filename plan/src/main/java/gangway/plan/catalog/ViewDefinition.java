@@ -1,5 +1,6 @@
 package gangway.plan.catalog;
 
+import com.google.common.collect.ImmutableMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
@@ -45,11 +46,23 @@ public record ViewDefinition(
         return originalNames.get(dependencies.indexOf(dependency));
     }
 
-    /** Returns the name that {@code querySql} has for {@code column}, or null if the column is newer than the view. */
-    public @Nullable String findOriginalColumnName(QualifiedName dependency, ColumnDefinition column) {
-        return originalColumnNames.isEmpty()
-                ? column.name()
-                : originalColumnNames.get(dependencies.indexOf(dependency)).get(column.id());
+    /** Returns the names that {@code querySql} has for the columns of {@code dependency}, by id and in their original order. */
+    public Map<Integer, String> getOriginalColumnNames(Relation dependency) {
+        // The column ids of a system table are not stable between releases.
+        return originalColumnNames.isEmpty() || dependency instanceof VirtualTableDefinition
+                ? getColumnNames(dependency)
+                : originalColumnNames.get(dependencies.indexOf(dependency.name()));
+    }
+
+    /** Returns the current column names of {@code relation}, by id and in order. */
+    public static Map<Integer, String> getColumnNames(Relation relation) {
+        return relation.columns().stream()
+                .collect(ImmutableMap.toImmutableMap(ColumnDefinition::id, ColumnDefinition::name));
+    }
+
+    public ViewDefinition withColumns(List<ColumnDefinition> newColumns) {
+        return new ViewDefinition(
+                id, name, newColumns, querySql, searchPath, dependencies, originalNames, originalColumnNames);
     }
 
     /** Returns this view after a relation, which may be the view itself, is renamed. */

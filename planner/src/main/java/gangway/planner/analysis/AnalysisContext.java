@@ -47,6 +47,10 @@ final class AnalysisContext {
     /** The fields of each column that stands for the composite result of a function. */
     final Map<Expression, List<Field>> compositeFields = new HashMap<>();
 
+    /** By column id, the names of the placeholders for columns that were dropped after a view was created. */
+    final Map<Integer, String> droppedColumnNames = new HashMap<>();
+
+    final ReferenceRecorder references = new ReferenceRecorder();
     final ColumnNames columnNames = new ColumnNames();
     final CommonTables commonTables = new CommonTables(this);
 

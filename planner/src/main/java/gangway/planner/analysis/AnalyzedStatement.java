@@ -1,12 +1,17 @@
 package gangway.planner.analysis;
 
 import gangway.columnar.DataType;
+import gangway.expression.EvaluationContext;
 import gangway.expression.Expression;
+import gangway.expression.Expression.Constant;
+import gangway.expression.Expressions;
+import gangway.expression.evaluation.Evaluator;
 import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.TableDefinition;
 import gangway.plan.node.PlanNode.TableWrite;
 import gangway.planner.OutputColumn;
 import gangway.planner.algebra.QueryNode;
+import gangway.planner.algebra.QueryNodes;
 import gangway.planner.relational.RelConverter;
 import java.util.List;
 import java.util.Set;
@@ -44,6 +49,19 @@ public record AnalyzedStatement(
             TableWrite.Operation operation,
             Set<TableWrite.Operation> actions,
             boolean mayRepeatRows) {}
+
+    /** Evaluates the session-dependent literals that are not parameters. The result must not be shared between sessions. */
+    public AnalyzedStatement bindLiterals(EvaluationContext context) {
+        QueryNode boundTree = QueryNodes.mapAllExpressions(
+                tree,
+                expression -> Expressions.rewriteBottomUp(
+                        expression,
+                        node -> node instanceof Expression.Cast(Constant literal, DataType type, boolean _)
+                                        && Literals.isUnknown(literal)
+                                ? new Constant(Evaluator.evaluateConstant(node, context), type)
+                                : node));
+        return new AnalyzedStatement(boundTree, outputs, columns, parameterTypes, literals, readRelations, write);
+    }
 
     /** Returns a new Calcite tree, confined to the calling thread, with one column for each of {@link #outputs}. */
     public RelNode createRel() {

@@ -78,6 +78,7 @@ final class ExpressionAnalyzer {
         context.countExpressions(1);
         Expression result = AnalysisContext.locateErrors(expression.position(), () -> resolveExpression(expression));
         context.parameters.recordInferredTypes(result);
+        context.references.recordExpression(expression, result);
         return result;
     }
 
@@ -105,7 +106,7 @@ final class ExpressionAnalyzer {
     }
 
     RowAnalyzer.@Nullable AnalyzedRow analyzeIfRow(SqlExpression expression) {
-        return RowAnalyzer.analyzeIfRow(scope, expression, this::analyzeExpression);
+        return RowAnalyzer.analyzeIfRow(context, scope, expression, this::analyzeExpression);
     }
 
     /** Like {@link #analyzeRow}, but a subquery gives {@code fieldCount} fields. */
@@ -236,7 +237,7 @@ final class ExpressionAnalyzer {
 
     private Expression resolveNullTest(NullTest test) {
         Namespace.Table table = scope.findWholeRow(test.operand());
-        List<Expression> fields = table == null ? analyzeRow(test.operand()) : Field.getValues(table.fields());
+        List<Expression> fields = table == null ? analyzeRow(test.operand()) : Field.getValues(table.rowFields());
         return Expressions.combineConjuncts(fields.stream()
                 .<Expression>map(field -> test.isNegated() ? new Not(new IsNull(field)) : new IsNull(field))
                 .toList());
@@ -252,8 +253,8 @@ final class ExpressionAnalyzer {
         // A missing row is distinct from a row of NULLs.
         return RowComparisons.compareRows(
                 symbol,
-                QueryNodes.concatenate(Field.getValues(left.fields()), List.of(left.rowMarker())),
-                QueryNodes.concatenate(Field.getValues(right.fields()), List.of(right.rowMarker())));
+                QueryNodes.concatenate(Field.getValues(left.rowFields()), List.of(left.rowMarker())),
+                QueryNodes.concatenate(Field.getValues(right.rowFields()), List.of(right.rowMarker())));
     }
 
     private Expression resolveBooleanTest(BooleanTest test) {

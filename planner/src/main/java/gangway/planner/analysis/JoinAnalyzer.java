@@ -58,6 +58,7 @@ final class JoinAnalyzer {
                         SqlState.DUPLICATE_COLUMN,
                         "column name \"" + name + "\" appears more than once in USING clause");
             }
+            context.references.recordColumns(List.of(leftValue, rightValue));
             mergedFields.add(new Field(name, mergeColumns(join.kind(), leftValue, rightValue)));
             equalities.add(FunctionRegistry.resolveOperator("=", leftValue, rightValue));
         }

@@ -84,7 +84,7 @@ final class JsonAnalyzer {
 
     /** Analyzes an expression, or converts a row to a JSON object. */
     private Expression analyzeArgument(SqlExpression argument) {
-        RowAnalyzer.AnalyzedRow row = RowAnalyzer.analyzeIfRow(scope, argument, this::analyzeArgument);
+        RowAnalyzer.AnalyzedRow row = RowAnalyzer.analyzeIfRow(context, scope, argument, this::analyzeArgument);
         return row == null
                 ? new ExpressionAnalyzer(context, scope).analyzeExpression(argument)
                 : row.guardValue(convertRow(row.fields()));

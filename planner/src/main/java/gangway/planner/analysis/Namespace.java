@@ -22,10 +22,21 @@ record Namespace(List<Table> tables, List<Field> fields) {
      * A table name or alias.
      *
      * @param schema null for an alias
+     * @param rowFields the fields of a whole-row reference, which in a view follow later changes of the table
      * @param rowMarker a column that is NULL only where an outer join found no row of the table
      * @param isScalar whether it is a function with one result column, which its name alone also refers to
      */
-    record Table(@Nullable String schema, String name, List<Field> fields, Expression rowMarker, boolean isScalar) {
+    record Table(
+            @Nullable String schema,
+            String name,
+            List<Field> fields,
+            List<Field> rowFields,
+            Expression rowMarker,
+            boolean isScalar) {
+        Table(@Nullable String schema, String name, List<Field> fields, Expression rowMarker, boolean isScalar) {
+            this(schema, name, fields, fields, rowMarker, isScalar);
+        }
+
         boolean matchesQualifier(List<String> qualifier) {
             return name.equals(qualifier.getLast())
                     && (qualifier.size() == 1
@@ -58,6 +69,12 @@ record Namespace(List<Table> tables, List<Field> fields) {
     Namespace markScalar() {
         Table table = tables.getFirst();
         return new Namespace(List.of(new Table(table.schema, table.name, table.fields, table.rowMarker, true)), fields);
+    }
+
+    Namespace withRowFields(List<Field> rowFields) {
+        Table table = tables.getFirst();
+        return new Namespace(
+                List.of(new Table(table.schema, table.name, table.fields, rowFields, table.rowMarker, false)), fields);
     }
 
     Namespace combineWith(Namespace other) {

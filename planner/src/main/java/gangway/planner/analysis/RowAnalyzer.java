@@ -30,16 +30,20 @@ final class RowAnalyzer {
 
     /** Returns null unless {@code expression} is a row. {@code fieldAnalyzer} analyzes the fields of a constructor. */
     static @Nullable AnalyzedRow analyzeIfRow(
-            Scope scope, SqlExpression expression, Function<SqlExpression, Expression> fieldAnalyzer) {
+            AnalysisContext context,
+            Scope scope,
+            SqlExpression expression,
+            Function<SqlExpression, Expression> fieldAnalyzer) {
         if (!(expression instanceof SqlExpression.RowValue row)) {
             Namespace.Table table = scope.findWholeRow(expression);
-            return table == null ? null : new AnalyzedRow(table.fields(), table.rowMarker());
+            return table == null ? null : new AnalyzedRow(table.rowFields(), table.rowMarker());
         }
         List<Field> fields = new ArrayList<>();
         for (SqlExpression field : row.fields()) {
             List<Expression> values = field instanceof SqlExpression.Star star
                     ? Field.getValues(scope.resolveTable(star.qualifier()).fields())
                     : List.of(fieldAnalyzer.apply(field));
+            context.references.recordColumns(values);
             values.forEach(value -> fields.add(new Field("f" + (fields.size() + 1), value)));
         }
         return new AnalyzedRow(fields, Constant.TRUE);

@@ -142,6 +142,7 @@ final class SelectAnalyzer {
             }
             SelectList.checkColumnCount(fields.size());
         }
+        context.references.recordColumns(Field.getValues(fields));
         return new SelectList(fields);
     }
 

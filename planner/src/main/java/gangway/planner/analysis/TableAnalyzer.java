@@ -1,24 +1,36 @@
 package gangway.planner.analysis;
 
+import com.google.common.collect.Streams;
+import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.expression.Expression;
 import gangway.expression.Expression.ColumnReference;
+import gangway.expression.Expression.Constant;
+import gangway.expression.Expressions;
+import gangway.expression.function.CoercionContext;
+import gangway.expression.function.TypeCoercion;
 import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.TableDefinition;
 import gangway.plan.catalog.ViewDefinition;
-import gangway.plan.catalog.VirtualTableDefinition;
 import gangway.planner.OutputColumn;
+import gangway.planner.algebra.Definition;
 import gangway.planner.algebra.QueryNode;
 import gangway.planner.algebra.QueryNodes;
+import gangway.planner.algebra.ViewBarriers;
 import gangway.planner.analysis.FromAnalyzer.Source;
 import gangway.planner.syntax.FromItem;
 import gangway.planner.syntax.Query;
 import gangway.planner.syntax.SqlParser;
 import gangway.planner.syntax.SqlText;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves the names of tables, views and {@code WITH} items. */
@@ -41,7 +53,10 @@ final class TableAnalyzer {
         if (commonTable != null) {
             return Source.ofQuery(context.allocator, commonTable, null, name, reference.alias());
         }
-        return readRelation(resolveRelation(reference.name()), reference.alias());
+        Relation relation = resolveRelation(reference.name());
+        return scope.view() == null
+                ? readRelation(relation, reference.alias())
+                : readDependency(scope.view(), relation, reference);
     }
 
     Source readRelation(Relation relation, FromItem.@Nullable Alias alias) {
@@ -49,28 +64,45 @@ final class TableAnalyzer {
         if (!scope.isStoredText()) {
             context.readRelations.add(relation);
         }
-        QueryResult result =
-                relation instanceof ViewDefinition view ? expandView(view) : createScan(relation, relation.columns());
-        // The column ids of a system table are not stable between releases.
-        if (scope.view() != null && !(relation instanceof VirtualTableDefinition)) {
-            result = restoreOriginalColumns(scope.view(), relation, result);
-        }
-        QualifiedName writtenName =
-                scope.view() == null ? relation.name() : scope.view().getOriginalName(relation.name());
-        return Source.ofQuery(context.allocator, result, writtenName.schema(), writtenName.name(), alias);
+        QueryResult result = expandRelation(relation);
+        return createSource(result, relation.name(), alias, result.fields());
     }
 
-    /** Gives {@code result} the fields that {@code relation} had when {@code view} was created. */
-    private static QueryResult restoreOriginalColumns(ViewDefinition view, Relation relation, QueryResult result) {
+    /** A whole row has the relation's row type, whose field names no column alias changes. */
+    private Source createSource(
+            QueryResult result, QualifiedName name, FromItem.@Nullable Alias alias, List<Field> rowFields) {
+        Source source = Source.ofQuery(context.allocator, result, name.schema(), name.name(), alias);
+        return new Source(source.node(), source.namespace().withRowFields(rowFields), source.ordering());
+    }
+
+    private QueryResult expandRelation(Relation relation) {
+        return relation instanceof ViewDefinition view ? expandView(view) : createScan(relation, relation.columns());
+    }
+
+    /** Reads {@code relation} with the name and the columns that it had when {@code view} was created. */
+    private Source readDependency(ViewDefinition view, Relation relation, FromItem.TableReference reference) {
+        QueryResult current = expandRelation(relation);
+        List<Expression> values = Field.getValues(current.fields());
+        context.references.recordTableRead(new ReferenceRecorder.TableRead(view, reference, relation, values));
+
+        Map<Integer, Expression> valuesById = new HashMap<>();
+        Streams.forEachPair(relation.columns().stream().map(ColumnDefinition::id), values.stream(), valuesById::put);
+        List<Definition<Expression>> placeholders = new ArrayList<>();
         List<Field> fields = new ArrayList<>();
-        for (int index = 0; index < result.fields().size(); index++) {
-            String name = view.findOriginalColumnName(
-                    relation.name(), relation.columns().get(index));
-            if (name != null) {
-                fields.add(new Field(name, result.fields().get(index).value()));
+        view.getOriginalColumnNames(relation).forEach((columnId, name) -> {
+            Expression value = valuesById.get(columnId);
+            if (value == null) {
+                // A dropped column still hides outer columns, and counts in a list of column aliases.
+                placeholders.add(context.allocator.defineColumn(new Constant(null, DataType.TEXT)));
+                context.droppedColumnNames.put(placeholders.getLast().column().index(), name);
+                value = placeholders.getLast().column();
             }
-        }
-        return new QueryResult(result.node(), fields, result.ordering());
+            fields.add(new Field(name, value));
+        });
+        QueryResult original = placeholders.isEmpty()
+                ? new QueryResult(current.node(), fields, current.ordering())
+                : new QueryResult(QueryNodes.addColumns(current.node(), placeholders), fields, List.of());
+        return createSource(original, view.getOriginalName(relation.name()), reference.alias(), current.fields());
     }
 
     Relation resolveRelation(gangway.planner.syntax.QualifiedName name) {
@@ -119,17 +151,42 @@ final class TableAnalyzer {
         try {
             result = new QueryAnalyzer(context)
                     .analyzeTypedQuery((Query) SqlParser.parseStatement(view.querySql()), Scope.createRoot(view));
+            rejectDroppedColumns(result);
         } catch (SqlException exception) {
             throw new SqlException(exception.getError().withPosition(0).withContext("view " + view.name()), exception);
         }
-        List<Field> fields =
-                result.fields().stream().limit(view.columns().size()).toList();
-        return new QueryResult(
-                result.node(),
-                Field.renameFields(
-                        fields,
-                        view.columns().stream().map(ColumnDefinition::name).toList(),
-                        view.name().name()),
-                result.ordering());
+        List<Field> fields = Streams.zip(
+                        view.columns().stream(),
+                        result.fields().stream(),
+                        (column, field) -> new Field(column.name(), restoreType(field.value(), column.type())))
+                .toList();
+        NodeBuilder builder = new NodeBuilder(context, ViewBarriers.addBarriers(result.node()));
+        UnaryOperator<Expression> columns = builder.computeColumns(Field.getValues(fields));
+        return new QueryResult(builder.getNode(), Field.mapValues(fields, columns), result.ordering());
+    }
+
+    /** A view keeps its column types, even if the release that created it had other type rules. */
+    private static Expression restoreType(Expression value, DataType type) {
+        return value.type().getOid() == type.getOid()
+                ? value
+                : TypeCoercion.coerce(value, type, CoercionContext.EXPLICIT);
+    }
+
+    /** A view can lose a column to a transaction that ran at the same time as its creation. */
+    private void rejectDroppedColumns(QueryResult result) {
+        if (context.droppedColumnNames.isEmpty()) {
+            return;
+        }
+        BitSet usedIds = new BitSet();
+        QueryNodes.listNodes(result.node()).forEach(node -> usedIds.or(QueryNodes.getUsedIds(node)));
+        result.fields().forEach(field -> usedIds.or(Expressions.getColumnIndexes(field.value())));
+        context.droppedColumnNames.forEach((id, name) -> {
+            if (usedIds.get(id)) {
+                throw new SqlException(
+                        SqlState.UNDEFINED_COLUMN,
+                        "column \"%s\" was dropped after the view was created".formatted(name),
+                        "Replace or drop the view.");
+            }
+        });
     }
 }

@@ -18,6 +18,9 @@ final class SortPlanner {
 
     /** Sorts by {@code keys}, which may be empty, and keeps {@code rowCount} rows after the first {@code offset}. */
     static Subplan planSort(Subplan input, List<SortKey> keys, long offset, long rowCount) {
+        if (keys.isEmpty() && offset == 0 && rowCount == Limit.UNLIMITED) {
+            return input;
+        }
         long neededRowCount = LongMath.saturatedAdd(offset, rowCount);
         Subplan plan = input;
         if (plan.locality().isPartitioned() && neededRowCount != Limit.UNLIMITED) {

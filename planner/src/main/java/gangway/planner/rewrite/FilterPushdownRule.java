@@ -63,7 +63,8 @@ final class FilterPushdownRule extends RelOptRule {
                 keepsWholeGroups
                         && columns.stream()
                                 .allMatch(column -> window.getPartitionColumns().contains(column.index()));
-            case LogicalSort sort -> sort.offset == null && sort.fetch == null;
+            case LogicalSort sort ->
+                (sort.offset == null && sort.fetch == null) || BarrierRules.canPass(conjunct, sort);
             case LogicalProject _, ExpandRel _, ProjectSetRel _, MarkJoin _ -> true;
             default -> false;
         };

@@ -58,7 +58,9 @@ public final class LogicalRewriter {
 
     /** Returns an equivalent tree in which each predicate is as close to the scans as it can be. */
     public static RelNode rewriteTree(RelNode root) {
-        RelNode rel = pushPredicates(normalizeConditions(root));
+        RelNode guarded = pushPredicates(normalizeConditions(root));
+        RelNode unguarded = BarrierRules.removeUnneededBarriers(guarded);
+        RelNode rel = unguarded.equals(guarded) ? guarded : pushPredicates(unguarded);
         for (int round = 0; round < MAX_INFERENCE_ROUNDS; round++) {
             RelNode inferred = PredicateInference.inferFilters(rel);
             if (inferred == null) {

@@ -95,13 +95,7 @@ final class SchemaStatementParser {
         }
         return switch (kind) {
             case TABLE -> parseCreateTable(isTemporary);
-            case VIEW ->
-                new CreateView(
-                        tokens.parseQualifiedName(),
-                        isTemporary,
-                        orReplace,
-                        tokens.parseOptionalColumnNames(),
-                        parseDefiningQuery());
+            case VIEW -> parseCreateView(isTemporary, orReplace);
             case INDEX -> parseCreateIndex(false);
             case SCHEMA -> {
                 boolean ifNotExists = tokens.accept("if", "not", "exists");
@@ -111,6 +105,21 @@ final class SchemaStatementParser {
                         tokens.accept("authorization") ? tokens.parseIdentifier() : null);
             }
         };
+    }
+
+    private CreateView parseCreateView(boolean isTemporary, boolean orReplace) {
+        QualifiedName name = tokens.parseQualifiedName();
+        List<String> columnNames = tokens.parseOptionalColumnNames();
+        if (tokens.accept("with")) {
+            for (Option option : tokens.parseOptions()) {
+                // Every view is a security barrier, whatever the value.
+                if (!option.name().equals("security_barrier")) {
+                    throw SqlText.createUnsupported(
+                            "the view option \"%s\"".formatted(option.name()), option.position());
+                }
+            }
+        }
+        return new CreateView(name, isTemporary, orReplace, columnNames, parseDefiningQuery());
     }
 
     private NestedStatement parseDefiningQuery() {

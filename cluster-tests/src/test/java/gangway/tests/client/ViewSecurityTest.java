@@ -1,0 +1,87 @@
+package gangway.tests.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A view gives another team its own rows, and nothing else. */
+class ViewSecurityTest extends ClientTestBase {
+    private static final String IS_VISIBLE = "NOT EXISTS (SELECT FROM finance.hidden h WHERE h.id = p.id)";
+
+    @BeforeAll
+    static void createTables() throws SQLException {
+        try (SqlClient admin = connect(0, "admin")) {
+            admin.execute(
+                    "CREATE TEAM finance",
+                    "CREATE TEAM sales",
+                    "CREATE SCHEMA finance AUTHORIZATION finance",
+                    "CREATE SCHEMA sales AUTHORIZATION sales",
+                    "GRANT USAGE ON SCHEMA finance TO sales",
+                    "CREATE TABLE finance.pay (id int, note text) DISTRIBUTED BY (id)",
+                    "INSERT INTO finance.pay VALUES (1, 'secret'), (2, '7')",
+                    "CREATE TABLE finance.hidden AS SELECT 1 AS id");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT * FROM finance.pay p WHERE " + IS_VISIBLE,
+                "SELECT * FROM finance.pay WHERE id NOT IN (SELECT id FROM finance.hidden)",
+                "SELECT * FROM finance.pay WHERE id > (SELECT max(id) FROM finance.hidden)",
+                "SELECT * FROM finance.pay WHERE md5(id::text) <> md5('1')",
+                "SELECT p.* FROM finance.pay p JOIN finance.hidden h ON p.id = h.id + 1",
+                "SELECT DISTINCT * FROM finance.pay p WHERE " + IS_VISIBLE + " UNION ALL SELECT 3, '8'",
+                "SELECT id, note FROM finance.pay GROUP BY id, note HAVING min(id) > 1",
+                "SELECT * FROM finance.pay EXCEPT SELECT * FROM finance.pay WHERE id = 1",
+                "SELECT p.* FROM finance.pay p, generate_series(2, p.id)",
+                "SELECT generate_series(2, id) AS id, note FROM finance.pay"
+            })
+    void hidesFilteredRowsFromFailingExpressions(String viewQuery) throws SQLException {
+        client.execute(
+                "DROP VIEW IF EXISTS finance.staff",
+                "CREATE VIEW finance.staff AS " + viewQuery,
+                "GRANT SELECT ON finance.staff TO sales");
+        try (SqlClient sales = connect(0, "sales")) {
+            for (String clauses : List.of(
+                    "WHERE note::int = 7",
+                    "WHERE 1 / (id - 1) = 1",
+                    "JOIN (VALUES (7)) v (code) ON note::int = code",
+                    "WHERE note::int IN (SELECT 7)",
+                    "WHERE (SELECT count(*) FROM generate_series(1, note::int)) = 7",
+                    "GROUP BY id, note::int HAVING note::int = 7")) {
+                sales.assertRows("SELECT id FROM finance.staff " + clauses, "2");
+            }
+        }
+    }
+
+    @Test
+    void computesItsOwnColumnsOnlyForVisibleRows() throws SQLException {
+        client.execute("CREATE VIEW codes WITH (security_barrier) AS SELECT note::int AS code FROM finance.pay p WHERE "
+                + IS_VISIBLE);
+        client.assertRows("SELECT * FROM codes WHERE code = 7", "7");
+    }
+
+    @Test
+    void plansInfallibleConditionsAsIfTheViewWereInlined() throws SQLException {
+        String query = "SELECT * FROM finance.pay p WHERE " + IS_VISIBLE;
+        client.execute("CREATE VIEW visible AS " + query);
+        String explain =
+                "EXPLAIN SELECT * FROM %s v JOIN finance.pay USING (id) WHERE id = 2 AND lower(v.note) LIKE '7%%'";
+        assertThat(client.queryRows(explain.formatted("visible")))
+                .isEqualTo(client.queryRows(explain.formatted("(" + query + ")")));
+    }
+
+    @Test
+    void requiresTheSelectPrivilegeToCreateAView() throws SQLException {
+        try (SqlClient sales = connect(0, "sales")) {
+            sales.assertError("42501", "CREATE VIEW sales.blocker AS SELECT * FROM finance.pay");
+            sales.assertError("42501", "CREATE TEMPORARY VIEW blocker AS SELECT * FROM finance.pay");
+        }
+    }
+}

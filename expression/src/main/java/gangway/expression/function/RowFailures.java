@@ -1,0 +1,127 @@
+package gangway.expression.function;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Maps;
+import gangway.columnar.DataType;
+import gangway.columnar.TypeKind;
+import gangway.expression.Expression;
+import gangway.expression.Expression.ArrayComparison;
+import gangway.expression.Expression.Call;
+import gangway.expression.Expression.Cast;
+import gangway.expression.Expression.ColumnReference;
+import gangway.expression.Expressions;
+import gangway.expression.kernel.Casts;
+import gangway.expression.value.Integers;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Tells whether the values of a row can make an expression raise an error. If not, the expression may be evaluated for
+ * rows that an earlier condition or a view would have removed.
+ */
+public final class RowFailures {
+    /** Functions that have a result for all arguments. */
+    private static final ImmutableSet<String> TOTAL_FUNCTIONS = ImmutableSet.of(
+            "lower",
+            "upper",
+            "initcap",
+            "length",
+            "char_length",
+            "character_length",
+            "octet_length",
+            "btrim",
+            "ltrim",
+            "rtrim",
+            "left",
+            "right",
+            "strpos",
+            "position",
+            "starts_with",
+            "^@",
+            "reverse",
+            "md5",
+            "isfinite",
+            "cardinality",
+            "jsonb_typeof",
+            "=",
+            "<>",
+            "<",
+            "<=",
+            ">",
+            ">=",
+            "@>",
+            "<@",
+            "&&",
+            "?");
+
+    /** Functions that have a result for every value of one argument, with the index of that argument. */
+    private static final ImmutableMap<String, Integer> TOTAL_ARGUMENT_INDEXES = ImmutableMap.<String, Integer>builder()
+            .putAll(Maps.toMap(
+                    List.of("~~", "!~~", "~~*", "!~~*", "~", "!~", "~*", "!~*", "substr", "split_part"), _ -> 0))
+            .putAll(Maps.toMap(List.of("date_trunc", "date_part", "extract"), _ -> 1))
+            .buildOrThrow();
+
+    private RowFailures() {}
+
+    /** A subexpression without columns does not count, because it fails for all rows or for none. */
+    public static boolean canFail(Expression expression) {
+        return FunctionRegistry.isVolatile(expression)
+                || Expressions.containsNode(expression, node -> !isTotal(node) && hasColumns(node));
+    }
+
+    private static boolean isTotal(Expression node) {
+        return switch (node) {
+            case Call call -> isTotalCall(call.getName(), call.arguments());
+            case Cast cast -> isTotalCast(cast.operand().type(), cast.type());
+            case ArrayComparison comparison -> isTotalCall(comparison.operator(), Expressions.getChildren(comparison));
+            default -> true;
+        };
+    }
+
+    private static boolean isTotalCall(String name, List<Expression> arguments) {
+        return switch (name) {
+            case "+", "-", "*" -> arguments.stream().allMatch(RowFailures::isBoundedNumeric);
+            case "||" ->
+                arguments.stream()
+                        .allMatch(argument -> Casts.isString(argument.type().kind()));
+            case "->", "->>" -> arguments.getFirst().type().kind() == TypeKind.JSONB;
+            case "to_char" -> isDateOrTimestamp(arguments.getFirst().type()) && hasColumnsOnlyAt(arguments, 0);
+            case "substring" -> Integers.isInteger(arguments.get(1).type().kind()) && hasColumnsOnlyAt(arguments, 0);
+            default ->
+                TOTAL_FUNCTIONS.contains(name)
+                        || (TOTAL_ARGUMENT_INDEXES.containsKey(name)
+                                && hasColumnsOnlyAt(arguments, TOTAL_ARGUMENT_INDEXES.get(name)));
+        };
+    }
+
+    private static boolean isTotalCast(DataType source, DataType target) {
+        if (target.precision() != DataType.UNSPECIFIED || target.kind() == TypeKind.ARRAY) {
+            return false;
+        }
+        if (source.kind() == TypeKind.NUMERIC && target.getRepresentation() == TypeKind.Representation.DOUBLE) {
+            return false;
+        }
+        return Casts.isString(target.kind())
+                || (isDateOrTimestamp(source) && isDateOrTimestamp(target))
+                || TypeCoercion.isImplicit(source, target);
+    }
+
+    /** A parameter is not bounded: it could be chosen so that the result overflows only for some values. */
+    private static boolean isBoundedNumeric(Expression value) {
+        return value.type().kind() == TypeKind.NUMERIC && value.type().precision() != DataType.UNSPECIFIED;
+    }
+
+    private static boolean isDateOrTimestamp(DataType type) {
+        return type.kind() == TypeKind.DATE || type.kind() == TypeKind.TIMESTAMP || type.kind() == TypeKind.TIMESTAMPTZ;
+    }
+
+    private static boolean hasColumnsOnlyAt(List<Expression> arguments, int argumentIndex) {
+        return IntStream.range(0, arguments.size())
+                .noneMatch(index -> index != argumentIndex && hasColumns(arguments.get(index)));
+    }
+
+    private static boolean hasColumns(Expression expression) {
+        return Expressions.containsNode(expression, ColumnReference.class::isInstance);
+    }
+}
