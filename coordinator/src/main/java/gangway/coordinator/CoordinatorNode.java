@@ -14,6 +14,7 @@ import gangway.coordinator.pgwire.PostgresServer;
 import gangway.coordinator.security.Authenticator;
 import gangway.coordinator.session.SessionManager;
 import gangway.coordinator.state.CoordinatorServices;
+import gangway.coordinator.state.SessionMemory;
 import gangway.coordinator.system.SystemTables;
 import gangway.planner.Planner;
 import gangway.rpc.RpcEndpoint;
@@ -59,7 +60,13 @@ public final class CoordinatorNode implements AutoCloseable {
         VirtualTables virtualTables = new VirtualTables(ImmutableList.copyOf(
                 Iterables.concat(PostgresCatalog.createTables(directory), SystemTables.createTables(queries))));
         SessionManager sessions = new SessionManager(
-                new CoordinatorServices(queries, planner, virtualTables, authenticator, new SegmentFetcher(endpoint)),
+                new CoordinatorServices(
+                        queries,
+                        planner,
+                        virtualTables,
+                        authenticator,
+                        new SegmentFetcher(endpoint),
+                        SessionMemory.Resources.create(Runtime.getRuntime().maxMemory())),
                 directory);
 
         endpoint.start();

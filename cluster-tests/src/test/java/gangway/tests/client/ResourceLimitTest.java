@@ -145,7 +145,7 @@ class ResourceLimitTest {
 
     private void assertDiskQuotaError(String sql) {
         assertThatThrownBy(() -> client.execute(sql))
-                .hasMessageContaining("temporary files exceed the limit")
+                .hasMessageContaining("bytes of temporary files, but the limit is")
                 .isInstanceOfSatisfying(
                         SQLException.class,
                         exception -> assertThat(exception.getSQLState()).isEqualTo("53100"));

@@ -27,7 +27,8 @@ public final class AdmissionRequest {
             boolean isQueued,
             long headSinceMillis,
             long grantIndex,
-            boolean isBackfilled) {}
+            boolean isBackfilled,
+            boolean needsSpacePriority) {}
 
     final long ticketId;
     final TeamQueue team;
@@ -40,6 +41,7 @@ public final class AdmissionRequest {
     long headSinceMillis = NOT_HEAD;
     long grantIndex;
     boolean isBackfilled;
+    boolean needsSpacePriority;
 
     /** Cache: the team's {@code ledgerVersion} for which {@link #fitsTeamLimit} was computed. */
     long checkedLedgerVersion = -1;
@@ -93,6 +95,16 @@ public final class AdmissionRequest {
         blockingWorker = -1;
     }
 
+    public boolean needsSpacePriority() {
+        return needsSpacePriority;
+    }
+
+    /** Makes later grants include the space priority of their workers, which one grant per worker can hold. */
+    public void requireSpacePriority() {
+        checkState(isQueued, "ticket %s is not queued", ticketId);
+        needsSpacePriority = true;
+    }
+
     public Snapshot createSnapshot() {
         return new Snapshot(
                 ticketId,
@@ -102,6 +114,7 @@ public final class AdmissionRequest {
                 isQueued,
                 headSinceMillis,
                 grantIndex,
-                isBackfilled);
+                isBackfilled,
+                needsSpacePriority);
     }
 }

@@ -219,6 +219,7 @@ public final class AdmissionScheduler {
                     request.vector = saved.vector();
                     request.headSinceMillis = saved.headSinceMillis();
                     request.isBackfilled = saved.isBackfilled();
+                    request.needsSpacePriority = saved.needsSpacePriority();
                     if (saved.grantIndex() != 0) {
                         reserveThreads(request, saved.grantIndex());
                     }
@@ -330,7 +331,7 @@ public final class AdmissionScheduler {
 
     private void setEarmark(@Nullable AdmissionRequest holder) {
         earmarkHolder = holder;
-        ledger.setEarmark(holder == null ? ResourceVector.EMPTY : holder.requireVector());
+        ledger.setEarmark(holder);
     }
 
     private TeamQueue getTeam(String teamName) {

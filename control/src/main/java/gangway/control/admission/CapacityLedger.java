@@ -18,10 +18,14 @@ public final class CapacityLedger {
     /** {@link #excessThreads} plus {@link #earmark}. */
     private final ThreadCounts excessThreadsWithEarmark = new ThreadCounts();
 
+    /** Above zero on the workers whose space priority a grant holds. */
+    private final ThreadCounts priorityThreads = new ThreadCounts();
+
     private final GrantTable grants = new GrantTable();
     private final Map<Long, AdmissionRequest> requestsByGrantIndex = new LinkedHashMap<>();
     private long[] fences = new long[0];
     private ResourceVector earmark = ResourceVector.EMPTY;
+    private boolean isSpacePriorityEarmarked;
 
     /** Sets the capacity of an existing worker or of the next new one. */
     public void setCapacity(int workerIndex, int threadCapacity) {
@@ -82,9 +86,10 @@ public final class CapacityLedger {
     }
 
     /** Replaces the threads that requests must leave free. */
-    void setEarmark(ResourceVector vector) {
+    void setEarmark(@Nullable AdmissionRequest holder) {
         excessThreadsWithEarmark.subtract(earmark);
-        earmark = vector;
+        earmark = holder == null ? ResourceVector.EMPTY : holder.requireVector();
+        isSpacePriorityEarmarked = holder != null && holder.needsSpacePriority;
         excessThreadsWithEarmark.add(earmark);
     }
 
@@ -97,7 +102,16 @@ public final class CapacityLedger {
         ResourceVector vector = request.requireVector();
         request.blockingWorker = findFullWorkerWithEarmark(vector);
         request.blockedThreadCount = vector.getThreads(request.blockingWorker);
-        return request.blockingWorker < 0;
+        return request.blockingWorker < 0
+                && !(request.needsSpacePriority && (isSpacePriorityEarmarked || findPrioritizedWorker(vector) >= 0));
+    }
+
+    /** Returns the first worker of {@code vector} whose space priority a grant holds, or -1. */
+    int findPrioritizedWorker(ResourceVector vector) {
+        return Arrays.stream(vector.getWorkers())
+                .filter(workerIndex -> priorityThreads.get(workerIndex) > 0)
+                .findFirst()
+                .orElse(-1);
     }
 
     /** Returns the first worker that lacks the free threads for {@code vector}, or -1. */
@@ -116,6 +130,9 @@ public final class CapacityLedger {
         grants.addGrant(request.grantIndex, vector);
         excessThreads.add(vector);
         excessThreadsWithEarmark.add(vector);
+        if (request.needsSpacePriority) {
+            priorityThreads.add(vector);
+        }
     }
 
     void releaseThreads(AdmissionRequest request) {
@@ -124,5 +141,8 @@ public final class CapacityLedger {
         grants.removeGrant(request.grantIndex, vector);
         excessThreads.subtract(vector);
         excessThreadsWithEarmark.subtract(vector);
+        if (request.needsSpacePriority) {
+            priorityThreads.subtract(vector);
+        }
     }
 }

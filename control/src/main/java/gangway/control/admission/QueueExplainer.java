@@ -65,6 +65,14 @@ public final class QueueExplainer {
                     + " are reserved";
             return new QueueStatus(1, reason, ledger.findOldestHolder(workerIndex, _ -> true));
         }
+        workerIndex = head.needsSpacePriority ? ledger.findPrioritizedWorker(vector) : -1;
+        if (workerIndex >= 0) {
+            String reason =
+                    "space priority: the ticket lacked memory or disk space, and another such ticket runs on worker \""
+                            + catalog.getWorker(workerIndex).getName() + "\"";
+            return new QueueStatus(
+                    1, reason, ledger.findOldestHolder(workerIndex, holder -> holder.needsSpacePriority));
+        }
         workerIndex = ledger.findFullWorkerWithEarmark(vector);
         // The earmark is not in a snapshot, so a manager that has just restored one knows only that there is one.
         String reason = workerIndex < 0

@@ -147,6 +147,9 @@ public final class TicketRegistry {
             case Outcome.Failed(SqlError error) -> finishTicket(ticket, getFinalState(error), error);
             case Outcome.Retry retry -> {
                 if (tryRequeueTicket(ticket, retry.cause())) {
+                    if (TicketErrors.isLackOfSpace(retry.cause())) {
+                        ticket.admission.requireSpacePriority();
+                    }
                     setPlan(ticket, retry.vector());
                 }
             }
@@ -338,7 +341,8 @@ public final class TicketRegistry {
                 settings.threadLimit(),
                 settings.weight(),
                 vector,
-                scheduler.getLedger().getFences(vector));
+                scheduler.getLedger().getFences(vector),
+                ticket.admission.needsSpacePriority());
         coordinators.sendEvent(ticket.ownerId, new Event.TicketGranted(grant));
     }
 

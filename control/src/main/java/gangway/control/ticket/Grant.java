@@ -10,6 +10,7 @@ import java.util.List;
  * @param grantIndex the grant's index in the log's order. It identifies the attempt, and is the write id of a write.
  * @param threadLimit the team's limit when the grant was made
  * @param fences the fence of each worker of {@code vector}, in ascending worker order
+ * @param hasSpacePriority whether the attempt takes the memory and disk space that it needs from other queries
  */
 public record Grant(
         long grantIndex,
@@ -20,7 +21,8 @@ public record Grant(
         int threadLimit,
         double teamWeight,
         ResourceVector vector,
-        long[] fences) {
+        long[] fences,
+        boolean hasSpacePriority) {
 
     /** Returns each worker's part of this grant, in ascending worker order. */
     public List<WorkerGrant> splitByWorker() {
@@ -36,7 +38,8 @@ public record Grant(
                         teamWeight,
                         workerIndex,
                         run.threadCount(),
-                        fences[parts.size()]));
+                        fences[parts.size()],
+                        hasSpacePriority));
             }
         }
         return parts;

@@ -15,4 +15,5 @@ public record WorkerGrant(
         double teamWeight,
         int workerIndex,
         int threadCount,
-        long fence) {}
+        long fence,
+        boolean hasSpacePriority) {}

@@ -23,6 +23,7 @@ import gangway.rpc.query.StreamMessage.StreamClose;
 import gangway.rpc.query.StreamMessage.StreamCredit;
 import gangway.rpc.query.StreamMessage.StreamData;
 import gangway.rpc.query.TaskReport;
+import gangway.rpc.quota.ResourceOwner;
 import gangway.transport.NodeAddress;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -114,6 +115,7 @@ final class Attempt {
 
     /** Sends the start messages. If this throws, none was sent. */
     void start(QuerySpecification specification) {
+        spool.setRevocationListener(error -> fail(QueryFailure.fromShortage(error)));
         InputBuffer input = specification.findInput();
         StartMessages startMessages = new StartMessages(specification, plan, catalog);
         if (plan.findWrite() == null && catalog.getLiveWorkers().length > MAX_FULL_MESH_WORKER_COUNT) {
@@ -137,7 +139,7 @@ final class Attempt {
                         new OutboundStream(
                                 id,
                                 StartMessages.INPUT_WINDOW_BYTES,
-                                services.spoolSpace().memory(),
+                                services.spoolSpace().memory().openAccount(new ResourceOwner(grant.team(), _ -> {})),
                                 this::sendToWorker),
                         this::fail);
             }

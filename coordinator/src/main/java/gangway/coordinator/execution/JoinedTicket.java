@@ -43,7 +43,7 @@ final class JoinedTicket {
                     SqlState.INVALID_PARAMETER_VALUE,
                     "gangway.request_id names ticket %s, whose statement has other result columns".formatted(ticketId));
         }
-        ResultSpool spool = new ResultSpool(services.spoolSpace(), specification.retainsResult());
+        ResultSpool spool = new ResultSpool(services.spoolSpace(), specification, /* hasPriority= */ false);
         if (specification.request().isWrite()) {
             return new Answer(spool, new WriteResult(result.getRowCount(), List.of(), List.of()));
         }

@@ -214,7 +214,7 @@ final class QueryExecution implements Attempt.Listener {
                     grant,
                     plan,
                     catalog,
-                    new ResultSpool(services.spoolSpace(), specification.retainsResult()),
+                    new ResultSpool(services.spoolSpace(), specification, grant.hasSpacePriority()),
                     this);
             next.start(specification);
             attempt = next;
@@ -419,7 +419,7 @@ final class QueryExecution implements Attempt.Listener {
     private void runLocalWork(Grant grant, QuerySpecification.LocalWork work) {
         List<Batch> batches = work.body().get();
         BatchEncoder encoder = new BatchEncoder();
-        ResultSpool spool = new ResultSpool(services.spoolSpace(), specification.retainsResult());
+        ResultSpool spool = new ResultSpool(services.spoolSpace(), specification, grant.hasSpacePriority());
         // Local results are small, so they stay in memory if they can't be spilled.
         var _ = spool.appendPages(
                 batches.stream().map(encoder::encodeBatch).toList(),

@@ -53,7 +53,7 @@ public final class QueryService implements AutoCloseable {
     /** Registers the message handlers with {@code endpoint}, which the caller starts afterwards. */
     public QueryService(NodeConfig config, RpcEndpoint endpoint) throws IOException {
         SpoolSpace spoolSpace = SpoolSpace.create(
-                config.dataDirectory().resolve("spool"), Runtime.getRuntime().maxMemory() / 4);
+                config.dataDirectory().resolve("spool"), Runtime.getRuntime().maxMemory() / 8);
         ControlPlane controlPlane = new ControlPlane(config, endpoint, this::routeEffect, this::onCommitted);
         compactor = new Compactor(controlPlane, this::submitQuery);
         RetainedResults retainedResults = new RetainedResults(endpoint, spoolSpace);

@@ -4,13 +4,16 @@ import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.rpc.query.PageStore;
 import gangway.rpc.query.SpoolSpace;
+import gangway.rpc.quota.ResourceOwner;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The result pages of one attempt, in arrival order. Producers never wait for its readers. Thread-safe. */
 final class ResultSpool implements AutoCloseable {
+    private final String team;
     private final PageStore store;
     private final List<PageStore.StoredPage> pages = new ArrayList<>();
     private final boolean isShared;
@@ -20,13 +23,37 @@ final class ResultSpool implements AutoCloseable {
     private boolean isComplete;
     private @Nullable SqlError failure;
 
-    ResultSpool(SpoolSpace space, boolean isShared) {
-        this.isShared = isShared;
-        store = new PageStore(space);
+    private volatile Consumer<SqlError> revocationListener = _ -> {};
+
+    ResultSpool(SpoolSpace space, QuerySpecification specification, boolean hasPriority) {
+        team = specification.request().team();
+        isShared = specification.retainsResult();
+        store = new PageStore(space.openAccounts(new ResourceOwner(team, hasPriority, this::discardPages)));
+    }
+
+    String getTeam() {
+        return team;
+    }
+
+    /** Replaces the listener that learns when the result is discarded for lack of disk space. */
+    void setRevocationListener(Consumer<SqlError> listener) {
+        revocationListener = listener;
+    }
+
+    private void discardPages(SqlError error) {
+        revocationListener.accept(error);
+        synchronized (this) {
+            markFailed(error);
+            pages.clear();
+            store.close();
+        }
     }
 
     /** Appends without blocking. The future completes when the pages are within the node's quotas. */
     synchronized CompletableFuture<?> appendPages(List<byte[]> newPages, long newRowCount) {
+        if (failure != null) {
+            return CompletableFuture.failedFuture(new SqlException(failure));
+        }
         rowCount += newRowCount;
         newPages.forEach(page -> byteCount += page.length);
         notifyAll();

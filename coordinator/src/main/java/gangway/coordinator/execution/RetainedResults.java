@@ -1,26 +1,29 @@
 package gangway.coordinator.execution;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
-import com.google.common.primitives.Ints;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.ticket.Ticket;
 import gangway.planner.OutputColumn;
 import gangway.rpc.RpcEndpoint;
+import gangway.rpc.query.NodeTimer;
 import gangway.rpc.query.SpoolSpace;
+import gangway.rpc.quota.ResourceOwner;
+import gangway.rpc.quota.SharedResource;
 import gangway.transport.NodeAddress;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The results of detached statements and of statements with a request id, which any coordinator can read. The least
- * recently used are dropped when they exceed half of the spool's disk quota. Thread-safe.
+ * The results of detached statements and of statements with a request id, which any coordinator can read. Teams share half of
+ * the spool's disk quota for them, and the team that holds most loses its results first. Thread-safe.
  */
 final class RetainedResults {
     private static final Duration RETENTION = Duration.ofHours(1);
@@ -34,34 +37,68 @@ final class RetainedResults {
     /** The reply to {@link ReadChunk}. {@code rowCount} is that of the whole result. */
     record Chunk(List<OutputColumn> columns, long rowCount, List<byte[]> pages, boolean isLast) {}
 
-    private record Entry(List<OutputColumn> columns, long rowCount, ResultSpool spool) {}
+    private record Entry(
+            long ticketId,
+            long expiryMillis,
+            List<OutputColumn> columns,
+            ResultSpool spool,
+            SharedResource.Account account) {}
 
     private final RpcEndpoint endpoint;
-    private final Cache<Long, Entry> entriesByTicketId;
+    private final SharedResource quota;
+
+    /** Oldest first. */
+    private final SequencedMap<Long, Entry> entriesByTicketId = new LinkedHashMap<>();
+
+    private final SetMultimap<String, Long> ticketIdsByTeam = LinkedHashMultimap.create();
 
     RetainedResults(RpcEndpoint endpoint, SpoolSpace space) {
         this.endpoint = endpoint;
-        long capacityKibibytes = space.disk().getLimitBytes() / 2 / 1024;
-        entriesByTicketId = CacheBuilder.newBuilder()
-                .concurrencyLevel(1)
-                .expireAfterWrite(RETENTION)
-                .maximumWeight(capacityKibibytes)
-                .<Long, Entry>weigher((_, entry) -> Ints.saturatedCast(Math.max(
-                        capacityKibibytes / MAX_RESULT_COUNT, entry.spool().getByteCount() / 1024)))
-                .removalListener(
-                        removal -> requireNonNull(removal.getValue()).spool().close())
-                .build();
+        SharedResource.Limits disk = space.disk().getLimits();
+        quota = new SharedResource(new SharedResource.Limits(
+                "retained results", disk.state(), disk.maxAccountBytes(), disk.maxAccountBytes(), disk.hint()));
     }
 
     /** Keeps a reference to {@code spool}, on disk, so that the memory stays free for running statements. */
-    void retainResult(long ticketId, List<OutputColumn> columns, ResultSpool spool) {
+    synchronized void retainResult(long ticketId, List<OutputColumn> columns, ResultSpool spool) {
+        dropResult(ticketId);
+        long capacityBytes = quota.getLimits().capacityBytes();
+        long byteCount = Math.clamp(spool.getByteCount(), capacityBytes / MAX_RESULT_COUNT, capacityBytes);
+        SharedResource.Account account =
+                quota.openAccount(new ResourceOwner(spool.getTeam(), _ -> dropResult(ticketId)));
+        Set<Long> ownTicketIds = ticketIdsByTeam.get(spool.getTeam());
+        // A team's latest result is kept even beyond this quota, since the spool's own quota bounds it.
+        while (!account.tryReserveRequired(byteCount) && !ownTicketIds.isEmpty()) {
+            dropResult(ownTicketIds.iterator().next());
+        }
         spool.addReference();
+        spool.setRevocationListener(_ -> dropResult(ticketId));
         spool.evictPages();
-        entriesByTicketId.put(ticketId, new Entry(columns, spool.getRowCount(), spool));
+        ownTicketIds.add(ticketId);
+        entriesByTicketId.put(
+                ticketId,
+                new Entry(ticketId, NodeTimer.readClockMillis() + RETENTION.toMillis(), columns, spool, account));
     }
 
-    void dropExpiredResults() {
-        entriesByTicketId.cleanUp();
+    synchronized void dropExpiredResults() {
+        long nowMillis = NodeTimer.readClockMillis();
+        entriesByTicketId.values().stream()
+                .takeWhile(entry -> entry.expiryMillis() <= nowMillis)
+                .toList()
+                .forEach(entry -> dropResult(entry.ticketId()));
+    }
+
+    private synchronized void dropResult(long ticketId) {
+        Entry entry = entriesByTicketId.remove(ticketId);
+        if (entry != null) {
+            ticketIdsByTeam.remove(entry.spool().getTeam(), ticketId);
+            entry.account().close();
+            entry.spool().close();
+        }
+    }
+
+    private synchronized @Nullable Entry findEntry(long ticketId) {
+        return entriesByTicketId.get(ticketId);
     }
 
     /** Opens the result of a succeeded ticket of any coordinator; returns null if it has expired or is unreachable. */
@@ -84,7 +121,7 @@ final class RetainedResults {
     }
 
     Chunk readChunk(ReadChunk request) {
-        Entry entry = entriesByTicketId.getIfPresent(request.ticketId());
+        Entry entry = findEntry(request.ticketId());
         if (entry == null) {
             throw new SqlException(SqlState.UNDEFINED_OBJECT, "the result has expired");
         }
@@ -93,12 +130,12 @@ final class RetainedResults {
         while (byteCount < CHUNK_BYTES) {
             byte[] page = entry.spool().readPage(request.firstPageIndex() + pages.size());
             if (page == null) {
-                return new Chunk(entry.columns(), entry.rowCount(), pages, true);
+                return new Chunk(entry.columns(), entry.spool().getRowCount(), pages, true);
             }
             pages.add(page);
             byteCount += page.length;
         }
-        return new Chunk(entry.columns(), entry.rowCount(), pages, false);
+        return new Chunk(entry.columns(), entry.spool().getRowCount(), pages, false);
     }
 
     private Chunk fetchChunk(NodeAddress owner, ReadChunk request) {

@@ -5,7 +5,6 @@ import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.coordinator.session.Session;
 import gangway.coordinator.state.SessionClient;
-import gangway.rpc.query.ByteQuota;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -25,9 +24,9 @@ final class ClientConnection implements SessionClient {
     /** Applies before the session opens and after it is terminated. */
     private volatile long closeDeadlineNanos = System.nanoTime() + STARTUP_TIMEOUT.toNanos();
 
-    ClientConnection(ClientSocket socket, ByteQuota largeMessageQuota) {
+    ClientConnection(ClientSocket socket) {
         this.socket = socket;
-        reader = new MessageReader(socket, largeMessageQuota);
+        reader = new MessageReader(socket);
         writer = new MessageWriter(socket);
     }
 
@@ -35,6 +34,7 @@ final class ClientConnection implements SessionClient {
         try (Session openedSession = handshake.openSession(socket, reader, writer, this)) {
             if (openedSession != null) {
                 session = openedSession;
+                reader.setMemory(openedSession.getMemory());
                 new QueryProtocol(reader, writer, openedSession).serveRequests();
             }
         } catch (SqlException exception) {

@@ -1,13 +1,16 @@
 package gangway.coordinator.pgwire;
 
+import static java.util.Objects.requireNonNull;
+
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
-import gangway.rpc.query.ByteQuota;
+import gangway.coordinator.state.SessionMemory;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Splits the client's stream into messages: a type byte, a 32-bit length that counts itself, and a body. The buffer
- * grows with the bytes that arrive, never with a length that the client merely announces.
+ * grows with the bytes that arrive, and to an announced length only if the session is charged for it.
  */
 final class MessageReader {
     static final int MAX_MESSAGE_BYTES = 256 << 20;
@@ -17,25 +20,21 @@ final class MessageReader {
     private static final int IDLE_BUFFER_BYTES = 4096;
     private static final int STREAMING_BUFFER_BYTES = 256 << 10;
 
-    /** Smaller messages, such as those of a {@code COPY}, do not count against the quota. */
-    private static final int LARGE_MESSAGE_BYTES = 4 << 20;
-
-    /** A statement is copied several times while it is decoded, split and parsed. */
-    private static final int HEAP_BYTES_PER_MESSAGE_BYTE = 8;
+    /** Smaller messages, such as those of a {@code COPY}, fit the streaming buffer and are not counted. */
+    private static final int LARGE_MESSAGE_BYTES = STREAMING_BUFFER_BYTES;
 
     private final ClientSocket socket;
-    private final ByteQuota largeMessageQuota;
-    private int reservedBytes;
+    private @Nullable SessionMemory memory;
+    private SessionMemory.@Nullable Allocation messageAllocation;
     private ByteBuffer buffer = allocateEmpty(IDLE_BUFFER_BYTES);
 
-    MessageReader(ClientSocket socket, ByteQuota largeMessageQuota) {
+    MessageReader(ClientSocket socket) {
         this.socket = socket;
-        this.largeMessageQuota = largeMessageQuota;
     }
 
-    /** Returns the quota that the large messages of all connections share. */
-    static ByteQuota createLargeMessageQuota() {
-        return new ByteQuota(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_MESSAGE_BYTE);
+    /** Charges later messages to a session. Those that precede it are small. */
+    void setMemory(SessionMemory sessionMemory) {
+        memory = sessionMemory;
     }
 
     /** Reads the first message of a connection, which has no type byte. */
@@ -52,10 +51,12 @@ final class MessageReader {
 
     /** Returns the last message's share of the quota. */
     void releaseMessage() {
-        if (reservedBytes > 0) {
-            shrinkBuffer();
-            largeMessageQuota.release(reservedBytes);
-            reservedBytes = 0;
+        if (messageAllocation != null) {
+            buffer = ByteBuffer.allocate(Math.max(IDLE_BUFFER_BYTES, buffer.remaining()))
+                    .put(buffer)
+                    .flip();
+            messageAllocation.close();
+            messageAllocation = null;
         }
     }
 
@@ -79,7 +80,7 @@ final class MessageReader {
                     "invalid message length %s: it must be between 4 and %s bytes".formatted(length, maxBytes));
         }
         int bodyLength = length - Integer.BYTES;
-        if (bodyLength >= LARGE_MESSAGE_BYTES) {
+        if (bodyLength > LARGE_MESSAGE_BYTES) {
             reserveMessage(bodyLength);
         }
         fillBuffer(bodyLength);
@@ -89,16 +90,17 @@ final class MessageReader {
     }
 
     private void reserveMessage(int bodyLength) {
-        if (!largeMessageQuota.tryReserve(bodyLength)) {
+        try {
+            messageAllocation = requireNonNull(memory).openMessageAllocation().awaitResize(bodyLength);
+        } catch (SqlException exception) {
             // A client reads the error only after it has sent the whole message.
             skipBytes(bodyLength);
-            throw new SqlException(
-                    SqlState.OUT_OF_MEMORY,
-                    "message of %s bytes exceeds what is free of the %s bytes for large messages"
-                            .formatted(bodyLength, largeMessageQuota.getLimitBytes()),
-                    "Send fewer large statements at once, use COPY, or increase the coordinator's heap.");
+            throw exception;
         }
-        reservedBytes = bodyLength;
+        // The message is paid for, so its buffer need not grow in steps.
+        if (buffer.capacity() < bodyLength) {
+            buffer = ByteBuffer.allocate(bodyLength).put(buffer).flip();
+        }
     }
 
     private void skipBytes(int byteCount) {

@@ -6,7 +6,6 @@ import gangway.columnar.SqlState;
 import gangway.coordinator.security.Authenticator;
 import gangway.coordinator.session.SessionManager;
 import gangway.rpc.node.StartupException;
-import gangway.rpc.query.ByteQuota;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
@@ -32,7 +31,7 @@ public final class PostgresServer implements AutoCloseable {
 
     private final ServerSocket serverSocket;
     private final int maxConnectionCount;
-    private final ByteQuota largeMessageQuota = MessageReader.createLargeMessageQuota();
+
     private final Set<ClientConnection> connections = ConcurrentHashMap.newKeySet();
 
     /** Binds the port. Clients wait in the backlog until {@link #start}. */
@@ -79,7 +78,7 @@ public final class PostgresServer implements AutoCloseable {
 
     private void serveClient(Socket socket, StartupHandshake handshake) {
         try (socket) {
-            ClientConnection connection = new ClientConnection(new ClientSocket(socket), largeMessageQuota);
+            ClientConnection connection = new ClientConnection(new ClientSocket(socket));
             connections.add(connection);
             try {
                 if (connections.size() > maxConnectionCount) {

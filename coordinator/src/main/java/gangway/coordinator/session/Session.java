@@ -10,6 +10,7 @@ import gangway.columnar.SqlState;
 import gangway.coordinator.activity.SessionDirectory;
 import gangway.coordinator.query.QueryRunner;
 import gangway.coordinator.query.StatementResult;
+import gangway.coordinator.state.SessionMemory;
 import gangway.coordinator.state.SessionState;
 import gangway.coordinator.state.Setting;
 import gangway.coordinator.state.Settings;
@@ -69,6 +70,10 @@ public final class Session implements AutoCloseable {
 
     public PreparedStatements getPreparedStatements() {
         return preparedStatements;
+    }
+
+    public SessionMemory getMemory() {
+        return state.getMemory();
     }
 
     public Portals getPortals() {
@@ -184,6 +189,7 @@ public final class Session implements AutoCloseable {
         portals.closeAll();
         transactionControl.rollback();
         state.endRequest();
+        state.getMemory().close();
         onClose.run();
     }
 }

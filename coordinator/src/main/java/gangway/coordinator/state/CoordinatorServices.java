@@ -13,7 +13,8 @@ public record CoordinatorServices(
         Planner planner,
         VirtualTables virtualTables,
         Authenticator authenticator,
-        SegmentFetcher segmentFetcher) {
+        SegmentFetcher segmentFetcher,
+        SessionMemory.Resources sessionMemory) {
     public ControlPlane getControlPlane() {
         return queries.getControlPlane();
     }

@@ -38,6 +38,7 @@ public final class SessionState {
     private final String temporarySchema;
     private final Cancellation cancellation = new Cancellation();
     private final Transaction transaction;
+    private final SessionMemory memory;
     private volatile Identity latestIdentity;
     private volatile StatementStart statement = new StatementStart("", readClockMicros(), 0);
     /** Not a part of the transaction, because a rollback must not give a used id to the next query. */
@@ -58,6 +59,8 @@ public final class SessionState {
         this.temporarySchema = temporarySchema;
         login = identity;
         latestIdentity = identity;
+        memory =
+                new SessionMemory(services.sessionMemory(), () -> latestIdentity.team(), cancellation, this::terminate);
         transaction = new Transaction(services.getControlPlane(), cancellation, settings);
         requestId = settings.getValue(Setting.REQUEST_ID);
         checkRole(settings);
@@ -77,6 +80,10 @@ public final class SessionState {
 
     public Cancellation getCancellation() {
         return cancellation;
+    }
+
+    public SessionMemory getMemory() {
+        return memory;
     }
 
     public Transaction getTransaction() {

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
-import gangway.rpc.query.ByteQuota;
+import gangway.coordinator.state.Cancellation;
+import gangway.coordinator.state.SessionMemory;
+import gangway.rpc.quota.SharedResource;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -20,29 +22,29 @@ class MessageReaderTest {
     private static final int BODY_BYTES = 5 << 20;
 
     @Test
-    void skipsALargeMessageWhileOtherConnectionsHoldTheQuota() throws IOException {
-        ByteQuota quota = new ByteQuota(BODY_BYTES);
+    void skipsMessageAboveLimitAndChargesOthersUntilTheNextRead() throws IOException {
+        SessionMemory.Resources resources = SessionMemory.Resources.create(16L * BODY_BYTES);
+        SharedResource quota = resources.messages();
         try (ExecutorService sender = Executors.newVirtualThreadPerTaskExecutor();
                 ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
                 Socket client = new Socket(server.getInetAddress(), server.getLocalPort());
                 Socket socket = server.accept()) {
             var _ = sender.submit(() -> {
                 for (byte type : new byte[] {'P', 'B', 'Q'}) {
+                    int bodyBytes = type == 'P' ? BODY_BYTES + 1 : BODY_BYTES;
                     client.getOutputStream()
-                            .write(ByteBuffer.allocate(1 + Integer.BYTES + BODY_BYTES)
+                            .write(ByteBuffer.allocate(1 + Integer.BYTES + bodyBytes)
                                     .put(type)
-                                    .putInt(Integer.BYTES + BODY_BYTES)
+                                    .putInt(Integer.BYTES + bodyBytes)
                                     .array());
                 }
                 return client;
             });
-            MessageReader reader = new MessageReader(new ClientSocket(socket), quota);
-
-            assertThat(quota.tryReserve(1)).isTrue();
+            MessageReader reader = new MessageReader(new ClientSocket(socket));
+            reader.setMemory(new SessionMemory(resources, () -> "finance", new Cancellation(), _ -> {}));
             assertThatExceptionOfType(SqlException.class)
                     .isThrownBy(() -> reader.readMessage(MAX_MESSAGE_BYTES))
                     .returns(SqlState.OUT_OF_MEMORY, SqlException::getState);
-            quota.release(1);
 
             assertThat(reader.readMessage(MAX_MESSAGE_BYTES).getType()).isEqualTo('B');
             assertThat(reader.readMessage(MAX_MESSAGE_BYTES).getType()).isEqualTo('Q');

@@ -2,6 +2,7 @@ package gangway.rpc.query;
 
 import gangway.rpc.query.StreamMessage.EndMarker;
 import gangway.rpc.query.StreamMessage.StreamData;
+import gangway.rpc.quota.SharedResource;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OutboundStream {
     private final StreamId id;
-    private final ByteQuota memory;
+    private final SharedResource.Account memory;
     private final StreamLink link;
     private final long messageBytes;
     private final List<Waiter> waiters = new ArrayList<>();
@@ -28,7 +29,7 @@ public final class OutboundStream {
     private long creditBytes;
     private volatile boolean isOpen = true;
 
-    public OutboundStream(StreamId id, long windowBytes, ByteQuota memory, StreamLink link) {
+    public OutboundStream(StreamId id, long windowBytes, SharedResource.Account memory, StreamLink link) {
         this.id = id;
         this.memory = memory;
         this.link = link;

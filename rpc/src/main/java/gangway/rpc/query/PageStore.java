@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * {@link #readPage} waits for the disk, so I/O threads may call the other methods.
  */
 public final class PageStore implements AutoCloseable {
-    private static final int SMALL_STORE_BYTES = 64 << 10;
+
     private static final CompletableFuture<?> STORED = CompletableFuture.allOf();
 
     /** The handle of one page. Its fields are guarded by the store. */
@@ -36,7 +36,7 @@ public final class PageStore implements AutoCloseable {
         }
     }
 
-    private final SpoolSpace space;
+    private final SpoolSpace.Accounts space;
     private final Object fileLock = new Object();
     private long memoryBytes;
     private boolean hasOverflowed;
@@ -48,7 +48,7 @@ public final class PageStore implements AutoCloseable {
     private boolean keepsFileOpen = true;
     private long fileBytes;
 
-    public PageStore(SpoolSpace space) {
+    public PageStore(SpoolSpace.Accounts space) {
         this.space = space;
     }
 
@@ -62,7 +62,7 @@ public final class PageStore implements AutoCloseable {
         for (byte[] bytes : pages) {
             StoredPage page = new StoredPage(bytes);
             handles.add(page);
-            if (!isClosed && tryReserveMemory(page.length)) {
+            if (!isClosed && space.memory().tryReserve(page.length)) {
                 page.holdsMemoryQuota = true;
                 memoryBytes += page.length;
             } else {
@@ -133,14 +133,6 @@ public final class PageStore implements AutoCloseable {
         }
     }
 
-    /** The last quarter of the quota is kept for small stores, so that one large query does not make all others spill. */
-    private boolean tryReserveMemory(int byteCount) {
-        ByteQuota memory = space.memory();
-        boolean isSmall = memoryBytes + byteCount <= SMALL_STORE_BYTES;
-        return (isSmall || memory.getReservedBytes() + byteCount <= memory.getLimitBytes() / 4 * 3)
-                && memory.tryReserve(byteCount);
-    }
-
     private synchronized byte @Nullable [] getResidentBytes(StoredPage page) {
         return page.bytes;
     }
@@ -162,7 +154,7 @@ public final class PageStore implements AutoCloseable {
             if (bytes == null || isClosed) {
                 return;
             }
-            space.reserveDisk(fileBytes, bytes.length);
+            space.disk().reserve(bytes.length);
             page.fileOffset = fileBytes;
             page.checksum = computeChecksum(bytes);
             fileBytes += bytes.length;

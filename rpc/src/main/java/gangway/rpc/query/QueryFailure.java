@@ -9,8 +9,13 @@ import java.util.concurrent.CompletionException;
  * The cause of a failed attempt.
  *
  * @param suspectedWorkers the workers that the next attempt should avoid
+ * @param isShortage whether the attempt lacked memory or disk space only because others used it
  */
-public record QueryFailure(SqlError error, List<Integer> suspectedWorkers) {
+public record QueryFailure(SqlError error, List<Integer> suspectedWorkers, boolean isShortage) {
+    public QueryFailure(SqlError error, List<Integer> suspectedWorkers) {
+        this(error, suspectedWorkers, /* isShortage= */ false);
+    }
+
     public QueryFailure(SqlError error) {
         this(error, List.of());
     }
@@ -20,13 +25,17 @@ public record QueryFailure(SqlError error, List<Integer> suspectedWorkers) {
         return new QueryFailure(SqlError.fromThrowable(cause == null ? throwable : cause));
     }
 
+    public static QueryFailure fromShortage(SqlError error) {
+        return new QueryFailure(error, List.of(), /* isShortage= */ true);
+    }
+
     /** Returns a failure with SQLSTATE 40001. */
     public static QueryFailure fromLostNodes(String message, List<Integer> suspectedWorkers) {
         return new QueryFailure(new SqlError(SqlState.SERIALIZATION_FAILURE, message), suspectedWorkers);
     }
 
-    /** Returns whether the cause is a node or a concurrent write, and not the statement itself. */
+    /** Returns whether the cause is a node or a concurrent statement, and not the statement itself. */
     public boolean isRetryable() {
-        return error.state() == SqlState.SERIALIZATION_FAILURE || !suspectedWorkers.isEmpty();
+        return error.state() == SqlState.SERIALIZATION_FAILURE || !suspectedWorkers.isEmpty() || isShortage;
     }
 }

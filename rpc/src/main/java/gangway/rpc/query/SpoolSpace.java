@@ -2,17 +2,46 @@ package gangway.rpc.query;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.rpc.node.ByteSizeConverter;
+import gangway.rpc.quota.ResourceOwner;
+import gangway.rpc.quota.SharedResource;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** The memory and disk that all of a node's {@link PageStore}s share. */
-public record SpoolSpace(ByteQuota memory, ByteQuota disk, Path directory) {
+/** The memory of a node's {@link PageStore}s and streams, and the disk space of all its temporary files. */
+public record SpoolSpace(SharedResource memory, SharedResource disk, Path directory) {
     private static final String QUERY_LIMIT_PROPERTY = "gangway.temp_file_limit";
     private static final long MIN_DISK_BYTES = 1L << 30;
+
+    /** One query's part of the space. */
+    public record Accounts(SharedResource.Account memory, SharedResource.Account disk, Path directory)
+            implements AutoCloseable {
+        @Override
+        public void close() {
+            memory.close();
+            disk.close();
+        }
+    }
+
+    /** Creates a space of whose {@code diskBytes} one query gets at most half. */
+    public SpoolSpace(long memoryBytes, long diskBytes, Path directory) {
+        this(
+                new SharedResource(new SharedResource.Limits(
+                        "page memory",
+                        SqlState.OUT_OF_MEMORY,
+                        memoryBytes,
+                        memoryBytes,
+                        "An administrator can increase the node's memory.")),
+                new SharedResource(new SharedResource.Limits(
+                        "temporary files",
+                        SqlState.DISK_FULL,
+                        diskBytes,
+                        diskBytes / 2,
+                        "An administrator can raise " + QUERY_LIMIT_PROPERTY + ".")),
+                directory);
+    }
 
     /**
      * Creates or empties {@code directory}. The disk quota is twice the per-query limit in the system property
@@ -25,18 +54,10 @@ public record SpoolSpace(ByteQuota memory, ByteQuota disk, Path directory) {
         long diskBytes = queryLimit != null
                 ? 2 * new ByteSizeConverter().convert(queryLimit)
                 : Math.max(MIN_DISK_BYTES, Files.getFileStore(directory).getUsableSpace() / 2);
-        return new SpoolSpace(new ByteQuota(memoryBytes), new ByteQuota(diskBytes), directory);
+        return new SpoolSpace(memoryBytes, diskBytes, directory);
     }
 
-    /** Reserves disk space for a query that already has {@code heldBytes}. One query gets at most half of the quota. */
-    public void reserveDisk(long heldBytes, long byteCount) {
-        long queryLimitBytes = disk.getLimitBytes() / 2;
-        if (heldBytes + byteCount > queryLimitBytes || !disk.tryReserve(byteCount)) {
-            throw new SqlException(
-                    SqlState.DISK_FULL,
-                    "temporary files exceed the limit of %s bytes per query or %s bytes per node"
-                            .formatted(queryLimitBytes, disk.getLimitBytes()),
-                    "Select fewer rows or columns, or ask an administrator to raise " + QUERY_LIMIT_PROPERTY + ".");
-        }
+    public Accounts openAccounts(ResourceOwner owner) {
+        return new Accounts(memory.openAccount(owner), disk.openAccount(owner), directory);
     }
 }

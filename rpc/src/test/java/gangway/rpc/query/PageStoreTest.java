@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Lists;
 import com.sun.management.UnixOperatingSystemMXBean;
 import gangway.columnar.SqlException;
+import gangway.rpc.quota.ResourceOwner;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,6 +19,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(30)
 class PageStoreTest {
+    private static final ResourceOwner OWNER = new ResourceOwner("finance", _ -> {});
+
     @TempDir
     Path directory;
 
@@ -25,9 +28,9 @@ class PageStoreTest {
 
     @Test
     void spillsPagesBeyondMemoryQuotaAndFreesBothQuotas() throws Exception {
-        SpoolSpace space = new SpoolSpace(new ByteQuota(250), new ByteQuota(10_000), directory);
+        SpoolSpace space = new SpoolSpace(250, 10_000, directory);
         List<byte[]> pages = createPages(10);
-        try (PageStore store = new PageStore(space)) {
+        try (PageStore store = new PageStore(space.openAccounts(OWNER))) {
             store.addPages(pages, handles).join();
 
             assertThat(space.memory().getReservedBytes()).isEqualTo(200);
@@ -43,11 +46,12 @@ class PageStoreTest {
 
     @Test
     void evictsPagesWithoutHoldingMemoryOrFileDescriptors() throws Exception {
-        SpoolSpace space = new SpoolSpace(new ByteQuota(100_000), new ByteQuota(1_000_000), directory);
+        SpoolSpace space = new SpoolSpace(100_000, 1_000_000, directory);
         var system = (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
         long descriptorCount = system.getOpenFileDescriptorCount();
-        List<PageStore> stores =
-                Stream.generate(() -> new PageStore(space)).limit(200).toList();
+        List<PageStore> stores = Stream.generate(() -> new PageStore(space.openAccounts(OWNER)))
+                .limit(200)
+                .toList();
         List<byte[]> pages = createPages(3);
 
         for (PageStore store : stores) {
@@ -69,7 +73,7 @@ class PageStoreTest {
     @Test
     void keepsPagesInMemoryIfEvictionExceedsDiskQuota() {
         List<byte[]> pages = createPages(6);
-        try (PageStore store = new PageStore(new SpoolSpace(new ByteQuota(1_000), new ByteQuota(0), directory))) {
+        try (PageStore store = new PageStore(new SpoolSpace(1_000, 0, directory).openAccounts(OWNER))) {
             store.addPages(pages, handles).join();
 
             assertThatThrownBy(() -> store.evictPages(handles).join()).hasCauseInstanceOf(SqlException.class);
@@ -79,22 +83,22 @@ class PageStoreTest {
 
     @Test
     void keepsMemoryForSmallStores() {
-        SpoolSpace space = new SpoolSpace(new ByteQuota(100_000), new ByteQuota(1_000_000), directory);
-        try (PageStore large = new PageStore(space);
-                PageStore small = new PageStore(space)) {
+        SpoolSpace space = new SpoolSpace(100_000, 1_000_000, directory);
+        try (PageStore large = new PageStore(space.openAccounts(OWNER));
+                PageStore small = new PageStore(space.openAccounts(OWNER))) {
             large.addPages(createPages(1_000), handles).join();
             small.addPages(createPages(10), handles).join();
 
-            assertThat(space.memory().getReservedBytes()).isEqualTo(76_000);
+            assertThat(space.memory().getReservedBytes()).isEqualTo(88_500);
         }
     }
 
     @Test
     void refusesMoreThanHalfOfDiskQuota() {
-        try (PageStore store = new PageStore(new SpoolSpace(new ByteQuota(0), new ByteQuota(1_000), directory))) {
+        try (PageStore store = new PageStore(new SpoolSpace(0, 1_000, directory).openAccounts(OWNER))) {
             assertThatThrownBy(() -> store.addPages(createPages(6), handles).join())
                     .hasCauseInstanceOf(SqlException.class)
-                    .hasMessageContaining("500 bytes per query");
+                    .hasMessageContaining("the limit is 500 bytes");
         }
     }
 

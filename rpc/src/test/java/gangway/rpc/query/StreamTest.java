@@ -7,6 +7,9 @@ import gangway.columnar.SqlException;
 import gangway.rpc.query.StreamMessage.EndMarker;
 import gangway.rpc.query.StreamMessage.StreamCredit;
 import gangway.rpc.query.StreamMessage.StreamData;
+import gangway.rpc.quota.ResourceOwner;
+import gangway.rpc.quota.SharedResource;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -17,7 +20,8 @@ class StreamTest {
 
     private final List<StreamData> sentData = new ArrayList<>();
     private final List<StreamMessage> replies = new ArrayList<>();
-    private final ByteQuota memory = new ByteQuota(1000);
+    private final SharedResource nodeMemory = new SpoolSpace(1000, 0, Path.of("")).memory();
+    private final SharedResource.Account memory = nodeMemory.openAccount(new ResourceOwner("finance", _ -> {}));
     private boolean hasBacklog;
     private final OutboundStream producer = new OutboundStream(ID, WINDOW_BYTES, memory, new StreamLink() {
         @Override
@@ -95,10 +99,10 @@ class StreamTest {
 
         addPages(2, 10);
         assertThat(sentData).hasSize(1);
-        assertThat(memory.getReservedBytes()).isEqualTo(990);
+        assertThat(nodeMemory.getReservedBytes()).isEqualTo(990);
 
         producer.close();
-        assertThat(memory.getReservedBytes()).isEqualTo(980);
+        assertThat(nodeMemory.getReservedBytes()).isEqualTo(980);
     }
 
     @Test

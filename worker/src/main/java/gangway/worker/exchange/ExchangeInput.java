@@ -31,7 +31,7 @@ public final class ExchangeInput implements AutoCloseable {
     private boolean isClosed;
 
     /** If {@code crossesPhases}, credit is returned when a page is stored, instead of when it is consumed. */
-    public ExchangeInput(List<InboundStream> streams, boolean crossesPhases, SpoolSpace space) {
+    public ExchangeInput(List<InboundStream> streams, boolean crossesPhases, SpoolSpace.Accounts space) {
         streamsByProducer = HashMap.newHashMap(streams.size());
         streams.forEach(stream -> streamsByProducer.put(stream.getId().producerIndex(), stream));
         this.crossesPhases = crossesPhases;

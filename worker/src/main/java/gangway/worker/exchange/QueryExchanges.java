@@ -27,7 +27,7 @@ public final class QueryExchanges implements AutoCloseable {
     private final Map<Integer, ExchangeOutput> outputsById = new HashMap<>();
 
     public QueryExchanges(
-            long grantIndex, int workerIndex, List<TaskAssignment> tasks, SpoolSpace space, StreamLink link) {
+            long grantIndex, int workerIndex, List<TaskAssignment> tasks, SpoolSpace.Accounts space, StreamLink link) {
         this.workerIndex = workerIndex;
         for (TaskAssignment task : tasks) {
             for (TaskAssignment.Exchange input : task.inputs()) {

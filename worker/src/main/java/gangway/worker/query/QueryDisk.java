@@ -1,42 +1,22 @@
 package gangway.worker.query;
 
-import gangway.columnar.SqlException;
 import gangway.engine.context.Quota;
-import gangway.rpc.query.SpoolSpace;
+import gangway.rpc.quota.SharedResource;
 
-/** The space of one query's spill files. Thread-safe. */
-final class QueryDisk implements Quota, AutoCloseable {
-    private final SpoolSpace space;
-    private long reservedBytes;
-
-    QueryDisk(SpoolSpace space) {
-        this.space = space;
-    }
-
+/** The space of one query's spill files, as the engine sees it. Thread-safe. */
+record QueryDisk(SharedResource.Account account) implements Quota {
     @Override
     public boolean tryReserve(long byteCount) {
-        try {
-            reserve(byteCount);
-            return true;
-        } catch (SqlException _) {
-            return false;
-        }
+        return account.tryReserve(byteCount);
     }
 
     @Override
-    public synchronized void reserve(long byteCount) {
-        space.reserveDisk(reservedBytes, byteCount);
-        reservedBytes += byteCount;
+    public void reserve(long byteCount) {
+        account.reserve(byteCount);
     }
 
     @Override
-    public synchronized void release(long byteCount) {
-        space.disk().release(byteCount);
-        reservedBytes -= byteCount;
-    }
-
-    @Override
-    public synchronized void close() {
-        release(reservedBytes);
+    public void release(long byteCount) {
+        account.release(byteCount);
     }
 }

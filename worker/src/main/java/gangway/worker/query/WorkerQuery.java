@@ -17,6 +17,7 @@ import gangway.rpc.query.QueryProgress;
 import gangway.rpc.query.QueryReport;
 import gangway.rpc.query.SharedPlan;
 import gangway.rpc.query.SilenceDetector;
+import gangway.rpc.query.SpoolSpace;
 import gangway.rpc.query.StreamId;
 import gangway.rpc.query.StreamLink;
 import gangway.rpc.query.StreamMessage;
@@ -24,6 +25,7 @@ import gangway.rpc.query.StreamMessage.StreamData;
 import gangway.rpc.query.TaskAssignment;
 import gangway.rpc.query.TaskReport;
 import gangway.rpc.query.Waiter;
+import gangway.rpc.quota.ResourceOwner;
 import gangway.storage.UnreadableSegmentException;
 import gangway.transport.NodeAddress;
 import gangway.worker.exchange.QueryExchanges;
@@ -60,7 +62,7 @@ final class WorkerQuery implements QueryContext, StreamLink {
     private final QueryExchanges exchanges;
     private final CpuScheduler.CpuAccount cpuAccount;
     private final MemoryPool.QueryMemory memory;
-    private final QueryDisk disk;
+    private final SpoolSpace.Accounts space;
     private final SilenceDetector silenceDetector;
     private final List<Driver> drivers = new ArrayList<>();
     private final List<TaskRunner> runningTasks = new ArrayList<>();
@@ -87,10 +89,11 @@ final class WorkerQuery implements QueryContext, StreamLink {
         silenceDetector = new SilenceDetector(start.workerCount());
         plan = Suppliers.memoize(() -> SharedPlan.CODEC.decode(start.encodedPlan()));
         cpuAccount = services.scheduler().openAccount(grant.team(), grant.teamWeight(), start.estimatedCpuNanos());
-        memory = services.memoryPool().openQuery(grant.threadCount());
-        disk = new QueryDisk(services.spoolSpace());
-        exchanges =
-                new QueryExchanges(grant.grantIndex(), grant.workerIndex(), start.tasks(), services.spoolSpace(), this);
+        ResourceOwner owner = new ResourceOwner(
+                grant.team(), grant.hasSpacePriority(), error -> fail(QueryFailure.fromShortage(error)));
+        memory = services.memoryPool().openQuery(owner, grant.threadCount());
+        space = services.spoolSpace().openAccounts(owner);
+        exchanges = new QueryExchanges(grant.grantIndex(), grant.workerIndex(), start.tasks(), space, this);
     }
 
     /** Starts the first phase. {@code onExited} runs when the last driver has finished. */
@@ -168,7 +171,7 @@ final class WorkerQuery implements QueryContext, StreamLink {
     void sendReport() {
         exchanges.close();
         memory.close();
-        disk.close();
+        space.close();
         QueryReport report;
         synchronized (this) {
             report = new QueryReport(
@@ -204,7 +207,7 @@ final class WorkerQuery implements QueryContext, StreamLink {
 
     @Override
     public Quota getDiskQuota() {
-        return disk;
+        return new QueryDisk(space.disk());
     }
 
     @Override

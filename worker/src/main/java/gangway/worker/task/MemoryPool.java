@@ -1,113 +1,97 @@
 package gangway.worker.task;
 
-import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.engine.context.Quota;
-import gangway.rpc.query.ByteQuota;
+import gangway.rpc.quota.ResourceOwner;
+import gangway.rpc.quota.SharedResource;
 
 /**
  * Divides a worker's query memory. Thread-safe.
  *
  * <p>An eighth buffers exchanges. An eighth is split evenly among the thread slots, so that each permit brings a share
- * that no other query can take. Queries borrow the rest while it is free, and then spill. Allocations that can't be
- * spilled may overdraw the pool by a quarter, of which one query gets at most half.
+ * that no other query can take. Teams share the rest, and spill when it runs out. Allocations that can't be spilled may
+ * overdraw the pool by a quarter, of which one query gets at most half.
  */
 public final class MemoryPool {
-    private final long memoryBytes;
     private final long bytesPerPermit;
-    private final ByteQuota shared;
-    private final ByteQuota overdraft;
+    private final long spillThresholdBytes;
+    private final SharedResource shared;
 
     public MemoryPool(long memoryBytes, int threadCapacity) {
-        this.memoryBytes = memoryBytes;
         bytesPerPermit = memoryBytes / 8 / threadCapacity;
-        shared = new ByteQuota(memoryBytes - getExchangeBytes(memoryBytes) - bytesPerPermit * threadCapacity);
-        overdraft = new ByteQuota(memoryBytes / 4);
+        spillThresholdBytes = memoryBytes - getExchangeBytes(memoryBytes) - bytesPerPermit * threadCapacity;
+        shared = new SharedResource(new SharedResource.Limits(
+                "query memory",
+                SqlState.OUT_OF_MEMORY,
+                spillThresholdBytes + memoryBytes / 4,
+                spillThresholdBytes + memoryBytes / 8,
+                "An administrator can increase the workers' --memory."));
     }
 
     public static long getExchangeBytes(long memoryBytes) {
         return memoryBytes / 8;
     }
 
-    public QueryMemory openQuery(int permitCount) {
-        return new QueryMemory(bytesPerPermit * permitCount);
+    public QueryMemory openQuery(ResourceOwner owner, int permitCount) {
+        return new QueryMemory(shared.openAccount(owner), bytesPerPermit * permitCount);
     }
 
     public long getBorrowedBytes() {
-        return shared.getReservedBytes() + overdraft.getReservedBytes();
+        return shared.getReservedBytes();
     }
 
-    /** The memory of one query. */
+    /** The memory of one query. Its account holds what exceeds the guaranteed bytes. */
     public final class QueryMemory implements Quota, AutoCloseable {
+        private final SharedResource.Account account;
         private final long guaranteedBytes;
         private long usedBytes;
-        private long borrowedBytes;
-        private long overdrawnBytes;
 
-        private QueryMemory(long guaranteedBytes) {
+        private QueryMemory(SharedResource.Account account, long guaranteedBytes) {
+            this.account = account;
             this.guaranteedBytes = guaranteedBytes;
         }
 
         @Override
-        public synchronized boolean tryReserve(long byteCount) {
-            long missingBytes = byteCount - getSpareBytes();
-            if (missingBytes > 0) {
-                if (!shared.tryReserve(missingBytes)) {
-                    return false;
-                }
-                borrowedBytes += missingBytes;
-            }
-            usedBytes += byteCount;
-            return true;
+        public boolean tryReserve(long byteCount) {
+            return tryBorrow(byteCount, spillThresholdBytes);
         }
 
         @Override
-        public synchronized boolean tryOverdraw(long byteCount) {
-            if (tryReserve(byteCount)) {
-                return true;
-            }
-            long missingBytes = byteCount - getSpareBytes();
-            if (overdrawnBytes + missingBytes > overdraft.getLimitBytes() / 2 || !overdraft.tryReserve(missingBytes)) {
-                return false;
-            }
-            overdrawnBytes += missingBytes;
-            usedBytes += byteCount;
-            return true;
+        public boolean tryOverdraw(long byteCount) {
+            return tryBorrow(byteCount, shared.getLimits().maxAccountBytes());
         }
 
         @Override
         public synchronized void reserve(long byteCount) {
-            if (!tryOverdraw(byteCount)) {
-                throw new SqlException(
-                        SqlState.OUT_OF_MEMORY,
-                        "out of memory: the query holds %s bytes and needs %s more, on a worker with %s bytes of query memory"
-                                .formatted(usedBytes, byteCount - getSpareBytes(), memoryBytes),
-                        "Increase the workers' --memory.");
+            long missingBytes = computeAccountChange(byteCount);
+            if (missingBytes > 0) {
+                account.reserve(missingBytes);
             }
+            usedBytes += byteCount;
         }
 
         @Override
         public synchronized void release(long byteCount) {
+            account.release(-computeAccountChange(-byteCount));
             usedBytes -= byteCount;
-            overdrawnBytes -= repaySpareBytes(overdraft, overdrawnBytes);
-            borrowedBytes -= repaySpareBytes(shared, borrowedBytes);
         }
 
         @Override
-        public synchronized void close() {
-            release(usedBytes);
+        public void close() {
+            account.close();
         }
 
-        private long getSpareBytes() {
-            return guaranteedBytes + borrowedBytes + overdrawnBytes - usedBytes;
-        }
-
-        private long repaySpareBytes(ByteQuota quota, long owedBytes) {
-            long repaidBytes = Math.min(getSpareBytes(), owedBytes);
-            if (repaidBytes > 0) {
-                quota.release(repaidBytes);
+        private synchronized boolean tryBorrow(long byteCount, long maxTotalBytes) {
+            long missingBytes = computeAccountChange(byteCount);
+            if (missingBytes > 0 && !account.tryReserve(missingBytes, maxTotalBytes)) {
+                return false;
             }
-            return repaidBytes;
+            usedBytes += byteCount;
+            return true;
+        }
+
+        private long computeAccountChange(long addedBytes) {
+            return Math.max(usedBytes + addedBytes, guaranteedBytes) - Math.max(usedBytes, guaranteedBytes);
         }
     }
 }

@@ -2,7 +2,6 @@ package gangway.worker.exchange;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gangway.rpc.query.ByteQuota;
 import gangway.rpc.query.InboundStream;
 import gangway.rpc.query.SpoolSpace;
 import gangway.rpc.query.StreamId;
@@ -12,6 +11,7 @@ import gangway.rpc.query.StreamMessage.StreamClose;
 import gangway.rpc.query.StreamMessage.StreamCredit;
 import gangway.rpc.query.StreamMessage.StreamData;
 import gangway.rpc.query.Waiter;
+import gangway.rpc.quota.ResourceOwner;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -22,6 +22,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(30)
 class ExchangeInputTest {
+    private static final ResourceOwner OWNER = new ResourceOwner("finance", _ -> {});
+
     private static final int WINDOW_BYTES = 200;
 
     @TempDir
@@ -78,8 +80,7 @@ class ExchangeInputTest {
                 .mapToObj(
                         index -> new InboundStream(createId(index), WINDOW_BYTES, (_, message) -> replies.add(message)))
                 .toList();
-        return new ExchangeInput(
-                streams, crossesPhases, new SpoolSpace(new ByteQuota(0), new ByteQuota(10_000), directory));
+        return new ExchangeInput(streams, crossesPhases, new SpoolSpace(0, 10_000, directory).openAccounts(OWNER));
     }
 
     private static StreamId createId(int producerIndex) {

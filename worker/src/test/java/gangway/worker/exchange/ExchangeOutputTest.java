@@ -2,9 +2,11 @@ package gangway.worker.exchange;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gangway.rpc.query.ByteQuota;
 import gangway.rpc.query.OutboundStream;
+import gangway.rpc.query.SpoolSpace;
 import gangway.rpc.query.StreamId;
+import gangway.rpc.quota.ResourceOwner;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -25,6 +27,10 @@ class ExchangeOutputTest {
     }
 
     private static OutboundStream createStream(int consumerIndex) {
-        return new OutboundStream(new StreamId(1, 0, 0, consumerIndex), 100, new ByteQuota(100), (_, _) -> {});
+        return new OutboundStream(
+                new StreamId(1, 0, 0, consumerIndex),
+                100,
+                new SpoolSpace(100, 0, Path.of("")).memory().openAccount(new ResourceOwner("finance", _ -> {})),
+                (_, _) -> {});
     }
 }

@@ -1,0 +1,125 @@
+package gangway.coordinator.state;
+
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import gangway.columnar.SqlError;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.rpc.quota.ResourceOwner;
+import gangway.rpc.quota.SharedResource;
+import java.time.Duration;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * The coordinator heap that one session uses, charged to the team for which it acts. If another team needs the memory,
+ * the session is terminated. Thread-safe.
+ */
+public final class SessionMemory implements AutoCloseable {
+    private static final Duration WAIT_TIMEOUT = Duration.ofMinutes(1);
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(20);
+
+    /** A message is held in the receive buffer, and as the text of its script, its statement and its cache key. */
+    private static final int HEAP_BYTES_PER_MESSAGE_BYTE = 4;
+
+    /**
+     * The heap of all sessions. Messages have a resource of their own, because a session holds its message while it waits
+     * for statement memory.
+     */
+    public record Resources(SharedResource messages, SharedResource statements) {
+        public static Resources create(long heapBytes) {
+            String hint = "An administrator can increase the coordinator's heap.";
+            long messageBytes = heapBytes / 4 / HEAP_BYTES_PER_MESSAGE_BYTE;
+            return new Resources(
+                    new SharedResource(new SharedResource.Limits(
+                            "client messages", SqlState.OUT_OF_MEMORY, messageBytes, messageBytes, hint)),
+                    new SharedResource(new SharedResource.Limits(
+                            "session memory", SqlState.OUT_OF_MEMORY, heapBytes / 3, heapBytes / 4, hint)));
+        }
+    }
+
+    private final Resources resources;
+    private final Supplier<String> currentTeam;
+    private final Cancellation cancellation;
+    private final Consumer<SqlError> terminator;
+    private final Table<SharedResource, String, SharedResource.Account> accounts = HashBasedTable.create();
+
+    public SessionMemory(
+            Resources resources,
+            Supplier<String> currentTeam,
+            Cancellation cancellation,
+            Consumer<SqlError> terminator) {
+        this.resources = resources;
+        this.currentTeam = currentTeam;
+        this.cancellation = cancellation;
+        this.terminator = terminator;
+    }
+
+    /** Returns an empty allocation for a syntax tree, a prepared statement, a cursor or buffered rows. */
+    public Allocation openAllocation() {
+        return new Allocation(getAccount(resources.statements()));
+    }
+
+    /** Returns an empty allocation for the bytes of a client's message. */
+    public Allocation openMessageAllocation() {
+        return new Allocation(getAccount(resources.messages()));
+    }
+
+    /** Frees all allocations. */
+    @Override
+    public synchronized void close() {
+        accounts.values().forEach(SharedResource.Account::close);
+    }
+
+    private synchronized SharedResource.Account getAccount(SharedResource resource) {
+        return accounts.row(resource)
+                .computeIfAbsent(currentTeam.get(), team -> resource.openAccount(new ResourceOwner(team, terminator)));
+    }
+
+    /** The memory of one object. Not thread-safe. */
+    public final class Allocation implements AutoCloseable {
+        private final SharedResource.Account account;
+        private long reservedBytes;
+
+        private Allocation(SharedResource.Account account) {
+            this.account = account;
+        }
+
+        /** Sets the size to {@code byteCount}, or throws SQLSTATE 53200. */
+        @CanIgnoreReturnValue
+        public Allocation resize(long byteCount) {
+            if (!tryResize(byteCount)) {
+                throw new SqlException(account.createShortageError());
+            }
+            return this;
+        }
+
+        /** Like {@link #resize}, but first waits for up to a minute for the team's other statements to end. */
+        @CanIgnoreReturnValue
+        public Allocation awaitResize(long byteCount) {
+            long deadlineNanos = System.nanoTime() + WAIT_TIMEOUT.toNanos();
+            while (!tryResize(byteCount) && System.nanoTime() - deadlineNanos < 0) {
+                cancellation.throwIfCanceled();
+                Uninterruptibles.sleepUninterruptibly(RETRY_INTERVAL);
+            }
+            return resize(byteCount);
+        }
+
+        @Override
+        public void close() {
+            resize(0);
+        }
+
+        private boolean tryResize(long byteCount) {
+            if (byteCount < reservedBytes) {
+                account.release(reservedBytes - byteCount);
+            } else if (byteCount > reservedBytes && !account.tryReserveRequired(byteCount - reservedBytes)) {
+                return false;
+            }
+            reservedBytes = byteCount;
+            return true;
+        }
+    }
+}
