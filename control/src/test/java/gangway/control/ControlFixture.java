@@ -29,17 +29,18 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** One manager and its coordinators, connected without delay or loss. Workers only send heartbeats. */
+/** One manager and its coordinators, connected without delay or loss.  */
 final class ControlFixture {
     static final SqlError CANCELLED = new SqlError(SqlState.QUERY_CANCELED, "cancelled");
     static final SqlError WORKER_LOST = new SqlError(SqlState.SERIALIZATION_FAILURE, "worker lost");
     private static final String MANAGER_ADDRESS = "manager";
 
-    final ManagerController manager = new ManagerController("manager-0", _ -> {});
-    /** The workers that send heartbeats. */
+    final ManagerController manager = new ManagerController("manager-0", _ -> {}, Runnable::run);
+    /** The workers that only send heartbeats. */
     final List<WorkerIdentity> workers = new ArrayList<>();
 
     final List<WorkerMessage> workerMessages = new ArrayList<>();
+    final Map<String, StorageWorker> storageWorkers = new LinkedHashMap<>();
     int entryCount;
 
     private final Map<String, Coordinator> coordinators = new LinkedHashMap<>();
@@ -74,10 +75,11 @@ final class ControlFixture {
             nowMillis += Timeouts.TICK_INTERVAL_MILLIS;
             workerMessages.clear();
             workers.forEach(worker -> sendToManager(
-                    worker.address(), new ManagerMessage.Heartbeat(worker, 0, Long.MAX_VALUE, false, false)));
+                    worker.address(), new ManagerMessage.Heartbeat(worker, 0, Long.MAX_VALUE, false, null)));
             coordinators
                     .values()
                     .forEach(coordinator -> coordinator.performEffects(coordinator.controller.onTick(nowMillis)));
+            storageWorkers.values().forEach(StorageWorker::onTick);
             manager.onTick(nowMillis);
             commitEntries();
         }
@@ -93,7 +95,11 @@ final class ControlFixture {
         return getTicket(ticketId).state();
     }
 
-    private void sendToManager(String sender, ManagerMessage message) {
+    long getNowMillis() {
+        return nowMillis;
+    }
+
+    void sendToManager(String sender, ManagerMessage message) {
         deliverMessages(manager.onMessage(sender, message, nowMillis));
         commitEntries();
     }
@@ -109,15 +115,23 @@ final class ControlFixture {
 
     private void deliverMessages(List<OutboundMessage> messages) {
         for (OutboundMessage outbound : messages) {
-            switch (outbound) {
-                case OutboundMessage.ToWorker toWorker -> workerMessages.add(toWorker.message());
-                case OutboundMessage.ToCoordinator(String address, CoordinatorMessage message) -> {
+            String address = outbound.address();
+            switch (outbound.message()) {
+                case WorkerMessage message -> {
+                    workerMessages.add(message);
+                    StorageWorker worker = storageWorkers.get(address);
+                    if (worker != null) {
+                        worker.onMessage(message);
+                    }
+                }
+                case CoordinatorMessage message -> {
                     Coordinator coordinator = coordinators.get(address);
                     if (coordinator.canReceive) {
                         coordinator.performEffects(
                                 coordinator.controller.onMessage(MANAGER_ADDRESS, message, nowMillis));
                     }
                 }
+                default -> throw new AssertionError(outbound);
             }
         }
     }

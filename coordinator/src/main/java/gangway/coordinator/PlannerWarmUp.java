@@ -70,13 +70,14 @@ final class PlannerWarmUp {
                     true,
                     Worker.Membership.ACTIVE)));
         }
-        changes.add(createTable(1, "facts", new Distribution.Hashed(List.of(0), WORKER_COUNT)));
-        changes.add(createTable(2, "dimensions", new Distribution.Replicated()));
-        return Catalog.INITIAL.applyChanges(changes);
+        Catalog catalog = Catalog.INITIAL.applyChanges(changes);
+        return catalog.applyChanges(List.of(
+                createTable(catalog, 1, "facts", new Distribution.Hashed(List.of(0), WORKER_COUNT)),
+                createTable(catalog, 2, "dimensions", new Distribution.Replicated())));
     }
 
-    private static CatalogChange createTable(long id, String name, Distribution distribution) {
-        return new CatalogChange.CreateTable(
+    private static CatalogChange createTable(Catalog catalog, long id, String name, Distribution distribution) {
+        return catalog.planTableCreation(
                 new TableDefinition(id, new QualifiedName("public", name), COLUMNS, distribution),
                 Authenticator.ADMINISTRATOR_NAME);
     }

@@ -11,6 +11,10 @@ import gangway.rpc.RpcEndpoint;
 import gangway.rpc.node.StartupException;
 import gangway.transport.NodeAddress;
 import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +26,8 @@ final class ControllerHost implements RaftHost {
     private final LogApplier applier;
     private final RecoveryHorizon recoveryHorizon = new RecoveryHorizon();
     private final RpcEndpoint endpoint;
+    private final DeferredSender manifestSender;
+    private final DeferredSender catalogSender;
     private final PeerNetwork peers;
     private final LongSupplier clock;
 
@@ -29,7 +35,11 @@ final class ControllerHost implements RaftHost {
     private long unreportedTerm;
 
     ControllerHost(String name, RpcEndpoint endpoint, PeerNetwork peers, LongSupplier clock) {
-        controller = new ManagerController(name, LoggerFactory.getLogger(ManagerController.class)::warn);
+        Executor storageExecutor = createExecutor("storage-planner", 1);
+        manifestSender = new DeferredSender(endpoint, storageExecutor);
+        catalogSender = new DeferredSender(endpoint, createExecutor("catalog-sender", 2));
+        controller =
+                new ManagerController(name, LoggerFactory.getLogger(ManagerController.class)::warn, storageExecutor);
         controller.setReplicatedStateIndex(0);
         applier = new LogApplier(controller);
         this.endpoint = endpoint;
@@ -131,7 +141,24 @@ final class ControllerHost implements RaftHost {
 
     private void sendMessages(List<OutboundMessage> messages) {
         for (OutboundMessage outbound : messages) {
-            endpoint.send(NodeAddress.parse(outbound.address()), outbound.message());
+            if (outbound instanceof OutboundMessage.Deferred deferred) {
+                (deferred.isForWorker() ? manifestSender : catalogSender).sendMessage(deferred);
+            } else {
+                endpoint.send(NodeAddress.parse(outbound.address()), outbound.message());
+            }
         }
+    }
+
+    /** Returns an executor whose threads exit when they are idle, so that it need not be closed. */
+    private static Executor createExecutor(String name, int threadCount) {
+        ThreadPoolExecutor executor = new ThreadPoolExecutor(
+                threadCount,
+                threadCount,
+                1,
+                TimeUnit.MINUTES,
+                new LinkedBlockingQueue<>(),
+                Thread.ofPlatform().name(name).daemon().factory());
+        executor.allowCoreThreadTimeOut(true);
+        return executor;
     }
 }

@@ -30,7 +30,7 @@ public final class ForcedRecovery {
         if (state.getLastPosition().index() == 0) {
             throw new StartupException("--data-directory " + directory + " has no usable manager log");
         }
-        ManagerController controller = new ManagerController("recovery", _ -> {});
+        ManagerController controller = new ManagerController("recovery", _ -> {}, Runnable::run);
         LogApplier applier = new LogApplier(controller);
         if (state.snapshot().position().index() > 0) {
             applier.prepareRestore(state.snapshot().state()).run();

@@ -2,13 +2,65 @@ package gangway.migration;
 
 import static gangway.migration.Transcoder.transcodeRecord;
 
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import gangway.columnar.ColumnStatistics;
 import gangway.control.catalog.Catalog;
+import gangway.control.catalog.ChangeQueue;
+import gangway.control.catalog.ObjectAttributes;
+import gangway.control.catalog.Segment;
+import gangway.control.catalog.Table;
+import gangway.control.catalog.Team;
+import gangway.control.catalog.User;
+import gangway.control.catalog.View;
+import gangway.control.catalog.Worker;
+import gangway.control.catalog.WriteSet;
+import gangway.plan.catalog.TableDefinition;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 
 /** Converts the catalog of release 0.2.0. */
 final class CatalogConverter {
     private CatalogConverter() {}
 
     static Catalog convertCatalog(gangway.migration.v2.catalog.Catalog released) {
-        return transcodeRecord(released, Catalog.class);
+        PlacementConverter placement = new PlacementConverter();
+        Map<Long, Table> tables = new TreeMap<>();
+        released.tables().forEach((tableId, table) -> tables.put(tableId, convertTable(table, placement)));
+        return new Catalog(
+                released.version(),
+                transcodeValues(released.schemas(), ObjectAttributes.class),
+                released.relationIds(),
+                tables,
+                placement.buildGroups(),
+                transcodeValues(released.views(), View.class),
+                transcodeValues(released.teams(), Team.class),
+                transcodeValues(released.users(), User.class),
+                released.workers().stream()
+                        .map(worker -> transcodeRecord(worker, Worker.class))
+                        .toList(),
+                released.liveWorkers(),
+                new ChangeQueue(released.version(), Set.of()));
+    }
+
+    private static Table convertTable(gangway.migration.v2.catalog.Table released, PlacementConverter placement) {
+        TableDefinition definition = transcodeRecord(released.definition(), TableDefinition.class);
+        List<List<Segment>> segmentsByShard = Lists.transform(
+                released.shards(),
+                shard -> Lists.transform(shard.segments(), segment -> transcodeRecord(segment, Segment.class)));
+        return new Table(
+                definition,
+                transcodeRecord(released.attributes(), ObjectAttributes.class),
+                placement.addTable(released, definition),
+                WriteSet.fromSegments(segmentsByShard),
+                transcodeValues(released.statistics(), ColumnStatistics.class),
+                0);
+    }
+
+    private static <K, V> Map<K, V> transcodeValues(Map<K, ? extends Record> released, Class<V> currentType) {
+        return ImmutableMap.copyOf(Maps.transformValues(released, value -> transcodeRecord(value, currentType)));
     }
 }

@@ -7,10 +7,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.NavigableSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
@@ -26,7 +28,7 @@ public final class SegmentStore implements AutoCloseable {
 
     private final Path directory;
     private final Semaphore mappingPermits;
-    private final Set<SegmentId> storedIds = ConcurrentHashMap.newKeySet();
+    private final NavigableSet<SegmentId> storedIds = new ConcurrentSkipListSet<>();
     private final Map<SegmentId, Segment> openSegments = new ConcurrentHashMap<>();
     private final AtomicLong temporaryFileCount = new AtomicLong();
 
@@ -61,8 +63,9 @@ public final class SegmentStore implements AutoCloseable {
         return storedIds.contains(id);
     }
 
-    public Set<SegmentId> listSegments() {
-        return Set.copyOf(storedIds);
+    /** Returns a live, sorted view, which may be iterated during changes. */
+    public NavigableSet<SegmentId> listSegments() {
+        return Collections.unmodifiableNavigableSet(storedIds);
     }
 
     /**

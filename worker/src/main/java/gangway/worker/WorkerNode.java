@@ -53,7 +53,8 @@ public final class WorkerNode implements AutoCloseable {
                 options.writesAuditLog() ? new AuditLog(directory.resolve("reservations.jsonl")) : null);
         endpoint = RpcEndpoint.bind(config);
         transfer = new SegmentTransfer(endpoint, store);
-        maintenance = new ReplicaMaintenance(endpoint, store, transfer, this::requestReconciliation);
+        maintenance =
+                new ReplicaMaintenance(endpoint, store, transfer, this::requestReconciliation, this::mayReadTable);
 
         WorkerIdentity identity = new WorkerIdentity(
                 config.name(),
@@ -120,7 +121,11 @@ public final class WorkerNode implements AutoCloseable {
         threads.close();
     }
 
-    private void requestReconciliation() {
-        queries.requestReconciliation();
+    private void requestReconciliation(long tableId) {
+        queries.requestReconciliation(tableId);
+    }
+
+    private boolean mayReadTable(long grantIndex, long tableId) {
+        return queries.mayReadTable(grantIndex, tableId);
     }
 }

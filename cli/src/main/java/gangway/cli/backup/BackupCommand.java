@@ -2,8 +2,8 @@ package gangway.cli.backup;
 
 import com.google.common.collect.Sets;
 import gangway.cli.client.ConnectionOptions;
-import gangway.control.catalog.Table;
 import gangway.coordinator.backup.BackupManifest;
+import gangway.coordinator.backup.BackupTable;
 import gangway.storage.PendingSegment;
 import gangway.storage.SegmentId;
 import gangway.storage.SegmentStore;
@@ -70,7 +70,9 @@ public final class BackupCommand implements Callable<Integer> {
     static String describeContents(BackupManifest manifest) {
         return "%,d rows in %s tables, %s views, %s teams and %s users"
                 .formatted(
-                        manifest.tables().stream().mapToLong(Table::rowCount).sum(),
+                        manifest.tables().stream()
+                                .mapToLong(BackupTable::rowCount)
+                                .sum(),
                         manifest.tables().size(),
                         manifest.views().size(),
                         manifest.teams().size(),
@@ -120,7 +122,7 @@ public final class BackupCommand implements Callable<Integer> {
 
     private static Set<SegmentId> listSegments(BackupManifest manifest) {
         Set<SegmentId> segments = new LinkedHashSet<>();
-        for (Table table : manifest.tables()) {
+        for (BackupTable table : manifest.tables()) {
             for (int shard = 0; shard < table.shards().size(); shard++) {
                 for (long writeId : table.shards().get(shard).getWriteIds()) {
                     segments.add(new SegmentId(table.getId(), shard, writeId));

@@ -6,8 +6,8 @@ import gangway.cli.client.ConnectionOptions;
 import gangway.cli.client.CopyStream;
 import gangway.columnar.Batch;
 import gangway.columnar.SqlException;
-import gangway.control.catalog.Table;
 import gangway.coordinator.backup.BackupManifest;
+import gangway.coordinator.backup.BackupTable;
 import gangway.coordinator.pgcatalog.Identifiers;
 import gangway.formats.CopyColumn;
 import gangway.plan.catalog.QualifiedName;
@@ -58,7 +58,7 @@ public final class RestoreCommand implements Callable<Integer> {
             if (selection == null) {
                 restoreEverything(connection, manifest, encodedManifest, store);
             } else {
-                Table table = selection.findTable(manifest);
+                BackupTable table = selection.findTable(manifest);
                 QualifiedName name = selection.getNewName(table);
                 executeSql(
                         connection,
@@ -80,7 +80,7 @@ public final class RestoreCommand implements Callable<Integer> {
         // As a parameter, the manifest's password verifiers stay out of the statement text that sessions display.
         executeSql(connection, "SELECT gangway_import_manifest(?)", encodedManifest);
         List<QualifiedName> damagedNames = new ArrayList<>();
-        for (Table table : manifest.tables()) {
+        for (BackupTable table : manifest.tables()) {
             SavedTable saved = new SavedTable(table, store);
             QualifiedName name = table.definition().name();
             if (saved.verifyRows()) {
@@ -99,7 +99,7 @@ public final class RestoreCommand implements Callable<Integer> {
     }
 
     private static void restoreRows(Connection connection, SavedTable saved, QualifiedName name) throws SQLException {
-        Table table = saved.table();
+        BackupTable table = saved.table();
         CopyStream copy = new CopyStream(
                 connection,
                 Identifiers.quoteName(name),

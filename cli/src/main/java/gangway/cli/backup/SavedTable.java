@@ -1,7 +1,7 @@
 package gangway.cli.backup;
 
 import gangway.columnar.Batch;
-import gangway.control.catalog.Table;
+import gangway.coordinator.backup.BackupTable;
 import gangway.storage.ScanCursor;
 import gangway.storage.SegmentStore;
 import gangway.storage.ShardVersion;
@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Reads the rows of one table from the segments of a backup. */
-record SavedTable(Table table, SegmentStore store) {
+record SavedTable(BackupTable table, SegmentStore store) {
     /** Each batch is valid until the next is requested. */
     Iterable<Batch> readBatches() {
         List<ShardVersion> shards = IntStream.range(0, table.shards().size())

@@ -2,8 +2,8 @@ package gangway.cli.backup;
 
 import static java.util.Objects.requireNonNullElse;
 
-import gangway.control.catalog.Table;
 import gangway.coordinator.backup.BackupManifest;
+import gangway.coordinator.backup.BackupTable;
 import gangway.plan.catalog.QualifiedName;
 import gangway.planner.syntax.SqlParser;
 import java.io.IOException;
@@ -26,7 +26,7 @@ final class TableSelection {
     @Nullable
     String newName;
 
-    Table findTable(BackupManifest manifest) throws IOException {
+    BackupTable findTable(BackupManifest manifest) throws IOException {
         QualifiedName name = parseName(savedName, "public");
         return manifest.tables().stream()
                 .filter(table -> table.definition().name().equals(name))
@@ -34,7 +34,7 @@ final class TableSelection {
                 .orElseThrow(() -> new IOException("the backup has no table " + name));
     }
 
-    QualifiedName getNewName(Table table) {
+    QualifiedName getNewName(BackupTable table) {
         QualifiedName name = table.definition().name();
         return newName == null ? name : parseName(newName, name.schema());
     }

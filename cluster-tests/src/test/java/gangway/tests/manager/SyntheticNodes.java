@@ -42,7 +42,7 @@ final class SyntheticNodes implements AutoCloseable {
                     "host-" + index,
                     THREAD_CAPACITY,
                     1);
-            var heartbeat = new ManagerMessage.Heartbeat(identity, 0, Long.MAX_VALUE, false, false);
+            var heartbeat = new ManagerMessage.Heartbeat(identity, 0, Long.MAX_VALUE, false, null);
             var _ = timer.scheduleAtFixedRate(
                     () -> managers.forEach(manager -> endpoint.send(NodeAddress.parse(manager), heartbeat)),
                     Timeouts.HEARTBEAT_INTERVAL_MILLIS * index / workerCount,

@@ -10,13 +10,17 @@ import gangway.plan.catalog.RelationResolver;
 import gangway.plan.catalog.TableDefinition;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One version of the cluster's metadata. It is immutable, and its maps iterate in a deterministic order.
+ * One version of the cluster's metadata. It is immutable, and shares with its predecessor all that its transaction did
+ * not change. Its maps iterate in a deterministic order.
  *
  * @param version the number of transactions applied
  * @param relationIds the id of each table and view
@@ -28,11 +32,13 @@ public record Catalog(
         Map<String, ObjectAttributes> schemas,
         Map<QualifiedName, Long> relationIds,
         Map<Long, Table> tables,
+        Map<Long, PlacementGroup> groups,
         Map<Long, View> views,
         Map<String, Team> teams,
         Map<String, User> users,
         List<Worker> workers,
-        int[] liveWorkers)
+        int[] liveWorkers,
+        ChangeQueue tableChanges)
         implements RelationResolver, DataLayout {
 
     /** The catalog of a new cluster: only the schema {@code public}, which anyone may use but only its owner change. */
@@ -46,8 +52,20 @@ public record Catalog(
             Map.of(),
             Map.of(),
             Map.of(),
+            Map.of(),
             List.of(),
-            new int[0]);
+            new int[0],
+            ChangeQueue.EMPTY);
+
+    public Catalog {
+        schemas = PersistentMaps.toOrderedMap(schemas);
+        relationIds = PersistentMaps.toSortedMap(relationIds);
+        tables = PersistentMaps.toSortedMap(tables);
+        groups = PersistentMaps.toSortedMap(groups);
+        views = PersistentMaps.toOrderedMap(views);
+        teams = PersistentMaps.toOrderedMap(teams);
+        users = PersistentMaps.toOrderedMap(users);
+    }
 
     /**
      * Returns the next version, with all of {@code changes} applied in order.
@@ -69,6 +87,11 @@ public record Catalog(
         return draft.build();
     }
 
+    /** Decides where the shards of a new table go. The change carries the decision, so a replay needs no placement rule. */
+    public CatalogChange.CreateTable planTableCreation(TableDefinition definition, String owner) {
+        return InitialPlacement.planCreation(this, definition, owner);
+    }
+
     public Worker getWorker(int workerIndex) {
         return workers.get(workerIndex);
     }
@@ -78,8 +101,54 @@ public record Catalog(
         return requireNonNull(tables.get(tableId), "tableId");
     }
 
+    /** Returns the tables with ids above {@code tableId}, in ascending order. */
+    public Collection<Table> listTablesAfter(long tableId) {
+        return PersistentMaps.toSortedMap(tables).tailMap(tableId, false).values();
+    }
+
+    /** Returns at least the tables whose writes changed after {@code sinceVersion}; all, if that is long ago. */
+    public Collection<Table> listChangedTables(long sinceVersion) {
+        if (!retainsChangesAfter(sinceVersion)) {
+            return tables.values();
+        }
+        return tableChanges.listChangesAfter(sinceVersion).stream()
+                .map(ChangeQueue.Change::tableId)
+                .distinct()
+                .filter(tables::containsKey)
+                .map(this::getTable)
+                .toList();
+    }
+
+    /** Returns whether {@link #tableChanges} has all changes from {@code sinceVersion} to this version. */
+    public boolean retainsChangesAfter(long sinceVersion) {
+        return sinceVersion >= tableChanges.completeAfterVersion() && sinceVersion <= version;
+    }
+
+    /** Returns the replicas of each shard of {@code table}. */
+    public List<ShardPlacement> getPlacement(Table table) {
+        return requireNonNull(groups.get(table.groupId())).shards();
+    }
+
+    /** Builds the view of one shard, in time that follows the table's write count. */
     public Shard getShard(long tableId, int shard) {
-        return getTable(tableId).shards().get(shard);
+        Table table = getTable(tableId);
+        return Shard.createView(table, shard, getPlacement(table).get(shard));
+    }
+
+    public List<Shard> listShards(long tableId) {
+        return IntStream.range(0, getTable(tableId).definition().getShardCount())
+                .mapToObj(shard -> getShard(tableId, shard))
+                .toList();
+    }
+
+    /** Returns the tables and views of one schema, in the order of their names. */
+    public Map<QualifiedName, Long> getRelationIdsInSchema(String schema) {
+        return selectSchema(relationIds, schema);
+    }
+
+    static NavigableMap<QualifiedName, Long> selectSchema(Map<QualifiedName, Long> relationIds, String schema) {
+        return PersistentMaps.toSortedMap(relationIds)
+                .subMap(new QualifiedName(schema, ""), new QualifiedName(schema + '\0', ""));
     }
 
     /** Returns the attributes of a table or view that exists in this version. */
@@ -149,11 +218,13 @@ public record Catalog(
 
     @Override
     public int[] getReadableReplicas(long tableId, int shard) {
-        List<Replica> replicas = getShard(tableId, shard).replicas();
+        Table table = getTable(tableId);
+        List<Assignment> replicas = getPlacement(table).get(shard).assignments();
         int[] readable = new int[replicas.size()];
         int readableCount = 0;
-        for (Replica replica : replicas) {
-            if (replica.isInSync() && getWorker(replica.workerIndex()).acceptsTasks()) {
+        for (Assignment replica : replicas) {
+            if (replica.isInSync(table, shard)
+                    && getWorker(replica.workerIndex()).acceptsTasks()) {
                 readable[readableCount++] = replica.workerIndex();
             }
         }
@@ -162,12 +233,12 @@ public record Catalog(
 
     @Override
     public long getRowCount(long tableId) {
-        return getTable(tableId).rowCount();
+        return getTable(tableId).writes().getRowCount();
     }
 
     @Override
     public long getShardRowCount(long tableId, int shard) {
-        return getShard(tableId, shard).getRowCount();
+        return getTable(tableId).writes().getRowCount(shard);
     }
 
     @Override

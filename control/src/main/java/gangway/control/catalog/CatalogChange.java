@@ -27,8 +27,13 @@ public sealed interface CatalogChange {
 
     record AlterSchemaAttributes(String name, AttributeChange change) implements DefinitionChange {}
 
-    /** Creates a table and assigns its shards to workers. */
-    record CreateTable(TableDefinition definition, String owner) implements DefinitionChange {}
+    /**
+     * Creates a table; see {@link Catalog#planTableCreation}.
+     *
+     * @param workersByShard the placement of the group {@code groupId}, if it does not exist at the commit
+     */
+    record CreateTable(TableDefinition definition, String owner, long groupId, List<int[]> workersByShard)
+            implements DefinitionChange {}
 
     /** Replaces a table's name or columns. {@code definition} has the next {@code schemaVersion}. */
     record AlterTable(TableDefinition definition) implements DefinitionChange {}
@@ -68,12 +73,21 @@ public sealed interface CatalogChange {
 
     record TruncateTable(long tableId) implements StorageChange {}
 
-    /** Moves a shard to {@code workerIndexes}. Its other replicas stay until these are in sync. */
-    record AssignShard(long tableId, int shard, List<Integer> workerIndexes) implements StorageChange {}
+    /** Moves a shard of all tables of a group to {@code workerIndexes}. Its other replicas stay until these are complete. */
+    record AssignShard(long groupId, int shard, List<Integer> workerIndexes) implements StorageChange {}
 
     /** The differences between a worker's disk and version {@code catalogVersion} of the catalog. */
-    record ReportFiles(int workerIndex, long catalogVersion, List<FileId> storedFiles, List<FileId> lostFiles)
-            implements StorageChange {}
+    record ReportFiles(
+            int workerIndex,
+            long catalogVersion,
+            List<FileId> storedFiles,
+            List<FileId> lostFiles,
+            List<CopyProgress> copies)
+            implements StorageChange {
+        public int getItemCount() {
+            return storedFiles.size() + lostFiles.size() + copies.size();
+        }
+    }
 
     /** Creates a team. Its default {@code thread_limit} is at most the smallest capacity of a worker. */
     record CreateTeam(String name, TeamOptions options, boolean ifNotExists) implements MembershipChange {}
@@ -103,6 +117,6 @@ public sealed interface CatalogChange {
     /** Marks a draining worker as drained, if it holds no shard. */
     record CompleteDrain(int workerIndex) implements MembershipChange {}
 
-    /** Removes a worker, if each of its shards has an in-sync replica elsewhere. */
+    /** Removes a worker, if each of its shards has a complete replica elsewhere. */
     record DropWorker(String name) implements MembershipChange {}
 }

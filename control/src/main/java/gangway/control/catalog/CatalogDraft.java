@@ -5,6 +5,7 @@ import gangway.columnar.SqlState;
 import gangway.plan.catalog.QualifiedName;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
 import org.jspecify.annotations.Nullable;
 
 /** The next version of a {@link Catalog} while a transaction's changes are applied to it. */
@@ -13,12 +14,14 @@ final class CatalogDraft {
     final MapDraft<String, ObjectAttributes> schemas;
     final MapDraft<QualifiedName, Long> relationIds;
     final MapDraft<Long, Table> tables;
+    final GroupsDraft groups;
     final MapDraft<Long, View> views;
     final MapDraft<String, Team> teams;
     final MapDraft<String, User> users;
 
     private final Catalog base;
     private @Nullable List<Worker> changedWorkers;
+    private ChangeQueue tableChanges;
 
     CatalogDraft(Catalog base) {
         this.base = base;
@@ -26,6 +29,8 @@ final class CatalogDraft {
         schemas = new MapDraft<>(base.schemas());
         relationIds = new MapDraft<>(base.relationIds());
         tables = new MapDraft<>(base.tables());
+        groups = new GroupsDraft(base.groups());
+        tableChanges = base.tableChanges();
         views = new MapDraft<>(base.views());
         teams = new MapDraft<>(base.teams());
         users = new MapDraft<>(base.users());
@@ -59,6 +64,23 @@ final class CatalogDraft {
         tables.put(table.getId(), table);
     }
 
+    void removeTable(long tableId) {
+        Table table = requireTable(tableId);
+        tables.remove(tableId);
+        groups.removeTable(table);
+        if (!table.writes().isEmpty()) {
+            recordTableChange(tableId, /* removesFiles= */ true);
+        }
+    }
+
+    NavigableMap<QualifiedName, Long> getRelationIdsInSchema(String schema) {
+        return Catalog.selectSchema(relationIds.asMap(), schema);
+    }
+
+    void recordTableChange(long tableId, boolean removesFiles) {
+        tableChanges = tableChanges.addChange(new ChangeQueue.Change(version, tableId, removesFiles));
+    }
+
     Catalog build() {
         int[] liveWorkers = changedWorkers == null
                 ? base.liveWorkers()
@@ -68,14 +90,16 @@ final class CatalogDraft {
                         .toArray();
         return new Catalog(
                 version,
-                schemas.build(),
-                relationIds.build(),
-                tables.build(),
-                views.build(),
-                teams.build(),
-                users.build(),
+                schemas.asMap(),
+                relationIds.asMap(),
+                tables.asMap(),
+                groups.asMap(),
+                views.asMap(),
+                teams.asMap(),
+                users.asMap(),
                 List.copyOf(getWorkers()),
-                liveWorkers);
+                liveWorkers,
+                tableChanges);
     }
 
     static SqlException createConcurrentDropError(long relationId) {

@@ -18,10 +18,10 @@ public final class CompactionPolicy {
      * Otherwise it is the newest segments without deletions, back to the oldest that is no larger than the newer ones
      * together, so that a row is rewritten a logarithmic number of times.
      */
-    public static List<Long> selectWrites(Shard shard) {
-        List<Segment> segments = shard.segments();
+    public static List<Long> selectWrites(List<Segment> segments) {
         long storedRowCount = segments.stream().mapToLong(Segment::rowCount).sum();
-        long deletedRowCount = storedRowCount - shard.getRowCount();
+        long deletedRowCount =
+                segments.stream().mapToLong(Segment::deletedRowCount).sum();
         // A partial merge stops at the newest deletion, so only a whole one reaches the small segments up to it.
         long unmergeableSegmentCount = segments.reversed().stream()
                 .dropWhile(segment -> segment.deletedRowCount() == 0)

@@ -1,14 +1,12 @@
 package gangway.control.catalog;
 
-import com.google.common.collect.ImmutableMap;
-import com.google.common.collect.Maps;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.TableDefinition;
 import gangway.plan.catalog.ViewDefinition;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
 
 /** Applies the changes of schemas, tables and views. */
 final class DefinitionEditor {
@@ -25,17 +23,11 @@ final class DefinitionEditor {
             case CatalogChange.DropSchema(String name) -> dropSchema(name);
             case CatalogChange.AlterSchemaAttributes alter ->
                 draft.schemas.put(alter.name(), requireSchema(alter.name()).applyChange(alter.change()));
-            case CatalogChange.CreateTable(TableDefinition definition, String owner) -> {
+            case CatalogChange.CreateTable create -> {
+                TableDefinition definition = create.definition();
                 addName(definition.name(), definition.id());
-                List<Shard> shards =
-                        InitialPlacement.assignShards(
-                                        definition,
-                                        draft.getWorkers(),
-                                        draft.tables.asMap().values())
-                                .stream()
-                                .map(workers -> new Shard(List.of(), List.of()).assignWorkers(workers, draft.version))
-                                .toList();
-                draft.putTable(new Table(definition, new ObjectAttributes(owner), shards, 0, Map.of()));
+                draft.groups.addTable(create, draft.getWorkers(), draft.version);
+                draft.putTable(Table.createEmpty(definition, new ObjectAttributes(create.owner()), create.groupId()));
             }
             case CatalogChange.AlterTable(TableDefinition definition) -> alterTable(definition);
             case CatalogChange.CreateView(ViewDefinition definition, String owner) -> {
@@ -50,8 +42,11 @@ final class DefinitionEditor {
                         view != null
                                 ? view.definition().name()
                                 : draft.requireTable(relationId).definition().name());
-                draft.views.remove(relationId);
-                draft.tables.remove(relationId);
+                if (view != null) {
+                    draft.views.remove(relationId);
+                } else {
+                    draft.removeTable(relationId);
+                }
             }
             case CatalogChange.AlterRelationAttributes alter -> alterAttributes(alter.relationId(), alter.change());
         }
@@ -74,36 +69,28 @@ final class DefinitionEditor {
 
     private void renameSchema(String name, String newName) {
         addSchema(newName, requireSchema(name));
-        ImmutableMap.copyOf(Maps.filterKeys(
-                        draft.relationIds.asMap(), relation -> relation.schema().equals(name)))
-                .forEach((oldName, id) -> {
-                    QualifiedName movedName = new QualifiedName(newName, oldName.name());
-                    View view = draft.views.get(id);
-                    if (view != null) {
-                        alterView(view.definition().applyRename(oldName, movedName));
-                    } else {
-                        TableDefinition old = draft.requireTable(id).definition();
-                        alterTable(new TableDefinition(
-                                id,
-                                movedName,
-                                old.columns(),
-                                old.distribution(),
-                                old.schemaVersion() + 1,
-                                old.nextColumnId()));
-                    }
-                });
+        draft.getRelationIdsInSchema(name).forEach((oldName, id) -> {
+            QualifiedName movedName = new QualifiedName(newName, oldName.name());
+            View view = draft.views.get(id);
+            if (view != null) {
+                alterView(view.definition().applyRename(oldName, movedName));
+            } else {
+                TableDefinition old = draft.requireTable(id).definition();
+                alterTable(new TableDefinition(
+                        id, movedName, old.columns(), old.distribution(), old.schemaVersion() + 1, old.nextColumnId()));
+            }
+        });
         draft.schemas.remove(name);
     }
 
     private void dropSchema(String name) {
         requireSchema(name);
-        for (QualifiedName relation : draft.relationIds.asMap().keySet()) {
-            if (relation.schema().equals(name)) {
-                throw new SqlException(
-                        SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-                        "cannot drop schema %s because %s depends on it".formatted(name, relation),
-                        "Use DROP ... CASCADE to drop the dependent objects too.");
-            }
+        NavigableMap<QualifiedName, Long> relationIds = draft.getRelationIdsInSchema(name);
+        if (!relationIds.isEmpty()) {
+            throw new SqlException(
+                    SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                    "cannot drop schema %s because %s depends on it".formatted(name, relationIds.firstKey()),
+                    "Use DROP ... CASCADE to drop the dependent objects too.");
         }
         draft.schemas.remove(name);
     }
@@ -115,7 +102,7 @@ final class DefinitionEditor {
             throw SqlException.createUnsupported("changing the distribution of a table");
         }
         renameRelation(table.definition().name(), definition.name(), definition.id());
-        draft.putTable(new Table(definition, table.attributes(), table.shards(), table.rowCount(), table.statistics()));
+        draft.putTable(table.withDefinition(definition));
     }
 
     private void alterView(ViewDefinition definition) {
@@ -135,12 +122,7 @@ final class DefinitionEditor {
                     relationId, new View(view.definition(), view.attributes().applyChange(change)));
         } else {
             Table table = draft.requireTable(relationId);
-            draft.putTable(new Table(
-                    table.definition(),
-                    table.attributes().applyChange(change),
-                    table.shards(),
-                    table.rowCount(),
-                    table.statistics()));
+            draft.putTable(table.withAttributes(table.attributes().applyChange(change)));
         }
     }
 

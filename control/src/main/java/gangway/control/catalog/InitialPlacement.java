@@ -2,11 +2,12 @@ package gangway.control.catalog;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.plan.catalog.Distribution;
 import gangway.plan.catalog.TableDefinition;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,15 +18,43 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
-/** Assigns the shards of a new table to workers. */
+/** Chooses the group of a new table, and the workers of a new group. It runs on coordinators, never at a replay. */
 final class InitialPlacement {
     static final int REPLICA_COUNT = 3;
 
+    private static final int MAX_GROUPS_PER_SHARD_COUNT = 16;
+
     private InitialPlacement() {}
 
-    /** Returns a key that is equal for tables whose shards share their workers, so that joins are co-located. */
-    static long getGroupKey(TableDefinition table) {
-        return table.distribution() instanceof Distribution.Hashed ? -table.getShardCount() : table.id();
+    static CatalogChange.CreateTable planCreation(Catalog catalog, TableDefinition table, String owner) {
+        List<Worker> candidates = catalog.workers().stream()
+                .filter(worker -> worker.isAlive() && worker.isActive())
+                .toList();
+        if (candidates.isEmpty()) {
+            throw new SqlException(
+                    SqlState.IO_ERROR,
+                    "cannot create table %s because the cluster has no live worker".formatted(table.name()));
+        }
+        // Narrow tables without a key gain nothing from co-location, so they spread over several groups.
+        int variantCount = table.distribution() instanceof Distribution.Unkeyed
+                ? Math.clamp(candidates.size() / (table.getShardCount() * REPLICA_COUNT), 1, MAX_GROUPS_PER_SHARD_COUNT)
+                : 1;
+        int variant = Math.floorMod(Long.hashCode(table.id()), variantCount);
+        long groupId = PlacementGroup.getDefaultId(table) - ((long) variant << Integer.SIZE);
+        PlacementGroup group = catalog.groups().get(groupId);
+        List<List<Integer>> workersByShard;
+        if (table.isReplicated()) {
+            workersByShard = List.of(listMembers(catalog.workers()));
+        } else if (group != null) {
+            workersByShard = Lists.transform(group.shards(), ShardPlacement::getAssignedWorkers);
+        } else {
+            workersByShard = assignShards(table.getShardCount(), variant, interleaveHosts(candidates));
+        }
+        return new CatalogChange.CreateTable(
+                table,
+                owner,
+                groupId,
+                workersByShard.stream().map(Ints::toArray).toList());
     }
 
     /** Returns the workers of a replicated table. */
@@ -37,36 +66,18 @@ final class InitialPlacement {
     }
 
     /** Returns the workers of each shard. */
-    static List<List<Integer>> assignShards(
-            TableDefinition table, List<Worker> workers, Collection<Table> existingTables) {
-        List<Worker> ring = interleaveHosts(workers.stream()
-                .filter(worker -> worker.isAlive() && worker.isActive())
-                .toList());
-        if (ring.isEmpty()) {
-            throw new SqlException(
-                    SqlState.IO_ERROR,
-                    "cannot create table %s because the cluster has no live worker".formatted(table.name()));
-        }
-        if (table.isReplicated()) {
-            return List.of(listMembers(workers));
-        }
-        for (Table existing : existingTables) {
-            if (getGroupKey(existing.definition()) == getGroupKey(table)) {
-                return existing.shards().stream().map(Shard::getAssignedWorkers).toList();
-            }
-        }
+    private static List<List<Integer>> assignShards(int shardCount, int variant, List<Worker> ring) {
         long hostCount =
                 ring.stream().map(worker -> worker.identity().host()).distinct().count();
         // Shards are adjacent, because a larger stride that divides the host count would reach only a few hosts.
-        int usedWorkerCount = Math.min(ring.size(), table.getShardCount() * REPLICA_COUNT);
-        // Unrelated small tables start at different workers.
-        long offset = Math.max(getGroupKey(table), usedWorkerCount < ring.size() ? table.getShardCount() - 1 : 0)
-                * REPLICA_COUNT;
-        return LongStream.range(0, table.getShardCount())
+        int usedWorkerCount = Math.min(ring.size(), shardCount * REPLICA_COUNT);
+        // Narrow groups start at different workers.
+        long offset = usedWorkerCount < ring.size()
+                ? (shardCount - 1L) * REPLICA_COUNT + (long) variant * usedWorkerCount
+                : 0;
+        return LongStream.range(0, shardCount)
                 .mapToObj(shard -> selectReplicas(
-                        ring,
-                        Math.floorMod(offset + shard * usedWorkerCount / table.getShardCount(), ring.size()),
-                        hostCount))
+                        ring, Math.floorMod(offset + shard * usedWorkerCount / shardCount, ring.size()), hostCount))
                 .toList();
     }
 

@@ -1,17 +1,15 @@
 package gangway.control.catalog;
 
-import com.google.common.collect.ImmutableMap;
-import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.pcollections.PMap;
 
-/** A map that is copied on its first change, so that a transaction shares what it does not touch. */
+/** A mutable reference to one of the persistent maps of a {@link Catalog}. */
 final class MapDraft<K, V> {
-    private Map<K, V> entries;
-    private boolean isCopied;
+    private PMap<K, V> entries;
 
     MapDraft(Map<K, V> entries) {
-        this.entries = entries;
+        this.entries = (PMap<K, V>) entries;
     }
 
     @Nullable
@@ -19,28 +17,16 @@ final class MapDraft<K, V> {
         return entries.get(key);
     }
 
-    /** Returns a view that is valid until the next change. */
+    /** Returns the current entries, which later changes do not affect. */
     Map<K, V> asMap() {
         return entries;
     }
 
     void put(K key, V value) {
-        getMutableEntries().put(key, value);
+        entries = entries.plus(key, value);
     }
 
     void remove(K key) {
-        getMutableEntries().remove(key);
-    }
-
-    Map<K, V> build() {
-        return ImmutableMap.copyOf(entries);
-    }
-
-    private Map<K, V> getMutableEntries() {
-        if (!isCopied) {
-            entries = new LinkedHashMap<>(entries);
-            isCopied = true;
-        }
-        return entries;
+        entries = entries.minus(key);
     }
 }

@@ -63,8 +63,8 @@ final class MembershipEditor {
             case CatalogChange.CompleteDrain(int workerIndex) -> {
                 Worker worker = draft.getWorkers().get(workerIndex);
                 if (worker.membership() == Worker.Membership.DRAINING
-                        && !RepairPlanner.holdsShards(
-                                worker, draft.tables.asMap().values())) {
+                        && draft.groups.asMap().values().stream()
+                                .noneMatch(group -> group.dependsOnWorker(workerIndex))) {
                     updateWorker(worker, worker.isAlive(), Worker.Membership.DRAINED);
                 }
             }

@@ -4,9 +4,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
@@ -14,36 +12,44 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which shards move: off lost and draining workers, onto more hosts, and onto workers that have fewer. The
- * tables of a co-location group move together. One instance plans one round for one group.
+ * Decides which shards move: off lost and draining workers, onto more hosts, and onto workers that have fewer. Its cost
+ * follows the shard count of the placement groups, not the table count. One instance plans one round for one group.
  */
 public final class RepairPlanner {
     /** The throttle: a worker gets no further shard while it has this many replicas to copy. */
     private static final int MAX_RECOVERING_REPLICAS_PER_WORKER = 8;
 
+    private static final int MAX_CHANGES_PER_ROUND = 256;
+
+    /**
+     * The dead workers whose replicas may be rebuilt elsewhere.
+     *
+     * @param lostWorkers have been dead for longer than a restart takes
+     * @param silentWorkers have timed out, which is enough to replace them in a shard that accepts no writes without them
+     */
+    public record Failures(BitSet lostWorkers, BitSet silentWorkers) {}
+
     private final Catalog catalog;
-    private final BitSet lostWorkers;
+    private final Failures failures;
     private final int[] recoveringCounts;
-    private final List<Table> group;
+    private final PlacementGroup group;
     private final int[] shardCounts;
     /** The workers that may get shards, those with the fewest first. */
     private final NavigableSet<Integer> destinations;
 
     private final long hostCount;
 
-    private RepairPlanner(Catalog catalog, BitSet lostWorkers, int[] recoveringCounts, List<Table> group) {
+    private RepairPlanner(Catalog catalog, Failures failures, int[] recoveringCounts, PlacementGroup group) {
         this.catalog = catalog;
-        this.lostWorkers = lostWorkers;
+        this.failures = failures;
         this.recoveringCounts = recoveringCounts;
         this.group = group;
         int[] counts = new int[catalog.workers().size()];
-        group.getFirst()
-                .shards()
-                .forEach(shard -> shard.getAssignedWorkers().forEach(workerIndex -> counts[workerIndex]++));
+        group.shards().forEach(shard -> shard.getAssignedWorkers().forEach(workerIndex -> counts[workerIndex]++));
         shardCounts = counts;
-        long rotation = group.getFirst().getId();
+        long rotation = group.id();
         destinations = new TreeSet<>(Comparator.<Integer>comparingInt(index -> counts[index])
-                .thenComparingLong(index -> (index + rotation) % counts.length));
+                .thenComparingLong(index -> Math.floorMod(index + rotation, counts.length)));
         catalog.workers().stream()
                 .filter(worker -> worker.isAlive() && worker.isActive())
                 .map(Worker::index)
@@ -54,66 +60,54 @@ public final class RepairPlanner {
     /**
      * Returns the next round of changes, which is empty when nothing needs to move or can move.
      *
-     * @param lostWorkers the workers that have been dead for so long that their replicas are rebuilt elsewhere
      * @param movesLiveReplicas whether the round may also drain and rebalance, by at most one replica of each shard
      */
-    public static List<CatalogChange> planRepairs(Catalog catalog, BitSet lostWorkers, boolean movesLiveReplicas) {
+    public static List<CatalogChange> planRepairs(Catalog catalog, Failures failures, boolean movesLiveReplicas) {
         List<CatalogChange> changes = new ArrayList<>();
         List<Integer> members = InitialPlacement.listMembers(catalog.workers());
         int[] recoveringCounts = new int[catalog.workers().size()];
-        Map<Long, List<Table>> groups = new LinkedHashMap<>();
-        for (Table table : catalog.tables().values()) {
-            table.shards().stream()
-                    .flatMap(shard -> shard.replicas().stream())
-                    .filter(replica -> !replica.isInSync())
-                    .forEach(replica -> recoveringCounts[replica.workerIndex()]++);
-            if (!table.definition().isReplicated()) {
-                groups.computeIfAbsent(InitialPlacement.getGroupKey(table.definition()), _ -> new ArrayList<>())
-                        .add(table);
-            } else if (!table.shards().getFirst().getAssignedWorkers().equals(members)) {
-                changes.add(new CatalogChange.AssignShard(table.getId(), 0, members));
+        for (PlacementGroup group : catalog.groups().values()) {
+            group.shards().stream()
+                    .flatMap(shard -> shard.assignments().stream())
+                    .filter(assignment -> !assignment.isComplete())
+                    .forEach(assignment -> recoveringCounts[assignment.workerIndex()]++);
+        }
+        for (PlacementGroup group : catalog.groups().values()) {
+            if (!group.isReplicated()) {
+                new RepairPlanner(catalog, failures, recoveringCounts, group).planGroup(movesLiveReplicas, changes);
+            } else if (!group.shards().getFirst().getAssignedWorkers().equals(members)) {
+                changes.add(new CatalogChange.AssignShard(group.id(), 0, members));
             }
         }
-        groups.values()
-                .forEach(group -> new RepairPlanner(catalog, lostWorkers, recoveringCounts, group)
-                        .planGroup(movesLiveReplicas, changes));
         for (Worker worker : catalog.workers()) {
             if (worker.membership() == Worker.Membership.DRAINING
-                    && !holdsShards(worker, catalog.tables().values())) {
+                    && catalog.groups().values().stream().noneMatch(group -> group.dependsOnWorker(worker.index()))) {
                 changes.add(new CatalogChange.CompleteDrain(worker.index()));
             }
         }
-        return changes;
-    }
-
-    /** Returns whether the worker has a replica of a table that is not replicated to all workers. */
-    static boolean holdsShards(Worker worker, Collection<Table> tables) {
-        return tables.stream()
-                .filter(table -> !table.definition().isReplicated())
-                .flatMap(table -> table.shards().stream())
-                .flatMap(shard -> shard.replicas().stream())
-                .anyMatch(replica -> replica.workerIndex() == worker.index());
+        return List.copyOf(changes.subList(0, Math.min(changes.size(), MAX_CHANGES_PER_ROUND)));
     }
 
     private void planGroup(boolean movesLiveReplicas, List<CatalogChange> changes) {
-        for (int shardIndex = 0; shardIndex < group.getFirst().shards().size(); shardIndex++) {
-            List<Integer> current = group.getFirst().shards().get(shardIndex).getAssignedWorkers();
+        for (int shardIndex = 0; shardIndex < group.shards().size(); shardIndex++) {
+            List<Integer> current = group.shards().get(shardIndex).getAssignedWorkers();
             List<Integer> assigned = new ArrayList<>(current);
-            restoreReplicaCount(assigned);
+            restoreReplicaCount(assigned, failures.lostWorkers(), InitialPlacement.REPLICA_COUNT);
+            if (assigned.stream().anyMatch(index -> catalog.getWorker(index).isAlive())) {
+                restoreReplicaCount(assigned, failures.silentWorkers(), DurabilityRule.MIN_DURABLE_COUNT);
+            }
             if (movesLiveReplicas && assigned.equals(current) && isSettled(shardIndex)) {
                 moveOneReplica(assigned);
             }
-            for (Table table : group) {
-                if (!table.shards().get(shardIndex).getAssignedWorkers().equals(assigned)) {
-                    changes.add(new CatalogChange.AssignShard(table.getId(), shardIndex, List.copyOf(assigned)));
-                }
+            if (!assigned.equals(current)) {
+                changes.add(new CatalogChange.AssignShard(group.id(), shardIndex, List.copyOf(assigned)));
             }
         }
     }
 
     /** A lost worker that has no replacement stays assigned, because it may return with its data. */
-    private void restoreReplicaCount(List<Integer> assigned) {
-        while (assigned.stream().filter(index -> !lostWorkers.get(index)).count() < InitialPlacement.REPLICA_COUNT) {
+    private void restoreReplicaCount(List<Integer> assigned, BitSet lostWorkers, int replicaCount) {
+        while (assigned.stream().filter(index -> !lostWorkers.get(index)).count() < replicaCount) {
             List<Integer> surviving =
                     assigned.stream().filter(index -> !lostWorkers.get(index)).toList();
             Integer destination = findDestination(surviving, assigned);
@@ -174,17 +168,15 @@ public final class RepairPlanner {
 
     /** Returns whether no move of the shard is under way, and its replicas on active workers can all be read. */
     private boolean isSettled(int shardIndex) {
-        return group.stream()
-                .flatMap(table -> table.shards().get(shardIndex).replicas().stream())
-                .allMatch(replica -> {
-                    Worker worker = catalog.getWorker(replica.workerIndex());
-                    return !replica.isRetiring() && (!worker.isActive() || (worker.isAlive() && replica.isInSync()));
-                });
+        return group.shards().get(shardIndex).assignments().stream().allMatch(replica -> {
+            Worker worker = catalog.getWorker(replica.workerIndex());
+            return !replica.isRetiring() && (!worker.isActive() || (worker.isAlive() && replica.isComplete()));
+        });
     }
 
     private void addWorker(List<Integer> assigned, Integer workerIndex) {
         assigned.add(workerIndex);
-        recoveringCounts[workerIndex] += group.size();
+        recoveringCounts[workerIndex]++;
         changeShardCount(workerIndex, 1);
     }
 

@@ -1,19 +1,13 @@
 package gangway.control.catalog;
 
-import com.google.common.collect.ImmutableSet;
 import java.util.Set;
 
 /**
- * One worker's copy of a shard.
+ * A view of one worker's copy of one table's shard, derived from an {@link Assignment}.
  *
- * @param isRetiring whether the replica is removed as soon as all replicas that are not retiring are in sync
- * @param validFromVersion a report of stored files counts only if it is based on at least this catalog version
+ * @param isRetiring whether the replica is being replaced
  */
-public record Replica(int workerIndex, Set<Long> missingWriteIds, boolean isRetiring, long validFromVersion) {
-    public Replica {
-        missingWriteIds = ImmutableSet.copyOf(missingWriteIds);
-    }
-
+public record Replica(int workerIndex, Set<Long> missingWriteIds, boolean isRetiring) {
     public boolean isInSync() {
         return missingWriteIds.isEmpty();
     }
@@ -21,9 +15,5 @@ public record Replica(int workerIndex, Set<Long> missingWriteIds, boolean isReti
     /** Returns whether the replica has the file of {@code writeId}, which is a write of its shard. */
     public boolean hasWrite(long writeId) {
         return !missingWriteIds.contains(writeId);
-    }
-
-    Replica withMissingWriteIds(Set<Long> writeIds) {
-        return new Replica(workerIndex, writeIds, isRetiring, validFromVersion);
     }
 }

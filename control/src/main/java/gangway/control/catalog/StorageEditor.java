@@ -1,23 +1,17 @@
 package gangway.control.catalog;
 
-import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Sets;
+import com.google.common.collect.Lists;
 import gangway.columnar.ColumnStatistics;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.UnaryOperator;
 
 /** Applies the changes of writes and replicas. Those that the leader proposes never fail; they may be obsolete. */
 final class StorageEditor {
-    private record ShardId(long tableId, int shard) {}
 
     private final CatalogDraft draft;
 
@@ -30,7 +24,8 @@ final class StorageEditor {
             case CatalogChange.AppendWrite write -> appendWrite(write);
             case CatalogChange.RequireWrites(long tableId, Set<Long> writeIds) -> {
                 Table table = draft.requireTable(tableId);
-                if (!table.shards().stream().allMatch(shard -> writeIds.containsAll(shard.getWriteIdSet()))) {
+                if (!writeIds.containsAll(
+                        Lists.transform(table.writes().getContents().writes(), Write::writeId))) {
                     throw new SqlException(
                             SqlState.SERIALIZATION_FAILURE,
                             "could not serialize access due to a concurrent write to table "
@@ -39,133 +34,94 @@ final class StorageEditor {
             }
             case CatalogChange.TruncateTable(long tableId) -> {
                 Table table = draft.requireTable(tableId);
-                List<Shard> shards = table.shards().stream()
-                        .map(shard -> new Shard(List.of(), shard.replicas())
-                                .mapReplicas(replica -> replica.withMissingWriteIds(Set.of())))
-                        .toList();
-                draft.putTable(table.withData(shards, Map.of()));
+                draft.groups.clearMissingWrites(table);
+                draft.putTable(table.withData(
+                        WriteSet.createEmpty(table.definition().getShardCount()), Map.of(), draft.version));
+                draft.recordTableChange(tableId, /* removesFiles= */ true);
             }
-            case CatalogChange.AssignShard(long tableId, int shardIndex, List<Integer> workerIndexes) -> {
+            case CatalogChange.AssignShard(long groupId, int shardIndex, List<Integer> workerIndexes) -> {
                 if (workerIndexes.stream()
                         .noneMatch(index -> draft.getWorkers().get(index).membership() == Worker.Membership.DROPPED)) {
-                    mapShard(
-                            new ShardId(tableId, shardIndex),
-                            shard -> shard.assignWorkers(workerIndexes, draft.version));
+                    draft.groups.mapShard(
+                            groupId, shardIndex, shard -> shard.assignWorkers(workerIndexes, draft.version));
                 }
             }
-            case CatalogChange.ReportFiles report -> reportFiles(report);
+            case CatalogChange.ReportFiles report -> new FileReportEditor(draft, report).applyReport();
         }
     }
 
     void removeReplicas(Worker worker) {
-        for (Table table : List.copyOf(draft.tables.asMap().values())) {
-            List<Shard> shards = new ArrayList<>();
-            for (Shard shard : table.shards()) {
-                List<Replica> others = shard.replicas().stream()
-                        .filter(replica -> replica.workerIndex() != worker.index())
-                        .toList();
-                if (others.size() < shard.replicas().size()
-                        && others.stream()
-                                .noneMatch(replica -> replica.isInSync()
-                                        && !replica.isRetiring()
-                                        && draft.getWorkers()
-                                                .get(replica.workerIndex())
-                                                .isAlive())) {
-                    throw new SqlException(
-                            SqlState.OBJECT_IN_USE,
-                            "cannot drop worker \"%s\" because shard %s of table %s has no other live, in-sync replica"
-                                    .formatted(
-                                            worker.getName(),
-                                            shards.size(),
-                                            table.definition().name()),
-                            "Drain it first with ALTER NODE ... DRAIN.");
+        for (PlacementGroup group : draft.groups.asMap().values()) {
+            for (int shard = 0; shard < group.shards().size(); shard++) {
+                if (group.shards().get(shard).findAssignment(worker.index()) != null) {
+                    removeReplica(worker, group, shard);
                 }
-                shards.add(new Shard(shard.segments(), others));
             }
-            draft.putTable(table.withData(shards, table.statistics()));
         }
+    }
+
+    private void removeReplica(Worker worker, PlacementGroup group, int shard) {
+        List<Assignment> others = group.shards().get(shard).assignments().stream()
+                .filter(assignment -> assignment.workerIndex() != worker.index())
+                .toList();
+        if (others.stream()
+                .noneMatch(other -> other.isComplete()
+                        && !other.isRetiring()
+                        && draft.getWorkers().get(other.workerIndex()).isAlive())) {
+            Table table = Iterables.find(draft.tables.asMap().values(), member -> member.groupId() == group.id());
+            throw new SqlException(
+                    SqlState.OBJECT_IN_USE,
+                    "cannot drop worker \"%s\" because shard %s of table %s, or of a table co-located with it, has no other live, in-sync replica"
+                            .formatted(
+                                    worker.getName(), shard, table.definition().name()),
+                    "Drain it first with ALTER NODE ... DRAIN.");
+        }
+        draft.groups.mapShard(group.id(), shard, _ -> new ShardPlacement(others));
     }
 
     private void appendWrite(CatalogChange.AppendWrite write) {
         Table table = draft.requireTable(write.tableId());
-        WriteValidator validator = new WriteValidator(table, write, draft.getWorkers());
-        List<Shard> shards = new ArrayList<>(table.shards());
+        WriteValidator validator = new WriteValidator(table, write);
+        DurabilityRule durability = new DurabilityRule(table, write.writeId(), draft.getWorkers());
+        List<ShardPlacement> placements = draft.groups.getGroup(table.groupId()).shards();
         for (ShardWrite file : write.shards()) {
-            Set<Integer> durableWorkers = validator.validateFile(file);
-            shards.set(file.shard(), addSegment(shards.get(file.shard()), write, file, durableWorkers));
+            validator.validateFile(file);
+            ShardPlacement placement = placements.get(file.shard());
+            Set<Integer> missingWorkers = durability.findMissingWorkers(file, placement);
+            SqlException violation = durability.findViolation(file.shard(), placement, missingWorkers);
+            if (violation != null) {
+                throw violation;
+            }
+            updateMissingFiles(table, write, file, placement, missingWorkers);
         }
         Map<Integer, ColumnStatistics> statistics = new TreeMap<>(table.statistics());
         if (!write.isCompaction()) {
             write.statistics().forEach((columnId, added) -> statistics.merge(columnId, added, ColumnStatistics::merge));
         }
-        draft.putTable(table.withData(shards, statistics));
+        draft.putTable(table.withData(
+                table.writes().addWrite(write.writeId(), draft.version, write.shards(), write.isCompaction()),
+                statistics,
+                write.isCompaction() ? table.dataVersion() : draft.version));
+        draft.recordTableChange(table.getId(), /* removesFiles= */ write.isCompaction());
     }
 
-    private static Shard addSegment(
-            Shard shard, CatalogChange.AppendWrite write, ShardWrite file, Set<Integer> durableWorkers) {
-        Set<Long> replacedWriteIds = write.isCompaction() ? ImmutableSet.copyOf(file.readWriteIds()) : Set.of();
-        List<Segment> segments = new ArrayList<>(shard.segments());
-        int firstReplacedIndex = Iterables.indexOf(segments, segment -> replacedWriteIds.contains(segment.writeId()));
-        segments.removeIf(segment -> replacedWriteIds.contains(segment.writeId()));
-        segments.add(
-                firstReplacedIndex < 0 ? segments.size() : firstReplacedIndex,
-                new Segment(write.writeId(), file.rowCount(), file.deletedRowCount(), file.byteCount()));
-        List<Replica> replicas = new ArrayList<>();
-        for (Replica replica : shard.replicas()) {
-            Set<Long> missing = Sets.difference(replica.missingWriteIds(), replacedWriteIds);
-            replicas.add(replica.withMissingWriteIds(
-                    durableWorkers.contains(replica.workerIndex())
-                            ? missing
-                            : Sets.union(missing, Set.of(write.writeId()))));
+    /** Records that {@code missingWorkers} lack {@code file}, and that no replica needs the files that it replaces. */
+    private void updateMissingFiles(
+            Table table,
+            CatalogChange.AppendWrite write,
+            ShardWrite file,
+            ShardPlacement placement,
+            Set<Integer> missingWorkers) {
+        List<Long> replacedWriteIds = write.isCompaction() ? file.readWriteIds() : List.of();
+        if (missingWorkers.isEmpty()
+                && (replacedWriteIds.isEmpty() || Iterables.all(placement.assignments(), Assignment::isComplete))) {
+            return;
         }
-        return new Shard(segments, replicas);
-    }
-
-    private void reportFiles(CatalogChange.ReportFiles report) {
-        groupByShard(report.storedFiles())
-                .forEach((shardId, writeIds) -> mapShard(
-                        shardId, shard -> shard.mapReplicas(replica -> markStored(replica, report, writeIds))));
-        groupByShard(report.lostFiles())
-                .forEach((shardId, writeIds) -> mapShard(shardId, shard -> {
-                    Set<Long> lostWriteIds = Sets.intersection(writeIds, shard.getWriteIdSet());
-                    return shard.mapReplicas(replica -> markLost(replica, report, lostWriteIds));
-                }));
-    }
-
-    /** A report from before the replica's assignment or latest loss may describe files that are gone again. */
-    private static Replica markStored(Replica replica, CatalogChange.ReportFiles report, Set<Long> writeIds) {
-        if (replica.workerIndex() != report.workerIndex() || report.catalogVersion() < replica.validFromVersion()) {
-            return replica;
-        }
-        return replica.withMissingWriteIds(Sets.difference(replica.missingWriteIds(), writeIds));
-    }
-
-    private Replica markLost(Replica replica, CatalogChange.ReportFiles report, Set<Long> writeIds) {
-        if (replica.workerIndex() != report.workerIndex()
-                || replica.missingWriteIds().containsAll(writeIds)) {
-            return replica;
-        }
-        return new Replica(
-                replica.workerIndex(),
-                Sets.union(replica.missingWriteIds(), writeIds),
-                replica.isRetiring(),
-                draft.version);
-    }
-
-    private void mapShard(ShardId shardId, UnaryOperator<Shard> function) {
-        Table table = draft.tables.get(shardId.tableId());
-        if (table != null) {
-            draft.putTable(table.mapShard(shardId.shard(), function));
-        }
-    }
-
-    private static Map<ShardId, Set<Long>> groupByShard(List<FileId> files) {
-        Map<ShardId, Set<Long>> writeIdsByShard = new LinkedHashMap<>();
-        for (FileId file : files) {
-            writeIdsByShard
-                    .computeIfAbsent(new ShardId(file.tableId(), file.shard()), _ -> new LinkedHashSet<>())
-                    .add(file.writeId());
-        }
-        return writeIdsByShard;
+        draft.groups.mapAssignments(table.groupId(), file.shard(), assignment -> {
+            Assignment current = assignment.removeMissingWrites(table.getId(), replacedWriteIds);
+            return missingWorkers.contains(assignment.workerIndex())
+                    ? current.addMissingWrites(table.getId(), List.of(write.writeId()))
+                    : current;
+        });
     }
 }

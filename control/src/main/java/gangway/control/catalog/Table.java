@@ -3,35 +3,42 @@ package gangway.control.catalog;
 import com.google.common.collect.ImmutableMap;
 import gangway.columnar.ColumnStatistics;
 import gangway.plan.catalog.TableDefinition;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
-import java.util.function.UnaryOperator;
 
-/** A stored table. {@code statistics} is keyed by column id. */
+/**
+ * A stored table.
+ *
+ * @param groupId the id of its {@link PlacementGroup}
+ * @param statistics keyed by column id
+ * @param dataVersion the catalog version of the latest change of its rows
+ */
 public record Table(
         TableDefinition definition,
         ObjectAttributes attributes,
-        List<Shard> shards,
-        long rowCount,
-        Map<Integer, ColumnStatistics> statistics) {
+        long groupId,
+        WriteSet writes,
+        Map<Integer, ColumnStatistics> statistics,
+        long dataVersion) {
+
+    static Table createEmpty(TableDefinition definition, ObjectAttributes attributes, long groupId) {
+        return new Table(
+                definition, attributes, groupId, WriteSet.createEmpty(definition.getShardCount()), Map.of(), 0);
+    }
+
     public long getId() {
         return definition.id();
     }
 
-    Table withData(List<Shard> newShards, Map<Integer, ColumnStatistics> newStatistics) {
-        return new Table(
-                definition,
-                attributes,
-                List.copyOf(newShards),
-                newShards.stream().mapToLong(Shard::getRowCount).sum(),
-                ImmutableMap.copyOf(newStatistics));
+    Table withDefinition(TableDefinition newDefinition) {
+        return new Table(newDefinition, attributes, groupId, writes, statistics, dataVersion);
     }
 
-    /** Replaces one shard by a shard with the same rows. */
-    Table mapShard(int shardIndex, UnaryOperator<Shard> function) {
-        List<Shard> newShards = new ArrayList<>(shards);
-        newShards.set(shardIndex, function.apply(shards.get(shardIndex)));
-        return new Table(definition, attributes, List.copyOf(newShards), rowCount, statistics);
+    Table withAttributes(ObjectAttributes newAttributes) {
+        return new Table(definition, newAttributes, groupId, writes, statistics, dataVersion);
+    }
+
+    Table withData(WriteSet newWrites, Map<Integer, ColumnStatistics> newStatistics, long newDataVersion) {
+        return new Table(
+                definition, attributes, groupId, newWrites, ImmutableMap.copyOf(newStatistics), newDataVersion);
     }
 }

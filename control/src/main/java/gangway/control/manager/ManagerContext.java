@@ -13,6 +13,7 @@ final class ManagerContext {
     static final long NOT_LEADER = -1;
 
     final Consumer<String> warnings;
+    final PlacementIndex placementIndex = new PlacementIndex();
     final SilenceClock silenceClock = new SilenceClock();
     final Deque<LogRecord> proposals = new ArrayDeque<>();
     final List<OutboundMessage> messages = new ArrayList<>();

@@ -1,5 +1,6 @@
 package gangway.control.manager;
 
+import gangway.control.catalog.CatalogChange;
 import gangway.control.protocol.Command;
 import gangway.control.protocol.CommandBatch;
 import gangway.control.protocol.CoordinatorMessage;
@@ -12,6 +13,7 @@ import gangway.control.state.ClusterStateMachine;
 import gangway.control.state.CoordinatorRecord;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class ManagerController {
     private static final long LIVENESS_CHECK_INTERVAL_MILLIS = 200;
     private static final int RECORD_BYTES = 64;
+    private static final int REPLICA_CHANGE_BYTES = 1024;
     private static final int MAX_DEFERRED_RECORD_COUNT = 32;
 
     private final CoordinatorMessage.RenewalReply renewalReply;
@@ -37,11 +40,15 @@ public final class ManagerController {
     private long nextLivenessCheckAtMillis = Long.MIN_VALUE;
     private boolean isTimerEntryDue;
 
-    /** Creates a controller that tells {@code warnings} why it proposes each expiry and each worker's death. */
-    public ManagerController(String name, Consumer<String> warnings) {
+    /**
+     * Creates a controller that tells {@code warnings} why it proposes each expiry and each worker's death.
+     *
+     * @param backgroundExecutor runs computations on immutable state
+     */
+    public ManagerController(String name, Consumer<String> warnings, Executor backgroundExecutor) {
         context = new ManagerContext(warnings);
         coordinatorMonitor = new CoordinatorMonitor(context);
-        workerMonitor = new WorkerMonitor(context);
+        workerMonitor = new WorkerMonitor(context, backgroundExecutor);
         renewalReply = new CoordinatorMessage.RenewalReply(name);
     }
 
@@ -114,7 +121,7 @@ public final class ManagerController {
         long byteCount = 0;
         while (!context.proposals.isEmpty() && byteCount < CommandBatch.TARGET_BYTES) {
             records.add(context.proposals.remove());
-            byteCount += RECORD_BYTES + (records.getLast() instanceof CommandBatch batch ? batch.estimateBytes() : 0);
+            byteCount += RECORD_BYTES + estimateCostBytes(records.getLast());
         }
         return new LogEntry(nowMillis + clusterTimeOffsetMillis, wallTimeMillis, records);
     }
@@ -167,6 +174,20 @@ public final class ManagerController {
             }
         }
         return false;
+    }
+
+    /** Returns the size of a batch of commands that takes about as long to apply as {@code logRecord}. */
+    private static long estimateCostBytes(LogRecord logRecord) {
+        return switch (logRecord) {
+            case CommandBatch batch -> batch.estimateBytes();
+            case LogRecord.ChangeCatalog(List<CatalogChange> changes) ->
+                REPLICA_CHANGE_BYTES
+                        * changes.stream()
+                                .mapToLong(change ->
+                                        change instanceof CatalogChange.ReportFiles report ? report.getItemCount() : 1)
+                                .sum();
+            default -> 0;
+        };
     }
 
     private static boolean isConfirmedSuccess(Command command) {

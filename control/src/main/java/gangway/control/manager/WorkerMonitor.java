@@ -8,12 +8,14 @@ import gangway.control.catalog.Worker;
 import gangway.control.catalog.WorkerIdentity;
 import gangway.control.protocol.LogRecord;
 import gangway.control.protocol.ManagerMessage;
+import gangway.control.protocol.ManifestRequest;
 import gangway.control.protocol.Timeouts;
 import gangway.control.protocol.WorkerMessage;
 import gangway.control.state.ClusterStateMachine;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -23,24 +25,15 @@ final class WorkerMonitor {
     /** The silence after which a worker's replicas are rebuilt elsewhere. It is longer than a restart takes. */
     private static final long REPLACEMENT_TIMEOUT_MILLIS = 60_000;
 
-    private static final long REPAIR_INTERVAL_MILLIS = 1_000;
-
     private final ManagerContext context;
     /** By worker index, on the {@link SilenceClock}. */
     private final List<Long> heardAtMillis = new ArrayList<>();
 
-    private @Nullable ManifestIndex manifestIndex;
-    private long manifestIndexExpiryMillis;
-    private long nextRepairAtMillis;
-    /** A state index that includes the latest round of repairs, or {@code Long.MAX_VALUE} until the next check. */
-    private long lastRoundIndex;
-    /** The inputs for which the repair planner last found nothing to do. */
-    private long balancedCatalogVersion = -1;
+    private final RepairScheduler repairs;
 
-    private BitSet balancedLostWorkers = new BitSet();
-
-    WorkerMonitor(ManagerContext context) {
+    WorkerMonitor(ManagerContext context, Executor backgroundExecutor) {
         this.context = context;
+        repairs = new RepairScheduler(context, backgroundExecutor);
     }
 
     void onHeartbeat(ManagerMessage.Heartbeat heartbeat, long timeMillis) {
@@ -94,10 +87,7 @@ final class WorkerMonitor {
         markDead(
                 worker -> timeMillis - heardAtMillis.get(worker.index()) >= Timeouts.WORKER_TIMEOUT_MILLIS,
                 worker -> "no heartbeat for " + (timeMillis - heardAtMillis.get(worker.index())) + " ms");
-        if (timeMillis >= nextRepairAtMillis) {
-            nextRepairAtMillis = timeMillis + REPAIR_INTERVAL_MILLIS;
-            proposeRepairs(timeMillis);
-        }
+        proposeChanges(repairs.pollRepairs(() -> findFailures(timeMillis), timeMillis));
     }
 
     private @Nullable String findRefusal(ManagerMessage.Heartbeat heartbeat, @Nullable Worker registration) {
@@ -122,13 +112,7 @@ final class WorkerMonitor {
         ClusterStateMachine state = context.state;
         boolean needsLiveGrants =
                 heartbeat.requestsLiveGrants() || state.getFence(worker.index()) > heartbeat.rejectIndex();
-        if (manifestIndex == null || timeMillis >= manifestIndexExpiryMillis) {
-            manifestIndex = new ManifestIndex(state, manifestIndex);
-            manifestIndexExpiryMillis = timeMillis + Timeouts.HEARTBEAT_INTERVAL_MILLIS / 2;
-        }
-        // An earlier boot may have acted on any manifest up to this boot's registration.
-        boolean needsManifest = (heartbeat.requestsManifest() || manifestIndex.hasMissingFiles(worker.index()))
-                && manifestIndex.getStateIndex() >= worker.registrationIndex();
+
         sendMessage(
                 worker.identity(),
                 new WorkerMessage.HeartbeatReply(
@@ -136,13 +120,19 @@ final class WorkerMonitor {
                         state.getClusterId(),
                         worker.index(),
                         worker.registrationIndex(),
-                        needsLiveGrants ? state.listLiveGrants(worker.index()) : null,
-                        needsManifest
-                                ? manifestIndex.createManifest(
-                                        worker.index(),
-                                        state.listLiveGrants(worker.index()),
-                                        context.replicatedStateIndex)
-                                : null));
+                        needsLiveGrants ? state.listLiveGrants(worker.index()) : null));
+        ManifestRequest request = heartbeat.manifestRequest();
+        if (request != null
+                && (request.hasPendingWork()
+                        || request.catalogVersion() != state.getCatalog().version()
+                        || !state.listAbortedWriteIds(request.stateIndex()).isEmpty())) {
+            ManifestBuilder builder = new ManifestBuilder(context, worker.index(), request);
+            context.messages.add(new OutboundMessage.Deferred(
+                    worker.getAddress(),
+                    /* isForWorker= */ true,
+                    () -> new WorkerMessage.ManifestReply(
+                            heartbeat.identity().bootId(), builder.buildManifest(timeMillis))));
+        }
     }
 
     private void markDead(Predicate<Worker> isDead, Function<Worker, String> describeCause) {
@@ -156,29 +146,19 @@ final class WorkerMonitor {
         proposeChanges(changes);
     }
 
-    private void proposeRepairs(long timeMillis) {
+    private RepairPlanner.Failures findFailures(long timeMillis) {
         Catalog catalog = context.state.getCatalog();
         BitSet lostWorkers = new BitSet();
+        BitSet silentWorkers = new BitSet();
         for (Worker worker : catalog.workers()) {
-            lostWorkers.set(
-                    worker.index(),
-                    !worker.isAlive() && timeMillis - heardAtMillis.get(worker.index()) >= REPLACEMENT_TIMEOUT_MILLIS);
+            long silenceMillis = worker.isAlive() ? 0 : timeMillis - heardAtMillis.get(worker.index());
+            lostWorkers.set(worker.index(), silenceMillis >= REPLACEMENT_TIMEOUT_MILLIS);
+            silentWorkers.set(worker.index(), silenceMillis >= Timeouts.WORKER_TIMEOUT_MILLIS);
         }
-        if (catalog.version() == balancedCatalogVersion && lostWorkers.equals(balancedLostWorkers)) {
-            return;
-        }
-        // A write commits if it has missed one move of a shard, so a round waits for the writes that span the last.
-        lastRoundIndex = Math.min(lastRoundIndex, context.state.getStateIndex());
-        boolean movesLiveReplicas =
-                context.state.listOpenWriteIds().stream().allMatch(writeId -> writeId > lastRoundIndex);
-        List<CatalogChange> changes = RepairPlanner.planRepairs(catalog, lostWorkers, movesLiveReplicas);
-        if (!changes.isEmpty()) {
-            lastRoundIndex = Long.MAX_VALUE;
-        } else if (movesLiveReplicas) {
-            balancedCatalogVersion = catalog.version();
-            balancedLostWorkers = lostWorkers;
-        }
-        proposeChanges(changes);
+        // If most workers have just become silent, the cluster is starting or partitioned, and moving data would not
+        // help.
+        boolean isOutage = silentWorkers.cardinality() - lostWorkers.cardinality() > catalog.getLiveWorkers().length;
+        return new RepairPlanner.Failures(lostWorkers, isOutage ? lostWorkers : silentWorkers);
     }
 
     private void trackNewWorkers(long timeMillis) {

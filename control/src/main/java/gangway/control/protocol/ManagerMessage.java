@@ -2,6 +2,7 @@ package gangway.control.protocol;
 
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.WorkerIdentity;
+import org.jspecify.annotations.Nullable;
 
 /** A message to a manager. A {@code clusterId} is 0 until the sender has first registered. */
 public sealed interface ManagerMessage
@@ -37,7 +38,7 @@ public sealed interface ManagerMessage
             long clusterId,
             long rejectIndex,
             boolean requestsLiveGrants,
-            boolean requestsManifest)
+            @Nullable ManifestRequest manifestRequest)
             implements ManagerMessage {}
 
     /** The differences between a worker's disk and a {@link StorageManifest}. */

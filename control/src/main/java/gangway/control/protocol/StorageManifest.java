@@ -1,26 +1,73 @@
 package gangway.control.protocol;
 
+import gangway.control.catalog.CopyProgress;
 import gangway.control.catalog.FileId;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The files that one worker must hold as of the committed {@code stateIndex}.
+ * A bounded part of the files that one worker must hold as of the committed {@code stateIndex}.
  *
- * @param storedFiles the files that the catalog records as stored on the worker
- * @param missingFiles the files that the worker must copy
- * @param openWriteIds the write intents that may still commit
- * @param oldestGrantIndex no grant below this index can still read on the worker, and no forced recovery return to a state below it
+ * @param tables all files that the worker must hold of these tables, including dropped ones
+ * @param comparedRange the worker must hold no file of a table in this range that is not in {@code tables}
+ * @param omittedTableIds the changed or requested tables for which the manifest had no room
+ * @param hasAllChanges whether it names every table that has lost files since the request's catalog version
+ * @param pins present if requested
  */
 public record StorageManifest(
         int workerIndex,
         long stateIndex,
         long catalogVersion,
-        List<FileId> storedFiles,
-        List<MissingFile> missingFiles,
-        List<Long> openWriteIds,
-        long oldestGrantIndex,
-        List<LostWrites> lostWrites) {
+        List<TableFiles> tables,
+        @Nullable TableRange comparedRange,
+        List<Long> omittedTableIds,
+        boolean hasAllChanges,
+        List<CopyTask> copies,
+        WriteStatus writes,
+        @Nullable FilePins pins) {
+
+    /** The number of files after which a report takes no more, which bounds its time under the managers' lock. */
+    public static final int MAX_REPORTED_FILE_COUNT = 512;
+
+    public record TableFiles(long tableId, List<ShardFiles> shards) {}
+
+    /** The files that the catalog records as stored on the worker, and those that the worker has yet to copy. */
+    public record ShardFiles(int shard, long[] storedWriteIds, long[] missingWriteIds) {}
+
+    /** The table ids above {@code afterTableId}, up to and including {@code throughTableId}. */
+    public record TableRange(long afterTableId, long throughTableId) {
+        public static final TableRange ALL = new TableRange(Long.MIN_VALUE, Long.MAX_VALUE);
+
+        public boolean containsTable(long tableId) {
+            return tableId > afterTableId && tableId <= throughTableId;
+        }
+
+        public boolean isLast() {
+            return throughTableId == Long.MAX_VALUE;
+        }
+    }
+
+    /** Files to copy. {@code progress} is present if they are the next ones of a new replica. */
+    public record CopyTask(
+            List<MissingFile> files, @Nullable CopyProgress progress) {}
 
     /** A file to copy from any of {@code sourceAddresses}, which is empty if no live worker has the file. */
     public record MissingFile(FileId file, List<String> sourceAddresses) {}
+
+    /**
+     * The writes that are not in the catalog.
+     *
+     * @param openWriteIds the write intents that may still commit
+     * @param abortedWriteIds the writes that were aborted after the request's state index, as far as they are known
+     */
+    public record WriteStatus(List<Long> openWriteIds, List<Long> abortedWriteIds, List<LostWrites> lostWrites) {}
+
+    /**
+     * The state indexes whose files must stay readable.
+     *
+     * @param liveGrants each reads some tables as of its own index
+     * @param snapshotIndexes each belongs to a transaction that may read any table as of this index
+     * @param replicatedStateIndex forced recovery may return to any state from this index on
+     */
+    public record FilePins(LiveGrants liveGrants, List<Long> snapshotIndexes, long replicatedStateIndex) {}
 }

@@ -8,16 +8,16 @@ public sealed interface WorkerMessage {
      * The leader's reply to the heartbeat of a registered boot.
      *
      * @param liveGrants present if requested, or if the worker's fence is above its {@code rejectIndex}
-     * @param manifest present if requested, or if the worker has files to copy
      */
     record HeartbeatReply(
             long bootId,
             long clusterId,
             int workerIndex,
             long registrationIndex,
-            @Nullable LiveGrants liveGrants,
-            @Nullable StorageManifest manifest)
-            implements WorkerMessage {}
+            @Nullable LiveGrants liveGrants) implements WorkerMessage {}
+
+    /** The reply to a {@link ManifestRequest}. There is none while the worker has nothing to do. */
+    record ManifestReply(long bootId, StorageManifest manifest) implements WorkerMessage {}
 
     record RegistrationRefusal(long bootId, String reason) implements WorkerMessage {}
 

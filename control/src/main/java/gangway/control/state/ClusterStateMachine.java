@@ -151,6 +151,11 @@ public final class ClusterStateMachine {
         return lostWrites;
     }
 
+    /** Returns writes that were aborted after {@code stateIndex}; not all of them if that is long ago. */
+    public List<Long> listAbortedWriteIds(long stateIndex) {
+        return tickets.abortedWrites.listWriteIdsAfter(stateIndex);
+    }
+
     public ReadResult readState(ReadRequest request) {
         return new StateReader(catalog, scheduler, tickets, coordinators).readState(request);
     }

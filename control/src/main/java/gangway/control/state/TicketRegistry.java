@@ -49,6 +49,7 @@ public final class TicketRegistry {
 
     final TicketHistory history;
     final UsageLedger usage;
+    final AbortedWrites abortedWrites = new AbortedWrites();
 
     private final ApplyContext context;
     private final AdmissionScheduler scheduler;
@@ -407,7 +408,7 @@ public final class TicketRegistry {
             revokeTicket(ticket, TicketState.FAILED, cause);
             return false;
         }
-        setWriteId(ticket, 0);
+        closeIntent(ticket, /* isCommitted= */ false);
         scheduler.requeueRequest(ticket.admission);
         return true;
     }
@@ -441,7 +442,7 @@ public final class TicketRegistry {
     private void finishTicket(LiveTicket ticket, TicketState state, @Nullable SqlError error) {
         scheduler.withdrawRequest(ticket.admission);
         setDeadline(ticket, 0);
-        setWriteId(ticket, 0);
+        closeIntent(ticket, state == TicketState.SUCCEEDED);
         ticketsById.remove(ticket.getTicketId());
         memory.removeRequest(ticket.request);
         usage.recordFinish(ticket.request.team(), state);
@@ -470,6 +471,13 @@ public final class TicketRegistry {
         if (deadlineMillis != 0) {
             ticketsByDeadline.add(ticket);
         }
+    }
+
+    private void closeIntent(LiveTicket ticket, boolean isCommitted) {
+        if (ticket.writeId != 0 && !isCommitted) {
+            abortedWrites.addWrite(ticket.writeId, context.stateIndex);
+        }
+        setWriteId(ticket, 0);
     }
 
     private void setWriteId(LiveTicket ticket, long writeId) {

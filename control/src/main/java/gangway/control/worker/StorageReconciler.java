@@ -1,85 +1,87 @@
 package gangway.control.worker;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.FileId;
 import gangway.control.protocol.StorageManifest;
+import gangway.control.protocol.StorageManifest.CopyTask;
+import gangway.control.protocol.StorageManifest.MissingFile;
+import gangway.control.protocol.StorageManifest.ShardFiles;
+import gangway.control.protocol.StorageManifest.TableFiles;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * Brings a worker's files in line with a {@link StorageManifest}: it finds lost files, copies missing ones and deletes
  * those that nothing can read any more. One instance serves one boot, one call at a time.
  */
 public final class StorageReconciler {
-    /** The worker's disk. Calls may block. */
-    public interface FileStore {
-        /** Returns the complete, durable files. */
-        Set<FileId> listFiles();
-
-        /** Copies {@code file} durably from the worker at {@code sourceAddress}; returns false if that failed. */
-        boolean copyFile(FileId file, String sourceAddress);
-
-        void deleteFile(FileId file);
-
-        /** Removes {@code file} from the store, but keeps its bytes for the operator. */
-        void quarantineFile(FileId file);
-    }
+    /**
+     * The argument of {@link WorkerController#onStorageReconciled}.
+     *
+     * @param pendingTableIds the tables that a later manifest must list
+     */
+    public record Result(CatalogChange.ReportFiles report, Set<Long> pendingTableIds, boolean hasUnreferencedFiles) {}
 
     private final FileStore store;
+    private final FileCollector collector;
 
-    /** For each unreferenced file, the index of the first manifest that did not list it. */
-    private Map<FileId, Long> unreferencedSince = new HashMap<>();
-
-    public StorageReconciler(FileStore store) {
+    public StorageReconciler(FileStore store, GrantReads grantReads) {
         this.store = store;
+        collector = new FileCollector(store, grantReads);
     }
 
-    /** Returns the report for {@link WorkerController#onStorageReconciled}. */
-    public CatalogChange.ReportFiles reconcileFiles(StorageManifest manifest) {
-        Set<FileId> localFiles = store.listFiles();
-        deleteUnreferencedFiles(manifest, localFiles);
-        List<FileId> lostFiles = manifest.storedFiles().stream()
-                .filter(file -> !localFiles.contains(file))
-                .toList();
-        List<FileId> storedFiles = new ArrayList<>();
-        // A loss is reported before any slow copy, because plans read this replica until the manager knows of it.
-        if (lostFiles.isEmpty()) {
-            for (StorageManifest.MissingFile missing : manifest.missingFiles()) {
-                if (localFiles.contains(missing.file())
-                        || missing.sourceAddresses().stream()
-                                .anyMatch(source -> store.copyFile(missing.file(), source))) {
-                    storedFiles.add(missing.file());
+    public Result reconcileFiles(StorageManifest manifest) {
+        Set<Long> pendingTableIds = new TreeSet<>(collector.collectFiles(manifest));
+        List<FileId> lostFiles = findLostFiles(manifest);
+        // A table stays pending until a manifest shows that the report has arrived.
+        lostFiles.forEach(file -> pendingTableIds.add(file.tableId()));
+        var report = new CatalogChange.ReportFiles(
+                manifest.workerIndex(),
+                manifest.catalogVersion(),
+                new ArrayList<>(),
+                Lists.newArrayList(Iterables.limit(lostFiles, StorageManifest.MAX_REPORTED_FILE_COUNT)),
+                new ArrayList<>());
+        // Losses are reported before any slow copy, because plans read this replica until the managers know of them.
+        if (lostFiles.isEmpty()
+                && (manifest.comparedRange() == null || manifest.comparedRange().isLast())) {
+            manifest.copies().forEach(task -> copyFiles(task, report));
+        }
+        return new Result(report, pendingTableIds, collector.hasUnreferencedFiles());
+    }
+
+    private List<FileId> findLostFiles(StorageManifest manifest) {
+        List<FileId> lostFiles = new ArrayList<>();
+        for (TableFiles table : manifest.tables()) {
+            for (ShardFiles shard : table.shards()) {
+                for (long writeId : shard.storedWriteIds()) {
+                    FileId file = new FileId(table.tableId(), shard.shard(), writeId);
+                    if (!store.hasFile(file)) {
+                        lostFiles.add(file);
+                    }
                 }
             }
         }
-        return new CatalogChange.ReportFiles(manifest.workerIndex(), manifest.catalogVersion(), storedFiles, lostFiles);
+        return lostFiles;
     }
 
-    private void deleteUnreferencedFiles(StorageManifest manifest, Set<FileId> localFiles) {
-        Set<FileId> referencedFiles = new HashSet<>(manifest.storedFiles());
-        manifest.missingFiles().forEach(missing -> referencedFiles.add(missing.file()));
-        Set<Long> openWriteIds = new HashSet<>(manifest.openWriteIds());
-        Map<FileId, Long> pinnedFiles = new HashMap<>();
-        for (FileId file : localFiles) {
-            // A write id is a grant index, so a write above the manifest's index began after the manifest was made.
-            boolean mayCommit = file.writeId() > manifest.stateIndex() || openWriteIds.contains(file.writeId());
-            if (mayCommit || referencedFiles.contains(file)) {
-                continue;
-            }
-            long sinceIndex = unreferencedSince.getOrDefault(file, manifest.stateIndex());
-            // A grant reads the catalog as of its own index, so only an older grant can need the file.
-            if (manifest.oldestGrantIndex() <= sinceIndex) {
-                pinnedFiles.put(file, sinceIndex);
-            } else if (manifest.lostWrites().stream().anyMatch(lost -> lost.containsWrite(file.writeId()))) {
-                store.quarantineFile(file);
-            } else {
-                store.deleteFile(file);
+    /** A new replica advances past the files that it cannot copy, and reports them as lost. */
+    private void copyFiles(CopyTask task, CatalogChange.ReportFiles report) {
+        List<FileId> failedFiles = new ArrayList<>();
+        for (MissingFile missing : task.files()) {
+            if (!store.hasFile(missing.file())
+                    && missing.sourceAddresses().stream().noneMatch(source -> store.copyFile(missing.file(), source))) {
+                failedFiles.add(missing.file());
+            } else if (task.progress() == null) {
+                report.storedFiles().add(missing.file());
             }
         }
-        unreferencedSince = pinnedFiles;
+        if (task.progress() != null) {
+            report.copies().add(task.progress());
+            report.lostFiles().addAll(failedFiles);
+        }
     }
 }

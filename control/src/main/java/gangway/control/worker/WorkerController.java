@@ -2,7 +2,6 @@ package gangway.control.worker;
 
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlState;
-import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.WorkerIdentity;
 import gangway.control.protocol.ManagerMessage;
 import gangway.control.protocol.StorageManifest;
@@ -21,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WorkerController {
     private static final long SYNC_INTERVAL_MILLIS = 3_000;
-    private static final long MANIFEST_INTERVAL_MILLIS = 10_000;
+
     private static final long URGENT_HEARTBEAT_INTERVAL_MILLIS = 200;
     private static final SqlError CANCELLED =
             new SqlError(SqlState.QUERY_CANCELED, "the coordinator cancelled the query");
@@ -30,15 +29,14 @@ public final class WorkerController {
     private final List<String> managerAddresses;
     private final List<WorkerEffect> effects = new ArrayList<>();
     private final WorkerLedger ledger;
+    private final ManifestSchedule manifests = new ManifestSchedule();
 
     private long clusterId;
     private long nextHeartbeatAtMillis = Long.MIN_VALUE;
     private long nextUrgentHeartbeatAtMillis = Long.MIN_VALUE;
     private long nextSyncAtMillis = Long.MIN_VALUE;
-    private long nextManifestAtMillis = Long.MIN_VALUE;
+
     private long requestedFence;
-    private long manifestIndex;
-    private boolean isReconciling;
 
     /** Creates the controller of one boot. {@code storedClusterId} is 0 if the data directory is new. */
     public WorkerController(WorkerIdentity identity, long storedClusterId, List<String> managerAddresses) {
@@ -80,6 +78,13 @@ public final class WorkerController {
                     onHeartbeatReply(reply, nowMillis);
                 }
             }
+            case WorkerMessage.ManifestReply(long bootId, StorageManifest manifest) -> {
+                if (bootId == identity.bootId()
+                        && ledger.getRegistrationIndex() != 0
+                        && manifests.tryStartManifest(manifest)) {
+                    effects.add(new WorkerEffect.ReconcileStorage(manifest));
+                }
+            }
             case WorkerMessage.RegistrationRefusal(long bootId, String reason) -> {
                 if (bootId == identity.bootId()) {
                     effects.add(new WorkerEffect.RegistrationRefused(reason));
@@ -92,7 +97,9 @@ public final class WorkerController {
     }
 
     public List<WorkerEffect> onTick(long nowMillis) {
-        boolean isUrgent = ledger.getRegistrationIndex() == 0 || ledger.getAwaitedFence() > ledger.getRejectIndex();
+        boolean isUrgent = ledger.getRegistrationIndex() == 0
+                || ledger.getAwaitedFence() > ledger.getRejectIndex()
+                || manifests.isUrgent();
         if (nowMillis >= (isUrgent ? nextUrgentHeartbeatAtMillis : nextHeartbeatAtMillis)) {
             ledger.cancelGrantsOfSilentCoordinators(nowMillis);
             sendHeartbeat(nowMillis);
@@ -100,19 +107,18 @@ public final class WorkerController {
         return drainEffects();
     }
 
-    /** Ends a {@code ReconcileStorage}. {@code report} is null if the reconciliation failed. */
-    public List<WorkerEffect> onStorageReconciled(CatalogChange.@Nullable ReportFiles report) {
-        isReconciling = false;
-        if (report != null
-                && !(report.storedFiles().isEmpty() && report.lostFiles().isEmpty())) {
-            sendToManagers(new ManagerMessage.StorageReport(identity.bootId(), report));
+    /** Ends a {@code ReconcileStorage}. {@code result} is null if the reconciliation failed. */
+    public List<WorkerEffect> onStorageReconciled(StorageReconciler.@Nullable Result result, long nowMillis) {
+        manifests.finishManifest(result, nowMillis);
+        if (result != null && result.report().getItemCount() > 0) {
+            sendToManagers(new ManagerMessage.StorageReport(identity.bootId(), result.report()));
         }
         return drainEffects();
     }
 
-    /** Requests a manifest with the next heartbeat. The host calls this after it has deleted a corrupt file. */
-    public void requestReconciliation() {
-        nextManifestAtMillis = Long.MIN_VALUE;
+    /** Requests a table's files with the next heartbeat. The host calls this when it cannot read one of them. */
+    public void requestReconciliation(long tableId) {
+        manifests.requestTable(tableId);
     }
 
     /** Returns whether the grant has been confirmed or released, so that late data for it can be dropped. */
@@ -139,23 +145,15 @@ public final class WorkerController {
             ledger.applyLiveGrants(reply.liveGrants());
             nextSyncAtMillis = nowMillis + SYNC_INTERVAL_MILLIS;
         }
-        StorageManifest manifest = reply.manifest();
-        // An older manifest could omit a file that this worker has since reported as stored.
-        if (manifest != null && !isReconciling && manifest.stateIndex() >= manifestIndex) {
-            manifestIndex = manifest.stateIndex();
-            isReconciling = true;
-            nextManifestAtMillis = nowMillis + MANIFEST_INTERVAL_MILLIS;
-            effects.add(new WorkerEffect.ReconcileStorage(manifest));
-        }
     }
 
     private void sendHeartbeat(long nowMillis) {
         nextHeartbeatAtMillis = nowMillis + Timeouts.HEARTBEAT_INTERVAL_MILLIS;
         nextUrgentHeartbeatAtMillis = nowMillis + URGENT_HEARTBEAT_INTERVAL_MILLIS;
         boolean requestsLiveGrants = nowMillis >= nextSyncAtMillis && ledger.getTombstoneCount() > 0;
-        boolean requestsManifest = nowMillis >= nextManifestAtMillis && !isReconciling;
+
         sendToManagers(new ManagerMessage.Heartbeat(
-                identity, clusterId, ledger.getRejectIndex(), requestsLiveGrants, requestsManifest));
+                identity, clusterId, ledger.getRejectIndex(), requestsLiveGrants, manifests.createRequest(nowMillis)));
     }
 
     private void sendToManagers(ManagerMessage message) {

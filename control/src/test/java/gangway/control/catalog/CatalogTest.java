@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -33,7 +34,7 @@ final class CatalogTest {
         TableDefinition table = new TableDefinition(
                 TABLE_ID, new QualifiedName("public", "rates"), List.of(), new Distribution.Replicated());
 
-        assertThatThrownBy(() -> catalog.applyChanges(List.of(new CatalogChange.CreateTable(table, "admin"))))
+        assertThatThrownBy(() -> catalog.applyChanges(List.of(catalog.planTableCreation(table, "admin"))))
                 .isInstanceOfSatisfying(
                         SqlException.class,
                         exception -> assertThat(exception.getState()).isEqualTo(SqlState.IO_ERROR));
@@ -45,7 +46,7 @@ final class CatalogTest {
         addWorkers(workerCount, 4);
         createTable(TABLE_ID, 400);
 
-        List<Shard> shards = catalog.getTable(TABLE_ID).shards();
+        List<ShardPlacement> shards = getPlacement(TABLE_ID);
         assertThat(shards.stream()
                         .map(shard -> shard.getAssignedWorkers().getFirst())
                         .distinct())
@@ -56,7 +57,7 @@ final class CatalogTest {
                                         catalog.getWorker(index).identity().host())
                                 .distinct())
                         .hasSize(3));
-        assertThat(RepairPlanner.planRepairs(catalog, new BitSet(), true)).isEmpty();
+        assertThat(planRepairs(new BitSet())).isEmpty();
     }
 
     @Test
@@ -64,12 +65,12 @@ final class CatalogTest {
         addWorkers(400, 50);
         createTable(TABLE_ID, 40);
 
-        assertThat(catalog.getTable(TABLE_ID).shards())
+        assertThat(getPlacement(TABLE_ID))
                 .map(shard -> catalog.getWorker(shard.getAssignedWorkers().getFirst())
                         .identity()
                         .host())
                 .doesNotHaveDuplicates();
-        assertThat(RepairPlanner.planRepairs(catalog, new BitSet(), true)).isEmpty();
+        assertThat(planRepairs(new BitSet())).isEmpty();
     }
 
     @Test
@@ -80,8 +81,7 @@ final class CatalogTest {
         assertThat(catalog.getReadableReplicas(TABLE_ID, 0)).containsExactly(0, 1);
         assertFails(SqlState.SERIALIZATION_FAILURE, () -> insertRows(1, List.of(0, 2)));
 
-        applyChange(new CatalogChange.ReportFiles(
-                2, catalog.version(), List.of(new FileId(TABLE_ID, 0, writeId)), List.of()));
+        applyChange(createReport(2, List.of(new FileId(TABLE_ID, 0, writeId)), List.of()));
         insertRows(1, List.of(0, 2));
         assertThat(catalog.getReadableReplicas(TABLE_ID, 0)).containsExactly(0, 2);
         assertThat(catalog.getRowCount(TABLE_ID)).isEqualTo(6);
@@ -104,9 +104,9 @@ final class CatalogTest {
         addWorkers(3, 1);
         createTable(TABLE_ID, 1);
         List<FileId> files = List.of(new FileId(TABLE_ID, 0, insertRows(1, List.of(0, 1))));
-        CatalogChange stored = new CatalogChange.ReportFiles(2, catalog.version(), files, List.of());
+        CatalogChange stored = createReport(2, files, List.of());
         applyChange(stored);
-        applyChange(new CatalogChange.ReportFiles(2, catalog.version(), List.of(), files));
+        applyChange(createReport(2, List.of(), files));
         applyChange(stored);
 
         assertThat(catalog.getReadableReplicas(TABLE_ID, 0)).containsExactly(0, 1);
@@ -127,7 +127,7 @@ final class CatalogTest {
                 SqlState.SERIALIZATION_FAILURE,
                 () -> appendFile(true, new ShardWrite(0, 10, 0, 1, List.of(0), readWriteIds)));
 
-        List<Long> allWriteIds = List.copyOf(catalog.getShard(TABLE_ID, 0).getWriteIdSet());
+        List<Long> allWriteIds = Longs.asList(catalog.getShard(TABLE_ID, 0).getWriteIds());
         long concurrentInsert = insertRows(3, List.of(0));
         long compaction = appendFile(true, new ShardWrite(0, 9, 0, 1, List.of(0), allWriteIds));
         assertFails(
@@ -149,7 +149,7 @@ final class CatalogTest {
             insertRows(1, List.of(0));
             Shard shard = catalog.getShard(TABLE_ID, 0);
             assertThat(shard.segments()).hasSizeLessThan(40);
-            List<Long> selected = CompactionPolicy.selectWrites(shard);
+            List<Long> selected = CompactionPolicy.selectWrites(shard.segments());
             long rowCount = shard.segments().stream()
                     .filter(segment -> selected.contains(segment.writeId()))
                     .mapToLong(Segment::rowCount)
@@ -172,9 +172,8 @@ final class CatalogTest {
 
         repairReplicas(new BitSet());
 
-        List<List<Integer>> placement =
-                Lists.transform(catalog.getTable(TABLE_ID).shards(), Shard::getAssignedWorkers);
-        assertThat(placement).isEqualTo(Lists.transform(catalog.getTable(2).shards(), Shard::getAssignedWorkers));
+        List<List<Integer>> placement = Lists.transform(getPlacement(TABLE_ID), ShardPlacement::getAssignedWorkers);
+        assertThat(placement).isEqualTo(Lists.transform(getPlacement(2), ShardPlacement::getAssignedWorkers));
         assertThat(IntStream.range(0, 8).map(index -> Iterables.frequency(Iterables.concat(placement), index)))
                 .containsOnly(6);
     }
@@ -235,16 +234,30 @@ final class CatalogTest {
     /** Alternates rounds of the planner with the workers' copies, until the planner proposes nothing. */
     private void repairReplicas(BitSet lostWorkers) {
         for (int round = 0; round < 100; round++) {
-            catalog = catalog.applyChanges(RepairPlanner.planRepairs(catalog, lostWorkers, true));
+            catalog = catalog.applyChanges(planRepairs(lostWorkers));
             assertThat(catalog.getReadableReplicas(TABLE_ID, 0)).isNotEmpty();
-            for (Replica replica : catalog.getShard(TABLE_ID, 0).replicas()) {
-                List<FileId> files = replica.missingWriteIds().stream()
-                        .map(writeId -> new FileId(TABLE_ID, 0, writeId))
-                        .toList();
-                applyChange(new CatalogChange.ReportFiles(replica.workerIndex(), catalog.version(), files, List.of()));
+            List<ShardPlacement> shards = getPlacement(TABLE_ID);
+            for (int shard = 0; shard < shards.size(); shard++) {
+                List<CopyProgress> copies =
+                        List.of(new CopyProgress(catalog.getTable(TABLE_ID).groupId(), shard, Long.MAX_VALUE));
+                for (int worker : shards.get(shard).getAssignedWorkers()) {
+                    applyChange(new CatalogChange.ReportFiles(worker, catalog.version(), List.of(), List.of(), copies));
+                }
             }
         }
-        assertThat(RepairPlanner.planRepairs(catalog, lostWorkers, true)).isEmpty();
+        assertThat(planRepairs(lostWorkers)).isEmpty();
+    }
+
+    private List<CatalogChange> planRepairs(BitSet lostWorkers) {
+        return RepairPlanner.planRepairs(catalog, new RepairPlanner.Failures(lostWorkers, lostWorkers), true);
+    }
+
+    private List<ShardPlacement> getPlacement(long tableId) {
+        return catalog.getPlacement(catalog.getTable(tableId));
+    }
+
+    private CatalogChange createReport(int workerIndex, List<FileId> storedFiles, List<FileId> lostFiles) {
+        return new CatalogChange.ReportFiles(workerIndex, catalog.version(), storedFiles, lostFiles, List.of());
     }
 
     private void addWorkers(int workerCount, int hostCount) {
@@ -263,7 +276,7 @@ final class CatalogTest {
                 new QualifiedName("public", "table_" + tableId),
                 List.of(new ColumnDefinition(0, "id", DataType.BIGINT, false)),
                 new Distribution.Hashed(List.of(0), shardCount));
-        applyChange(new CatalogChange.CreateTable(table, "a"));
+        applyChange(catalog.planTableCreation(table, "a"));
         return table;
     }
 

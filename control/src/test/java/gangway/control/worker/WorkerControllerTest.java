@@ -68,7 +68,7 @@ final class WorkerControllerTest {
     private List<WorkerEffect> receiveLiveGrants(long stateIndex, long... grantIndexes) {
         return worker.onMessage(
                 new WorkerMessage.HeartbeatReply(
-                        BOOT_ID, 1, 0, REGISTRATION_INDEX, new LiveGrants(stateIndex, grantIndexes), null),
+                        BOOT_ID, 1, 0, REGISTRATION_INDEX, new LiveGrants(stateIndex, grantIndexes)),
                 0);
     }
 

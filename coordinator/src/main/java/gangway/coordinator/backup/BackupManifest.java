@@ -7,7 +7,6 @@ import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.ObjectAttributes;
-import gangway.control.catalog.Table;
 import gangway.control.catalog.Team;
 import gangway.control.catalog.User;
 import gangway.control.catalog.View;
@@ -21,7 +20,7 @@ import java.util.Map;
 /** One version of the catalog, without workers and temporary schemas. Stored as: format version, CRC-32C, record. */
 public record BackupManifest(
         Map<String, ObjectAttributes> schemas,
-        List<Table> tables,
+        List<BackupTable> tables,
         List<View> views,
         List<Team> teams,
         List<User> users) {
@@ -37,6 +36,7 @@ public record BackupManifest(
                 catalog.tables().values().stream()
                         .filter(table ->
                                 schemas.containsKey(table.definition().name().schema()))
+                        .map(BackupTable::fromTable)
                         .toList(),
                 catalog.views().values().stream()
                         .filter(view ->

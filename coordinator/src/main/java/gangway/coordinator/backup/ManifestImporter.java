@@ -5,7 +5,6 @@ import com.google.common.collect.Maps;
 import gangway.control.catalog.AttributeChange;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.ObjectAttributes;
-import gangway.control.catalog.Table;
 import gangway.control.catalog.Team;
 import gangway.control.catalog.TeamOptions;
 import gangway.control.catalog.TeamSettings;
@@ -55,7 +54,7 @@ final class ManifestImporter {
 
     /** Keeps the table's owner and comments. It omits the privileges, which may have been revoked since the backup. */
     void importSingleTable(BackupManifest manifest, long tableId, QualifiedName name) {
-        Table table = Iterables.find(manifest.tables(), candidate -> candidate.getId() == tableId);
+        BackupTable table = Iterables.find(manifest.tables(), candidate -> candidate.getId() == tableId);
         importTable(
                 table.definition(),
                 name,
@@ -94,7 +93,7 @@ final class ManifestImporter {
     private void importTable(TableDefinition saved, QualifiedName name, ObjectAttributes attributes) {
         TableDefinition definition = new TableDefinition(
                 idAllocator.getAsLong(), name, saved.columns(), saved.distribution(), 0, saved.nextColumnId());
-        transaction.addChange(new CatalogChange.CreateTable(definition, attributes.owner()));
+        transaction.addChange(transaction.getCatalog().planTableCreation(definition, attributes.owner()));
         importRelationAttributes(definition.id(), attributes);
     }
 

@@ -203,7 +203,7 @@ public final class RelationCreator {
                 name,
                 List.copyOf(columns),
                 TableDefinitions.createDistribution(layout, columns, view.getCatalog()));
-        transaction.addChange(new CatalogChange.CreateTable(table, owner));
+        transaction.addChange(transaction.getCatalog().planTableCreation(table, owner));
         grantDefaultPrivileges(name, table.id());
         if (layout.dropsOnCommit()) {
             if (!CatalogView.isTemporarySchema(name.schema())) {

@@ -308,7 +308,7 @@ final class RelationEditor {
 
     /** Makes the commit fail with 40001 if another transaction adds rows that this statement has not seen. */
     private void excludeConcurrentWrites(TableDefinition table) {
-        Set<Long> writeIds = transaction.getCatalog().getTable(table.id()).shards().stream()
+        Set<Long> writeIds = transaction.getCatalog().listShards(table.id()).stream()
                 .flatMap(shard -> LongStream.of(shard.getWriteIds()).boxed())
                 .collect(Collectors.toSet());
         transaction.addChange(new CatalogChange.RequireWrites(table.id(), writeIds));

@@ -5,7 +5,6 @@ import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CompactionPolicy;
-import gangway.control.catalog.Shard;
 import gangway.control.catalog.Table;
 import gangway.plan.DistributedPlan;
 import gangway.plan.Partitioning;
@@ -26,7 +25,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Plans a compaction: for each shard that needs one, a replica scans the selected writes and writes them as one. */
@@ -73,10 +71,12 @@ record CompactionPlanner(long tableId) implements Function<ExecutionTarget, Dist
     /** Returns the shards that need compaction; none if the table was dropped. */
     int[] findShards(Catalog catalog) {
         Table table = catalog.tables().get(tableId);
-        List<Shard> shards = table == null ? List.of() : table.shards();
-        return IntStream.range(0, shards.size())
-                .filter(shard ->
-                        !CompactionPolicy.selectWrites(shards.get(shard)).isEmpty())
+        if (table == null) {
+            return new int[0];
+        }
+        return table.writes().findNonEmptyShards().stream()
+                .filter(shard -> !CompactionPolicy.selectWrites(table.writes().listSegments(shard))
+                        .isEmpty())
                 .toArray();
     }
 }

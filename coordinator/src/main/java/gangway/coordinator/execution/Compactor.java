@@ -1,6 +1,7 @@
 package gangway.coordinator.execution;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import gangway.columnar.SqlException;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
@@ -12,12 +13,11 @@ import gangway.control.ticket.QueryRequest;
 import gangway.expression.SessionValues;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,8 +45,9 @@ final class Compactor implements AutoCloseable {
 
     // Confined to the running pass.
     private long passCount;
-    private Map<Long, Table> tablesAtLastSweep = Map.of();
-    private Map<Long, Table> tablesAtEarlierSweep = Map.of();
+    private long sweptCatalogVersion = -1;
+    /** The tables that changed in the interval before the latest sweep. */
+    private Set<Long> changedTableIds = Set.of();
 
     Compactor(ControlPlane controlPlane, Function<QuerySpecification, QueryHandle> submitQuery) {
         this.controlPlane = controlPlane;
@@ -82,16 +83,16 @@ final class Compactor implements AutoCloseable {
     /** Examines each version of a table once, after it has lasted a sweep interval and while no compaction is pending. */
     private void sweepTables() {
         Catalog catalog = controlPlane.getCatalog();
-        List<Long> unmergedTableIds = catalog.tables().entrySet().stream()
-                .filter(entry -> Objects.equals(entry.getValue(), tablesAtLastSweep.get(entry.getKey()))
-                        && !Objects.equals(entry.getValue(), tablesAtEarlierSweep.get(entry.getKey())))
-                .map(Map.Entry::getKey)
+        Set<Long> newlyChangedIds = catalog.listChangedTables(sweptCatalogVersion).stream()
+                .map(Table::getId)
+                .collect(Collectors.toSet());
+        List<Long> unmergedTableIds = Sets.difference(changedTableIds, newlyChangedIds).stream()
                 .filter(tableId -> new CompactionPlanner(tableId).findShards(catalog).length > 0)
                 .toList();
         if (unmergedTableIds.isEmpty() || !hasPendingCompaction()) {
             writtenTableIds.addAll(unmergedTableIds);
-            tablesAtEarlierSweep = tablesAtLastSweep;
-            tablesAtLastSweep = catalog.tables();
+            changedTableIds = newlyChangedIds;
+            sweptCatalogVersion = catalog.version();
         }
     }
 

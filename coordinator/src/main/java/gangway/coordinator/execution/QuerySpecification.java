@@ -7,7 +7,7 @@ import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.CompactionPolicy;
-import gangway.control.catalog.Shard;
+import gangway.control.catalog.Table;
 import gangway.control.ticket.QueryRequest;
 import gangway.expression.SessionValues;
 import gangway.plan.DistributedPlan;
@@ -87,8 +87,10 @@ public record QuerySpecification(
     }
 
     /** Returns the writes of {@code shard} that the statement reads. */
-    long[] selectWriteIds(Shard shard) {
-        return isCompaction() ? Longs.toArray(CompactionPolicy.selectWrites(shard)) : shard.getWriteIds();
+    long[] selectWriteIds(Table table, int shard) {
+        return isCompaction()
+                ? Longs.toArray(CompactionPolicy.selectWrites(table.writes().listSegments(shard)))
+                : table.writes().getWriteIds(shard);
     }
 
     @Nullable

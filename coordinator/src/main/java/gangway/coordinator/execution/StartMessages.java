@@ -6,9 +6,9 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
+import gangway.control.catalog.Assignment;
 import gangway.control.catalog.Catalog;
-import gangway.control.catalog.Replica;
-import gangway.control.catalog.Shard;
+import gangway.control.catalog.ShardPlacement;
 import gangway.control.catalog.Table;
 import gangway.control.ticket.Grant;
 import gangway.control.ticket.WorkerGrant;
@@ -48,6 +48,8 @@ final class StartMessages {
 
     /** Indexed by stage id, and then like the stage's workers. */
     private final List<TaskStreams[]> streamsByTask = new ArrayList<>();
+
+    private final Map<Integer, Map<Integer, int[]>> replicasByWriter = new HashMap<>();
 
     private static final class TaskStreams {
         final List<TaskAssignment.Exchange> inputs = new ArrayList<>();
@@ -170,7 +172,7 @@ final class StartMessages {
             Table table = catalog.getTable(scan.tableId());
             List<long[]> writeIds = new ArrayList<>(scan.shards().length);
             for (int shard : scan.shards()) {
-                writeIds.add(specification.selectWriteIds(table.shards().get(shard)));
+                writeIds.add(specification.selectWriteIds(table, shard));
             }
             scans.add(new TaskAssignment.ShardScan(scan.scanId(), scan.shards(), writeIds));
         }
@@ -185,29 +187,37 @@ final class StartMessages {
                 requireNonNull(streams.partitioning),
                 scans,
                 stage.root() instanceof PlanNode.TableWrite write
-                        ? findOtherReplicas(write.table().id(), task.worker())
+                        ? getReplicasByWriter(write.table().id()).getOrDefault(task.worker(), Map.of())
                         : Map.of(),
                 specification.isCompaction());
     }
 
-    /** Includes replicas that are not in sync, so that they do not fall further behind while they are repaired. */
-    private Map<Integer, int[]> findOtherReplicas(long tableId, int writerIndex) {
-        Map<Integer, int[]> replicasByShard = new HashMap<>();
-        List<Shard> shards = catalog.getTable(tableId).shards();
-        for (int shard = 0; shard < shards.size(); shard++) {
-            int[] replicas = shards.get(shard).replicas().stream()
-                    .mapToInt(Replica::workerIndex)
-                    .toArray();
-            if (Ints.contains(replicas, writerIndex)) {
-                replicasByShard.put(
-                        shard,
-                        Arrays.stream(replicas)
-                                .filter(workerIndex -> workerIndex != writerIndex
-                                        && catalog.getWorker(workerIndex).isAlive())
-                                .toArray());
+    /**
+     * Returns the other live replicas of each shard of each worker. It includes those that are not in sync, so that they
+     * do not fall further behind while they are repaired.
+     */
+    private Map<Integer, Map<Integer, int[]>> getReplicasByWriter(long tableId) {
+        if (replicasByWriter.isEmpty()) {
+            List<ShardPlacement> shards = catalog.getPlacement(catalog.getTable(tableId));
+            for (int shard = 0; shard < shards.size(); shard++) {
+                List<Assignment> replicas = shards.get(shard).assignments();
+                for (Assignment writer : replicas) {
+                    if (plan.vector().getThreads(writer.workerIndex()) > 0) {
+                        replicasByWriter
+                                .computeIfAbsent(writer.workerIndex(), _ -> new HashMap<>())
+                                .put(
+                                        shard,
+                                        replicas.stream()
+                                                .mapToInt(Assignment::workerIndex)
+                                                .filter(index -> index != writer.workerIndex()
+                                                        && catalog.getWorker(index)
+                                                                .isAlive())
+                                                .toArray());
+                    }
+                }
             }
         }
-        return replicasByShard;
+        return replicasByWriter;
     }
 
     private Map<Integer, NodeAddress> collectPeerAddresses(

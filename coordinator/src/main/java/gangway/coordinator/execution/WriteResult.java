@@ -45,7 +45,7 @@ public record WriteResult(long rowCount, List<CatalogChange> changes, List<Long>
                 List<Long> readWriteIds = file.deletedRowCount() == 0 && !specification.isCompaction()
                         ? List.of()
                         : List.copyOf(
-                                Longs.asList(specification.selectWriteIds(catalog.getShard(table.id(), file.shard()))));
+                                Longs.asList(specification.selectWriteIds(catalog.getTable(table.id()), file.shard())));
                 shards.add(new ShardWrite(
                         file.shard(),
                         file.rowCount(),

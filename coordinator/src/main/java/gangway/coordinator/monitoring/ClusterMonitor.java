@@ -97,9 +97,7 @@ public final class ClusterMonitor {
                 nodes,
                 loads,
                 List.copyOf(threadsByTeam.values()),
-                catalog.tables().values().stream()
-                        .map(table -> TableHealth.fromTable(table, catalog))
-                        .toList());
+                TableHealth.listTables(catalog));
     }
 
     /** Returns a row without running threads. */

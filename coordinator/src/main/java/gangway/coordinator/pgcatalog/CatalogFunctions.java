@@ -10,7 +10,6 @@ import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.columnar.TypeKind;
 import gangway.control.catalog.Privilege;
-import gangway.control.catalog.Segment;
 import gangway.coordinator.pgcatalog.CatalogObjects.ColumnEntry;
 import gangway.coordinator.pgcatalog.CatalogObjects.RelationEntry;
 import gangway.coordinator.state.CatalogView;
@@ -214,10 +213,7 @@ public final class CatalogFunctions {
     /** Returns the size of one replica of each shard. */
     private long countStoredBytes(RelationEntry entry) {
         return entry.relation() instanceof TableDefinition table
-                ? view.getCatalog().getTable(table.id()).shards().stream()
-                        .flatMap(shard -> shard.segments().stream())
-                        .mapToLong(Segment::byteCount)
-                        .sum()
+                ? view.getCatalog().getTable(table.id()).writes().getByteCount()
                 : 0;
     }
 

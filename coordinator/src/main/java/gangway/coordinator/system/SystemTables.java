@@ -274,8 +274,8 @@ public final class SystemTables {
         List<ShardRow> rows = new ArrayList<>();
         for (Table table : catalog.tables().values()) {
             boolean isReadable = access.hasPrivilege(table.definition(), Privilege.SELECT);
-            for (int shardIndex = 0; shardIndex < table.shards().size(); shardIndex++) {
-                Shard shard = table.shards().get(shardIndex);
+            for (int shardIndex = 0; shardIndex < table.definition().getShardCount(); shardIndex++) {
+                Shard shard = catalog.getShard(table.getId(), shardIndex);
                 for (Replica replica : shard.replicas()) {
                     rows.add(new ShardRow(
                             table.definition().name(),

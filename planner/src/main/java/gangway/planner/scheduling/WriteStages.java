@@ -87,7 +87,9 @@ record WriteStages(List<StageTemplate> stages, ShardAccess access) {
         // Too few shards would slow every later scan, and the estimate of a join can be far too low.
         double rowCount = plan.scans().stream().mapToDouble(BoundScan::rowCount).reduce(query.rowCount(), Math::max);
         int shardCount = table.getShardCount();
-        int firstShard = (int) (layout.getRowCount(table.id()) / SHARD_FILL_ROW_COUNT % shardCount);
+        // Tables share their placement, so small ones must start at different shards to be on different workers.
+        int firstShard = Math.floorMod(
+                Long.hashCode(table.id()) + layout.getRowCount(table.id()) / SHARD_FILL_ROW_COUNT, shardCount);
         int usedShardCount = Math.clamp((long) Math.ceil(rowCount / SHARD_FILL_ROW_COUNT), 1, shardCount);
         List<Integer> shards = IntStream.range(0, usedShardCount)
                 .mapToObj(index -> (firstShard + index) % shardCount)

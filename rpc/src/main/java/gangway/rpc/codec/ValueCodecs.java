@@ -2,6 +2,7 @@ package gangway.rpc.codec;
 
 import static java.util.Map.entry;
 
+import gangway.control.catalog.WriteSet;
 import gangway.rpc.codec.ContainerCodecs.ArrayCodec;
 import gangway.rpc.codec.ContainerCodecs.CollectionCodec;
 import gangway.rpc.codec.ContainerCodecs.MapCodec;
@@ -71,6 +72,9 @@ final class ValueCodecs {
         ValueCodec builtInCodec = BUILT_IN_CODECS.get(type);
         if (builtInCodec != null) {
             return builtInCodec;
+        }
+        if (type == WriteSet.class) {
+            return new ConvertingCodec<>(WriteSet.class, WriteSet.Contents.class, WriteSet::getContents, WriteSet::new);
         }
         if (type.isRecord()) {
             return new RecordCodec(type);

@@ -66,7 +66,7 @@ record QueryModel(Kind kind, int targetMask, int threadCount, int durationMillis
             }
             return new Plan(ResourceVector.of(threadsByWorker), accesses);
         }
-        List<Shard> shards = catalog.getTable(TABLE_ID).shards();
+        List<Shard> shards = catalog.listShards(TABLE_ID);
         for (int shardIndex = 0; shardIndex < shards.size(); shardIndex++) {
             if (!isTarget(shardIndex)) {
                 continue;

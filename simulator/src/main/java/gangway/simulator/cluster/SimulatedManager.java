@@ -21,12 +21,12 @@ final class SimulatedManager extends SimulatedNode {
 
     SimulatedManager(Simulation simulation, String name) {
         super(simulation, name);
-        controller = new ManagerController(name, warning -> simulation.traceEvent(name, warning));
+        controller = new ManagerController(name, warning -> simulation.traceEvent(name, warning), Runnable::run);
     }
 
     @Override
     void onStart() {
-        controller = new ManagerController(name, warning -> simulation.traceEvent(name, warning));
+        controller = new ManagerController(name, warning -> simulation.traceEvent(name, warning), Runnable::run);
         appliedCount = 0;
         leaderTerm = 0;
         hasEntryInFlight = false;

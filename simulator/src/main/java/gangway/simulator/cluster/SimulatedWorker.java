@@ -2,11 +2,13 @@ package gangway.simulator.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import gangway.control.catalog.FileId;
 import gangway.control.catalog.WorkerIdentity;
 import gangway.control.protocol.StorageManifest;
 import gangway.control.protocol.WorkerMessage;
 import gangway.control.ticket.WorkerGrant;
+import gangway.control.worker.FileStore;
 import gangway.control.worker.StorageReconciler;
 import gangway.control.worker.WorkerController;
 import gangway.control.worker.WorkerEffect;
@@ -20,7 +22,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Hosts a {@link WorkerController}. Its threads take a while to exit after they are told to stop. */
-final class SimulatedWorker extends SimulatedNode implements StorageReconciler.FileStore {
+final class SimulatedWorker extends SimulatedNode implements FileStore {
     private static final long MAX_TIMELY_STOP_MILLIS = 200;
     private static final long MAX_STOP_MILLIS = 4_000;
 
@@ -64,8 +66,13 @@ final class SimulatedWorker extends SimulatedNode implements StorageReconciler.F
     }
 
     @Override
-    public Set<FileId> listFiles() {
-        return new LinkedHashSet<>(files);
+    public Set<FileId> listFiles(StorageManifest.TableRange range) {
+        return new LinkedHashSet<>(Sets.filter(files, file -> range.containsTable(file.tableId())));
+    }
+
+    @Override
+    public boolean hasFile(FileId file) {
+        return files.contains(file);
     }
 
     @Override
@@ -108,7 +115,7 @@ final class SimulatedWorker extends SimulatedNode implements StorageReconciler.F
                         1),
                 storedClusterId,
                 simulation.listManagerAddresses());
-        final StorageReconciler reconciler = new StorageReconciler(SimulatedWorker.this);
+        final StorageReconciler reconciler = new StorageReconciler(SimulatedWorker.this, this::mayReadTable);
         final Map<Long, TaskMessage.Start> starts = new HashMap<>();
         final Map<Long, String> coordinatorAddresses = new HashMap<>();
         final Set<Long> stoppedGrants = new HashSet<>();
@@ -167,10 +174,16 @@ final class SimulatedWorker extends SimulatedNode implements StorageReconciler.F
                     case WorkerEffect.ReconcileStorage(StorageManifest manifest) ->
                         scheduleTask(
                                 loop.drawDuration(1_500),
-                                () -> performEffects(
-                                        controller.onStorageReconciled(reconciler.reconcileFiles(manifest))));
+                                () -> performEffects(controller.onStorageReconciled(
+                                        reconciler.reconcileFiles(manifest), readClockMillis())));
                 }
             }
+        }
+
+        boolean mayReadTable(long grantIndex, long tableId) {
+            TaskMessage.Start start = starts.get(grantIndex);
+            return !controller.isFinished(grantIndex)
+                    && (start == null || start.readFiles().stream().anyMatch(file -> file.tableId() == tableId));
         }
 
         void startTask(TaskMessage.Start start) {
@@ -186,7 +199,8 @@ final class SimulatedWorker extends SimulatedNode implements StorageReconciler.F
                     succeededGrants.add(grantIndex);
                 } else {
                     simulation.storageChecker.onReadFailed(SimulatedWorker.this, start);
-                    controller.requestReconciliation();
+                    controller.requestReconciliation(
+                            start.readFiles().getFirst().tableId());
                 }
                 exitTask(grantIndex);
             });

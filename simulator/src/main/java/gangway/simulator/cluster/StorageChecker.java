@@ -104,7 +104,7 @@ final class StorageChecker {
         Catalog catalog = simulation.getCatalog();
         long replicaCount =
                 Math.min(3, catalog.workers().stream().filter(Worker::isActive).count());
-        List<Shard> shards = catalog.getTable(QueryModel.TABLE_ID).shards();
+        List<Shard> shards = catalog.listShards(QueryModel.TABLE_ID);
         long expectedFileCount = 0;
         for (int shardIndex = 0; shardIndex < shards.size(); shardIndex++) {
             Shard shard = shards.get(shardIndex);
@@ -134,8 +134,7 @@ final class StorageChecker {
         if (!simulation.scenario.hasStorage()) {
             return;
         }
-        List<Shard> shards =
-                simulation.getCatalog().getTable(QueryModel.TABLE_ID).shards();
+        List<Shard> shards = simulation.getCatalog().listShards(QueryModel.TABLE_ID);
         long[] expectedRowCounts = new long[shards.size()];
         commitsByWriteId.forEach((writeId, commit) -> {
             Ticket ticket = simulation.ticketChecker.getTicket(commit.grant().ticketId());

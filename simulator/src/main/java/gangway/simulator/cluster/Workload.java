@@ -41,7 +41,7 @@ final class Workload {
                     new QualifiedName("public", "items"),
                     List.of(new ColumnDefinition(0, "id", DataType.BIGINT, false)),
                     new Distribution.Hashed(List.of(0), loop.random.nextInt(1, MAX_SHARD_COUNT + 1)));
-            changes.add(new CatalogChange.CreateTable(table, teams.getFirst()));
+            changes.add(simulation.getCatalog().planTableCreation(table, teams.getFirst()));
         }
         return changes;
     }

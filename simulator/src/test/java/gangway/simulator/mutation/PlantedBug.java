@@ -91,9 +91,8 @@ enum PlantedBug {
                 createEdit("state/ClusterStateMachine", "tickets::canCommitWrite", "_ -> true");
             case STALE_CATALOG_AFTER_EXPIRY -> createEdit("coordinator/RequestTracker", "isLeaseExpired = true;", "");
             case UNCOMMITTED_FILES_DELETED ->
-                createEdit("worker/StorageReconciler", "openWriteIds.contains(file.writeId())", "false");
-            case PINNED_FILES_DELETED ->
-                createEdit("worker/StorageReconciler", "manifest.oldestGrantIndex() <= sinceIndex", "false");
+                createEdit("worker/FileCollector", "openWriteIds.contains(file.writeId())", "false");
+            case PINNED_FILES_DELETED -> createEdit("worker/FileCollector", "!isPinned", "true");
         };
     }
 

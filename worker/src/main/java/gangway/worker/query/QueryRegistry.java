@@ -99,8 +99,19 @@ public final class QueryRegistry {
         runStep(this::dropExpiredMessages);
     }
 
-    public synchronized void requestReconciliation() {
-        controller.requestReconciliation();
+    public synchronized void requestReconciliation(long tableId) {
+        controller.requestReconciliation(tableId);
+    }
+
+    /** See {@link gangway.control.worker.GrantReads}. */
+    public boolean mayReadTable(long grantIndex, long tableId) {
+        WorkerQuery query = queriesByGrantIndex.get(grantIndex);
+        if (query != null) {
+            return query.scansTable(tableId);
+        }
+        synchronized (this) {
+            return !controller.isFinished(grantIndex);
+        }
     }
 
     public void failAllQueries() {
@@ -222,7 +233,10 @@ public final class QueryRegistry {
             }
             case WorkerEffect.ReconcileStorage(StorageManifest manifest) ->
                 services.maintenance()
-                        .startReconciliation(manifest, report -> runStep(() -> controller.onStorageReconciled(report)));
+                        .startReconciliation(
+                                manifest,
+                                result -> runStep(
+                                        () -> controller.onStorageReconciled(result, NodeTimer.readClockMillis())));
         }
     }
 

@@ -59,6 +59,8 @@ final class WorkerQuery implements QueryContext, StreamLink {
     private final ThreadAccounting threads;
     private final Runnable onExited;
     private final Supplier<SharedPlan> plan;
+    private final Supplier<Set<Long>> scannedTableIds =
+            Suppliers.memoize(() -> getPlan().findScannedTableIds());
     private final QueryExchanges exchanges;
     private final CpuScheduler.CpuAccount cpuAccount;
     private final MemoryPool.QueryMemory memory;
@@ -183,6 +185,10 @@ final class WorkerQuery implements QueryContext, StreamLink {
     @Override
     public WorkerGrant getGrant() {
         return grant;
+    }
+
+    boolean scansTable(long tableId) {
+        return scannedTableIds.get().contains(tableId);
     }
 
     @Override

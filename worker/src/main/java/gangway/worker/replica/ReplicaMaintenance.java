@@ -2,9 +2,10 @@ package gangway.worker.replica;
 
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.RateLimiter;
-import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.FileId;
 import gangway.control.protocol.StorageManifest;
+import gangway.control.worker.FileStore;
+import gangway.control.worker.GrantReads;
 import gangway.control.worker.StorageReconciler;
 import gangway.rpc.RpcEndpoint;
 import gangway.storage.SegmentId;
@@ -13,14 +14,15 @@ import gangway.storage.UnreadableSegmentException;
 import gangway.transport.NodeAddress;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.HashSet;
-import java.util.Queue;
+import java.util.Iterator;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,27 +39,32 @@ public final class ReplicaMaintenance implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaMaintenance.class);
     private static final double REPAIR_BYTES_PER_SECOND = 128 << 20;
 
-    /** For how long each reconciliation verifies files in rotation, which finds damage that no query reads. */
+    /** For how long each page of the full comparison verifies files in rotation, which finds damage that no query reads. */
     private static final Duration SCRUB_TIME = Duration.ofMillis(5);
 
     private static final Duration SCRUB_TIME_AFTER_DAMAGE = Duration.ofSeconds(1);
 
     private final SegmentStore store;
     private final SegmentTransfer transfer;
-    private final Runnable requestReconciliation;
+    private final LongConsumer requestReconciliation;
     private final ExecutorService reconciliationThread = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("replica-maintenance").daemon().factory());
     private final Set<SegmentId> damagedIds = ConcurrentHashMap.newKeySet();
 
     // Confined to the reconciliation thread.
-    private final StorageReconciler reconciler = new StorageReconciler(new LocalFiles());
+    private final StorageReconciler reconciler;
     private final RateLimiter repairLimiter = RateLimiter.create(REPAIR_BYTES_PER_SECOND);
     private final Set<String> unreachableSources = new HashSet<>();
-    private final Queue<SegmentId> scrubQueue = new ArrayDeque<>();
+    private Iterator<SegmentId> scrubIterator = Collections.emptyIterator();
 
-    /** {@code requestReconciliation} asks the managers for a manifest. */
+    /** {@code requestReconciliation} asks the managers for the files of a table. */
     public ReplicaMaintenance(
-            RpcEndpoint endpoint, SegmentStore store, SegmentTransfer transfer, Runnable requestReconciliation) {
+            RpcEndpoint endpoint,
+            SegmentStore store,
+            SegmentTransfer transfer,
+            LongConsumer requestReconciliation,
+            GrantReads grantReads) {
+        reconciler = new StorageReconciler(new LocalFiles(), grantReads);
         this.store = store;
         this.transfer = transfer;
         this.requestReconciliation = requestReconciliation;
@@ -67,30 +74,25 @@ public final class ReplicaMaintenance implements AutoCloseable {
     /** Has a segment that could not be read verified, and repaired if it is missing or damaged. Does not block. */
     public void checkSegment(SegmentId id) {
         damagedIds.add(id);
-        requestReconciliation.run();
+        requestReconciliation.accept(id.tableId());
     }
 
-    /** Calls {@code onFinished} with the report, or with null if the reconciliation failed. */
-    public void startReconciliation(
-            StorageManifest manifest, Consumer<CatalogChange.@Nullable ReportFiles> onFinished) {
+    /** Calls {@code onFinished} with the result, or with null if the reconciliation failed. */
+    public void startReconciliation(StorageManifest manifest, Consumer<StorageReconciler.@Nullable Result> onFinished) {
         reconciliationThread.execute(() -> {
-            CatalogChange.ReportFiles report = null;
+            StorageReconciler.Result result = null;
             try {
                 unreachableSources.clear();
                 verifyFiles(manifest);
-                report = reconciler.reconcileFiles(manifest);
+                result = reconciler.reconcileFiles(manifest);
             } catch (RuntimeException exception) {
                 LOG.error("Could not reconcile the stored files", exception);
             }
-            onFinished.accept(report);
-            if (report != null && !report.lostFiles().isEmpty()) {
+            onFinished.accept(result);
+            if (result != null && !result.report().lostFiles().isEmpty()) {
                 LOG.warn(
                         "{} files are missing or damaged, and will be copied from other replicas",
-                        report.lostFiles().size());
-            }
-            if (report != null
-                    && !(report.lostFiles().isEmpty() && report.storedFiles().isEmpty())) {
-                requestReconciliation.run();
+                        result.report().lostFiles().size());
             }
         });
     }
@@ -102,21 +104,21 @@ public final class ReplicaMaintenance implements AutoCloseable {
 
     /** Verifies the suspect files, those that are about to be reported as stored, and the next few of all others. */
     private void verifyFiles(StorageManifest manifest) {
-        Set<SegmentId> storedIds =
-                new HashSet<>(Lists.transform(manifest.storedFiles(), ReplicaMaintenance::toSegmentId));
-        Set<SegmentId> candidates =
-                new HashSet<>(Lists.transform(manifest.missingFiles(), missing -> toSegmentId(missing.file())));
-        damagedIds.removeIf(id -> !storedIds.contains(id) && !candidates.contains(id));
-        candidates.addAll(damagedIds);
-        if (scrubQueue.isEmpty()) {
-            scrubQueue.addAll(storedIds);
+        Set<Long> listedTableIds =
+                new HashSet<>(Lists.transform(manifest.tables(), StorageManifest.TableFiles::tableId));
+        damagedIds.stream().filter(id -> listedTableIds.contains(id.tableId())).forEach(this::verifyFile);
+        manifest.copies().forEach(task -> task.files().forEach(missing -> verifyFile(toSegmentId(missing.file()))));
+        if (manifest.comparedRange() == null) {
+            return;
         }
-        candidates.forEach(this::verifyFile);
+        if (!scrubIterator.hasNext()) {
+            scrubIterator = store.listSegments().iterator();
+        }
         // Damage is seldom confined to one file, and each file that a query finds instead costs that query an attempt.
         long deadlineNanos =
                 System.nanoTime() + (damagedIds.isEmpty() ? SCRUB_TIME : SCRUB_TIME_AFTER_DAMAGE).toNanos();
-        while (!scrubQueue.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
-            verifyFile(scrubQueue.remove());
+        while (scrubIterator.hasNext() && System.nanoTime() - deadlineNanos < 0) {
+            verifyFile(scrubIterator.next());
         }
     }
 
@@ -128,7 +130,9 @@ public final class ReplicaMaintenance implements AutoCloseable {
             damagedIds.remove(id);
         } catch (UnreadableSegmentException exception) {
             LOG.warn("Found a damaged file: {}", exception.getMessage());
-            damagedIds.add(id);
+            if (damagedIds.add(id)) {
+                requestReconciliation.accept(id.tableId());
+            }
         }
     }
 
@@ -136,11 +140,21 @@ public final class ReplicaMaintenance implements AutoCloseable {
         return new SegmentId(file.tableId(), file.shard(), file.writeId());
     }
 
-    private final class LocalFiles implements StorageReconciler.FileStore {
+    private final class LocalFiles implements FileStore {
         @Override
-        public Set<FileId> listFiles() {
-            return store.listSegments().stream()
-                    .filter(id -> !damagedIds.contains(id))
+        public boolean hasFile(FileId file) {
+            SegmentId id = toSegmentId(file);
+            return store.hasSegment(id) && !damagedIds.contains(id);
+        }
+
+        @Override
+        public Set<FileId> listFiles(StorageManifest.TableRange range) {
+            return store
+                    .listSegments()
+                    .subSet(
+                            new SegmentId(range.afterTableId(), Integer.MAX_VALUE, 0),
+                            new SegmentId(range.throughTableId(), Integer.MAX_VALUE, 0))
+                    .stream()
                     .map(id -> new FileId(id.tableId(), id.shard(), id.writeId()))
                     .collect(Collectors.toSet());
         }
@@ -176,6 +190,7 @@ public final class ReplicaMaintenance implements AutoCloseable {
         public void deleteFile(FileId file) {
             try {
                 store.deleteSegment(toSegmentId(file));
+                damagedIds.remove(toSegmentId(file));
             } catch (IOException exception) {
                 LOG.warn("Could not delete {}: {}", file, exception.toString());
             }

@@ -1,0 +1,89 @@
+package gangway.control.catalog;
+
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which replicas have the files of one write, and whether they are enough for its commit. */
+final class DurabilityRule {
+    static final int MIN_DURABLE_COUNT = 2;
+
+    private final Table table;
+    private final long writeId;
+    private final List<Worker> workers;
+    private final long activeWorkerCount;
+
+    DurabilityRule(Table table, long writeId, List<Worker> workers) {
+        this.table = table;
+        this.writeId = writeId;
+        this.workers = workers;
+        activeWorkerCount = workers.stream()
+                .filter(Worker::isActive)
+                .limit(MIN_DURABLE_COUNT)
+                .count();
+    }
+
+    /** Returns the workers of {@code placement} that lack {@code file}, including those assigned since its write began. */
+    Set<Integer> findMissingWorkers(ShardWrite file, ShardPlacement placement) {
+        Collection<Integer> reportedWorkers = file.durableWorkers().size() > 2 * InitialPlacement.REPLICA_COUNT
+                ? new HashSet<>(file.durableWorkers())
+                : file.durableWorkers();
+        Set<Integer> missingWorkers = new HashSet<>();
+        for (Assignment assignment : placement.assignments()) {
+            int workerIndex = assignment.workerIndex();
+            // A worker that has restarted since the write began may have lost its disk after the fsync.
+            if (!reportedWorkers.contains(workerIndex)
+                    || workers.get(workerIndex).registrationIndex() >= writeId) {
+                missingWorkers.add(workerIndex);
+            }
+        }
+        return missingWorkers;
+    }
+
+    /** Returns the error for a shard that is not durable without {@code missingWorkers}, or null. */
+    @Nullable
+    SqlException findViolation(int shard, ShardPlacement placement, Set<Integer> missingWorkers) {
+        List<Assignment> all = placement.assignments();
+        if (missingWorkers.isEmpty() && all.size() >= activeWorkerCount) {
+            return null;
+        }
+        List<Assignment> durable = all.stream()
+                .filter(assignment -> !missingWorkers.contains(assignment.workerIndex()))
+                .toList();
+        List<Assignment> durableInSync = filterInSync(durable, shard);
+        if (durable.size() >= activeWorkerCount
+                && isRedundant(durable, all)
+                && isRedundant(durableInSync, filterInSync(all, shard))) {
+            return null;
+        }
+        return new SqlException(
+                SqlState.SERIALIZATION_FAILURE,
+                "the write to shard %s of table %s is durable on %s of %s replicas, %s of them in sync"
+                        .formatted(shard, table.definition().name(), durable.size(), all.size(), durableInSync.size()),
+                "A commit needs two in-sync replicas, on two hosts where there are two.");
+    }
+
+    /** Returns whether {@code subset} has two workers on two hosts, or as many as {@code all} has. */
+    private boolean isRedundant(List<Assignment> subset, List<Assignment> all) {
+        return subset.size() >= Math.min(MIN_DURABLE_COUNT, all.size()) && countHosts(subset) >= countHosts(all);
+    }
+
+    private long countHosts(List<Assignment> assignments) {
+        return assignments.stream()
+                .map(assignment ->
+                        workers.get(assignment.workerIndex()).identity().host())
+                .distinct()
+                .limit(MIN_DURABLE_COUNT)
+                .count();
+    }
+
+    private List<Assignment> filterInSync(List<Assignment> assignments, int shard) {
+        return assignments.stream()
+                .filter(assignment -> assignment.isInSync(table, shard))
+                .toList();
+    }
+}

@@ -1,0 +1,110 @@
+package gangway.control.catalog;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.plan.catalog.TableDefinition;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+
+/** The placement groups of a {@link CatalogDraft}. A transaction copies the shard list of a group at most once. */
+final class GroupsDraft {
+    private final MapDraft<Long, PlacementGroup> groups;
+    /** The lists behind the {@code shards} of the groups that this transaction has changed. */
+    private final Map<Long, List<ShardPlacement>> changedShardsByGroup = new HashMap<>();
+
+    GroupsDraft(Map<Long, PlacementGroup> groups) {
+        this.groups = new MapDraft<>(groups);
+    }
+
+    Map<Long, PlacementGroup> asMap() {
+        return groups.asMap();
+    }
+
+    PlacementGroup getGroup(long groupId) {
+        return requireNonNull(groups.get(groupId), "groupId");
+    }
+
+    /** Counts a new table in its group, and creates the group if this is its first table. */
+    void addTable(CatalogChange.CreateTable create, List<Worker> workers, long catalogVersion) {
+        TableDefinition table = create.definition();
+        PlacementGroup group = groups.get(create.groupId());
+        if (group == null) {
+            List<ShardPlacement> shards = new ArrayList<>();
+            for (int[] workerIndexes : create.workersByShard()) {
+                List<Assignment> assignments = new ArrayList<>();
+                for (int workerIndex : workerIndexes) {
+                    if (workers.get(workerIndex).membership() != Worker.Membership.DROPPED) {
+                        assignments.add(Assignment.createComplete(workerIndex, catalogVersion));
+                    }
+                }
+                if (assignments.isEmpty()) {
+                    throw new SqlException(
+                            SqlState.SERIALIZATION_FAILURE,
+                            "the workers of shard %s of table %s were dropped concurrently"
+                                    .formatted(shards.size(), table.name()));
+                }
+                shards.add(new ShardPlacement(assignments));
+            }
+            group = new PlacementGroup(create.groupId(), 0, List.copyOf(shards));
+        }
+        checkArgument(
+                group.shards().size() == table.getShardCount(),
+                "group %s has %s shards, but table %s has %s",
+                group.id(),
+                group.shards().size(),
+                table.name(),
+                table.getShardCount());
+        groups.put(group.id(), group.withTableCount(group.tableCount() + 1));
+    }
+
+    void removeTable(Table table) {
+        clearMissingWrites(table);
+        PlacementGroup group = getGroup(table.groupId());
+        if (group.tableCount() == 1) {
+            groups.remove(group.id());
+            changedShardsByGroup.remove(group.id());
+        } else {
+            groups.put(group.id(), group.withTableCount(group.tableCount() - 1));
+        }
+    }
+
+    /** Removes the missing files of a table that loses all of its writes. */
+    void clearMissingWrites(Table table) {
+        List<ShardPlacement> shards = getGroup(table.groupId()).shards();
+        Long tableId = table.getId();
+        table.writes().findNonEmptyShards().stream()
+                .filter(shard -> Iterables.any(
+                        shards.get(shard).assignments(),
+                        assignment -> assignment.missingWriteIdsByTable().containsKey(tableId)))
+                .forEach(shard -> mapAssignments(
+                        table.groupId(), shard, assignment -> assignment.withMissingWriteIds(tableId, Set.of())));
+    }
+
+    void mapAssignments(long groupId, int shard, UnaryOperator<Assignment> function) {
+        mapShard(groupId, shard, placement -> placement.mapAssignments(function));
+    }
+
+    /** Has no effect if the group no longer exists. */
+    void mapShard(long groupId, int shard, UnaryOperator<ShardPlacement> function) {
+        PlacementGroup group = groups.get(groupId);
+        if (group == null) {
+            return;
+        }
+        List<ShardPlacement> shards = changedShardsByGroup.get(groupId);
+        if (shards == null) {
+            shards = new ArrayList<>(group.shards());
+            changedShardsByGroup.put(groupId, shards);
+            groups.put(groupId, new PlacementGroup(groupId, group.tableCount(), Collections.unmodifiableList(shards)));
+        }
+        shards.set(shard, function.apply(shards.get(shard)));
+    }
+}

@@ -1,0 +1,28 @@
+package gangway.control.protocol;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a worker knows, and what it needs in its next {@link StorageManifest}.
+ *
+ * @param stateIndex the index of the latest manifest that it has applied
+ * @param catalogVersion the catalog version of that manifest
+ * @param tableIds tables to list although they may not have changed
+ * @param comparedThroughTableId present if the next page of the full comparison is due
+ * @param needsPins whether the worker has unreferenced files
+ * @param hasMissingFiles whether the latest manifest had files to copy
+ */
+public record ManifestRequest(
+        long stateIndex,
+        long catalogVersion,
+        List<Long> tableIds,
+        @Nullable Long comparedThroughTableId,
+        boolean needsPins,
+        boolean hasMissingFiles) {
+
+    /** Returns whether the worker needs a manifest even if nothing has changed. */
+    public boolean hasPendingWork() {
+        return !tableIds.isEmpty() || comparedThroughTableId != null || needsPins || hasMissingFiles;
+    }
+}

@@ -1,0 +1,143 @@
+package gangway.control.worker;
+
+import com.google.common.primitives.Longs;
+import gangway.control.catalog.FileId;
+import gangway.control.protocol.LostWrites;
+import gangway.control.protocol.StorageManifest;
+import gangway.control.protocol.StorageManifest.FilePins;
+import gangway.control.protocol.StorageManifest.ShardFiles;
+import gangway.control.protocol.StorageManifest.TableFiles;
+import gangway.control.protocol.StorageManifest.TableRange;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * Deletes the files that nothing can read any more.
+ *
+ * <p>A write id is the index of the write's grant. A file can therefore be part only of the states between its write id
+ * and the first manifest without it, and only a reader of its table at one of those indexes pins it.
+ */
+final class FileCollector {
+    private final FileStore store;
+    private final GrantReads grantReads;
+    /** For each unreferenced file of each table, the index of the first manifest that did not list it. */
+    private final NavigableMap<Long, Map<FileId, Long>> unreferencedFilesByTable = new TreeMap<>();
+
+    FileCollector(FileStore store, GrantReads grantReads) {
+        this.store = store;
+        this.grantReads = grantReads;
+    }
+
+    boolean hasUnreferencedFiles() {
+        return !unreferencedFilesByTable.isEmpty();
+    }
+
+    /**
+     * Returns the tables that the next manifest must list. A file is deleted only by a manifest that has both its table and
+     * the pins, because forced recovery can make it referenced again.
+     */
+    Set<Long> collectFiles(StorageManifest manifest) {
+        deleteAbortedFiles(Set.copyOf(manifest.writes().abortedWriteIds()));
+        Set<Long> listedTableIds = findUnreferencedFiles(manifest);
+        FilePins pins = manifest.pins();
+        if (pins == null) {
+            return listedTableIds;
+        }
+        Set<Long> collectableTableIds = new TreeSet<>();
+        unreferencedFilesByTable.forEach((tableId, sinceIndexes) -> {
+            for (FileId file : findUnpinnedFiles(tableId, sinceIndexes, pins)) {
+                if (listedTableIds.contains(tableId)) {
+                    removeFile(file, manifest.writes().lostWrites());
+                    sinceIndexes.remove(file);
+                } else {
+                    collectableTableIds.add(tableId);
+                }
+            }
+        });
+        unreferencedFilesByTable.values().removeIf(Map::isEmpty);
+        return collectableTableIds;
+    }
+
+    private void deleteAbortedFiles(Set<Long> abortedWriteIds) {
+        if (!abortedWriteIds.isEmpty()) {
+            store.listFiles(TableRange.ALL).stream()
+                    .filter(file -> abortedWriteIds.contains(file.writeId()))
+                    .forEach(store::deleteFile);
+        }
+    }
+
+    /** Recomputes the unreferenced files of the tables that {@code manifest} covers, and returns those that have any. */
+    private Set<Long> findUnreferencedFiles(StorageManifest manifest) {
+        List<TableRange> ranges = new ArrayList<>();
+        TableRange comparedRange = manifest.comparedRange();
+        if (comparedRange != null) {
+            ranges.add(comparedRange);
+        }
+        Set<FileId> referencedFiles = new HashSet<>();
+        for (TableFiles table : manifest.tables()) {
+            if (comparedRange == null || !comparedRange.containsTable(table.tableId())) {
+                ranges.add(new TableRange(table.tableId() - 1, table.tableId()));
+            }
+            for (ShardFiles shard : table.shards()) {
+                for (long writeId : Longs.concat(shard.storedWriteIds(), shard.missingWriteIds())) {
+                    referencedFiles.add(new FileId(table.tableId(), shard.shard(), writeId));
+                }
+            }
+        }
+        Set<Long> openWriteIds = new HashSet<>(manifest.writes().openWriteIds());
+        Map<Long, Map<FileId, Long>> found = new TreeMap<>();
+        for (TableRange range : ranges) {
+            for (FileId file : store.listFiles(range)) {
+                boolean mayCommit = file.writeId() > manifest.stateIndex() || openWriteIds.contains(file.writeId());
+                if (!mayCommit && !referencedFiles.contains(file)) {
+                    long sinceIndex = unreferencedFilesByTable
+                            .getOrDefault(file.tableId(), Map.of())
+                            .getOrDefault(file, manifest.stateIndex());
+                    found.computeIfAbsent(file.tableId(), _ -> new LinkedHashMap<>())
+                            .put(file, sinceIndex);
+                }
+            }
+            unreferencedFilesByTable
+                    .subMap(range.afterTableId(), false, range.throughTableId(), true)
+                    .clear();
+        }
+        unreferencedFilesByTable.putAll(found);
+        return found.keySet();
+    }
+
+    private List<FileId> findUnpinnedFiles(long tableId, Map<FileId, Long> sinceIndexes, FilePins pins) {
+        long maxSinceIndex = Collections.max(sinceIndexes.values());
+        NavigableSet<Long> pinnedIndexes = new TreeSet<>(pins.snapshotIndexes());
+        for (long grantIndex : pins.liveGrants().grantIndexes()) {
+            if (grantIndex <= maxSinceIndex && grantReads.mayReadTable(grantIndex, tableId)) {
+                pinnedIndexes.add(grantIndex);
+            }
+        }
+        List<FileId> files = new ArrayList<>();
+        sinceIndexes.forEach((file, sinceIndex) -> {
+            Long nextPinnedIndex = pinnedIndexes.higher(file.writeId());
+            boolean isPinned = nextPinnedIndex != null && nextPinnedIndex <= sinceIndex;
+            if (!isPinned && sinceIndex <= pins.replicatedStateIndex()) {
+                files.add(file);
+            }
+        });
+        return files;
+    }
+
+    private void removeFile(FileId file, List<LostWrites> lostWrites) {
+        if (lostWrites.stream().anyMatch(lost -> lost.containsWrite(file.writeId()))) {
+            store.quarantineFile(file);
+        } else {
+            store.deleteFile(file);
+        }
+    }
+}

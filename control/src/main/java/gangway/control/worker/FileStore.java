@@ -1,0 +1,22 @@
+package gangway.control.worker;
+
+import gangway.control.catalog.FileId;
+import gangway.control.protocol.StorageManifest;
+import java.util.Set;
+
+/** A worker's disk. Calls may block. */
+public interface FileStore {
+    /** Returns the complete, durable files of the tables in {@code range}, including damaged ones. */
+    Set<FileId> listFiles(StorageManifest.TableRange range);
+
+    /** Returns whether {@code file} is durable, and not known to be damaged. */
+    boolean hasFile(FileId file);
+
+    /** Copies {@code file} durably from the worker at {@code sourceAddress}; returns false if that failed. */
+    boolean copyFile(FileId file, String sourceAddress);
+
+    void deleteFile(FileId file);
+
+    /** Removes {@code file} from the store, but keeps its bytes for the operator. */
+    void quarantineFile(FileId file);
+}

@@ -1,0 +1,267 @@
+package gangway.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import com.google.common.primitives.Longs;
+import gangway.control.catalog.Assignment;
+import gangway.control.catalog.Catalog;
+import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.FileId;
+import gangway.control.catalog.PlacementGroup;
+import gangway.control.catalog.Replica;
+import gangway.control.catalog.Shard;
+import gangway.control.catalog.ShardPlacement;
+import gangway.control.catalog.ShardWrite;
+import gangway.control.catalog.TeamOptions;
+import gangway.control.catalog.Worker;
+import gangway.control.coordinator.CoordinatorEffect;
+import gangway.control.protocol.StorageManifest;
+import gangway.plan.catalog.Distribution;
+import gangway.plan.catalog.QualifiedName;
+import gangway.plan.catalog.TableDefinition;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Runs the managers' and the workers' sides of repair and file deletion against each other. */
+final class StorageProtocolTest {
+    private static final int SHARD_COUNT = 4;
+    /** Enough for several pages of each kind. */
+    private static final int LARGE_TABLE_COUNT = 3_000;
+
+    private final ControlFixture fixture = new ControlFixture(0, 0);
+    private ControlFixture.Coordinator coordinator;
+
+    @BeforeEach
+    void startCluster() {
+        IntStream.range(0, 3).forEach(this::startWorker);
+        coordinator = fixture.startCoordinator("coordinator");
+        coordinator.createTeam("a", TeamOptions.NONE);
+    }
+
+    @Test
+    void keepsOldReplicaUntilAllTablesOfTheGroupAreCopied() {
+        createTables(LARGE_TABLE_COUNT);
+        startWorker(3);
+        coordinator.commitChange(new CatalogChange.DrainWorker("worker-0"));
+        SplittableRandom random = new SplittableRandom(1);
+        for (int step = 0; step < 40; step++) {
+            writeTable(1 + random.nextInt(LARGE_TABLE_COUNT), random.nextBoolean());
+            fixture.advanceTime(500);
+            listFilesByWorker(/* includesMissing= */ false)
+                    .forEach((worker, files) ->
+                            assertThat(Sets.difference(files, worker.files)).isEmpty());
+            assertThat(getCatalog().getReadableReplicas(LARGE_TABLE_COUNT, 0)).hasSizeGreaterThanOrEqualTo(3);
+        }
+
+        assertThat(getCatalog().getWorker(0).membership()).isEqualTo(Worker.Membership.DRAINED);
+        fixture.advanceTime(40_000);
+        assertDisksMatchCatalog();
+        assertThat(getWorker(0).files).isEmpty();
+    }
+
+    @Test
+    void refillsAnEmptyDiskInBoundedPages() {
+        createTables(LARGE_TABLE_COUNT);
+        StorageWorker replacement = startWorker(1);
+        fixture.advanceTime(30_000);
+
+        assertDisksMatchCatalog();
+        assertThat(replacement.files).hasSize(LARGE_TABLE_COUNT * SHARD_COUNT);
+        assertThat(replacement.maxListedFileCount).isBetween(1, replacement.files.size() / 2);
+    }
+
+    @Test
+    void copiesLaterTablesPastAFileThatNoReplicaHas() {
+        createTables(2);
+        FileId destroyed = new FileId(1, 0, getCatalog().getTable(1).writes().getWriteIds(0)[0]);
+        fixture.storageWorkers.values().forEach(worker -> worker.files.remove(destroyed));
+        startWorker(3);
+        coordinator.commitChange(
+                new CatalogChange.AssignShard(getCatalog().getTable(1).groupId(), 0, List.of(1, 2, 3)));
+        fixture.advanceTime(15_000);
+
+        assertThat(getCatalog().getReadableReplicas(1, 0)).isEmpty();
+        assertThat(getCatalog().getReadableReplicas(2, 0)).containsExactlyInAnyOrder(0, 1, 2, 3);
+    }
+
+    @Test
+    void deletesFilesOfDroppedTableWithoutAFullComparison() {
+        createTables(LARGE_TABLE_COUNT);
+        coordinator.commitChange(new CatalogChange.DropRelation(LARGE_TABLE_COUNT));
+        fixture.advanceTime(2_000);
+
+        assertDisksMatchCatalog();
+    }
+
+    @Test
+    void pinsOnlyTheTableAndVersionThatAGrantReads() {
+        createTables(2);
+        Set<FileId> readFiles = getWorker(0).listFiles(new StorageManifest.TableRange(0, 1));
+        long readTicketId = startRead(1);
+        for (int count = 0; count < 3; count++) {
+            writeTable(1, /* isCompaction= */ true);
+            writeTable(2, /* isCompaction= */ true);
+        }
+        fixture.advanceTime(2_000);
+
+        assertThat(Sets.difference(getWorker(0).files, listFilesByWorker(true).get(getWorker(0))))
+                .isEqualTo(readFiles);
+        coordinator.releaseTicket(readTicketId);
+        fixture.advanceTime(2_000);
+        assertDisksMatchCatalog();
+    }
+
+    @Test
+    void deletesAbortedWriteDespiteAReaderOfItsTable() {
+        createTables(1);
+        long writeId = openWrite();
+        storeFiles(1, writeId, /* isCompaction= */ false);
+        startRead(1);
+        fixture.advanceTime(12_000);
+        assertThat(getWorker(0).files).contains(new FileId(1, 0, writeId));
+
+        coordinator.performEffects(coordinator.controller.abortWrites(List.of(writeId), ControlFixture.CANCELLED));
+        fixture.advanceTime(1_200);
+        assertDisksMatchCatalog();
+    }
+
+    @Test
+    void acceptsWritesSoonAfterTwoReplicasOfAShardAreLost() {
+        startWorker(3);
+        startWorker(4);
+        createTables(1);
+        Arrays.stream(getCatalog().getReadableReplicas(1, 0))
+                .limit(2)
+                .forEach(index -> fixture.storageWorkers.remove("worker-" + index));
+        fixture.advanceTime(8_000);
+
+        writeTable(1, /* isCompaction= */ false);
+        assertThat(getCatalog().getShardRowCount(1, 0)).isEqualTo(2);
+    }
+
+    private StorageWorker startWorker(int index) {
+        StorageWorker worker = new StorageWorker(fixture, "worker-" + index);
+        fixture.storageWorkers.put("worker-" + index, worker);
+        fixture.advanceTime(500);
+        return worker;
+    }
+
+    /** Creates tables with the ids from 1 to {@code tableCount}, and one row in each shard. */
+    private void createTables(int tableCount) {
+        List<Long> tableIds = LongStream.rangeClosed(1, tableCount).boxed().toList();
+        commitChanges(
+                Lists.transform(
+                        tableIds,
+                        tableId -> getCatalog()
+                                .planTableCreation(
+                                        new TableDefinition(
+                                                tableId,
+                                                new QualifiedName("public", "t" + tableId),
+                                                List.of(),
+                                                new Distribution.Unkeyed(SHARD_COUNT)),
+                                        "a")),
+                List.of());
+        long writeId = openWrite();
+        commitChanges(Lists.transform(tableIds, tableId -> storeFiles(tableId, writeId, false)), List.of(writeId));
+    }
+
+    private void writeTable(long tableId, boolean isCompaction) {
+        long writeId = openWrite();
+        commitChanges(List.of(storeFiles(tableId, writeId, isCompaction)), List.of(writeId));
+    }
+
+    /** Starts a read on the first worker, and returns its ticket id. */
+    private long startRead(long tableId) {
+        long ticketId = coordinator.submitRead("a", 1);
+        getWorker(0).readTableIdsByGrant.put(getLastGrantIndex(), tableId);
+        return ticketId;
+    }
+
+    private long openWrite() {
+        coordinator.releaseTicket(coordinator.submitTicket(ControlFixture.createRequest("a", null, true, false)));
+        return getLastGrantIndex();
+    }
+
+    private long getLastGrantIndex() {
+        return coordinator
+                .getLast(CoordinatorEffect.TicketGranted.class)
+                .grant()
+                .grantIndex();
+    }
+
+    private CatalogChange storeFiles(long tableId, long writeId, boolean isCompaction) {
+        List<ShardWrite> files = new ArrayList<>();
+        for (Shard shard : getCatalog().listShards(tableId)) {
+            List<Integer> workers = shard.replicas().stream()
+                    .map(Replica::workerIndex)
+                    .filter(index -> getWorker(index) != null)
+                    .toList();
+            workers.forEach(index -> getWorker(index).files.add(new FileId(tableId, files.size(), writeId)));
+            files.add(new ShardWrite(
+                    files.size(),
+                    isCompaction ? shard.getRowCount() : 1,
+                    0,
+                    1,
+                    workers,
+                    Longs.asList(shard.getWriteIds())));
+        }
+        return new CatalogChange.AppendWrite(tableId, 0, writeId, isCompaction, files, Map.of());
+    }
+
+    private void commitChanges(List<CatalogChange> changes, List<Long> writeIds) {
+        coordinator.performEffects(
+                coordinator.controller.commitTransaction(coordinator.controller.allocateId(), changes, writeIds));
+        assertThat(coordinator.getLast(CoordinatorEffect.RequestCompleted.class).error())
+                .isNull();
+    }
+
+    private void assertDisksMatchCatalog() {
+        assertThat(getCatalog().groups().values())
+                .flatMap(PlacementGroup::shards)
+                .flatMap(ShardPlacement::assignments)
+                .allMatch(Assignment::isComplete);
+        listFilesByWorker(true)
+                .forEach((worker, files) -> assertThat(Sets.symmetricDifference(files, worker.files))
+                        .isEmpty());
+    }
+
+    private Map<StorageWorker, Set<FileId>> listFilesByWorker(boolean includesMissing) {
+        Map<StorageWorker, Set<FileId>> filesByWorker =
+                Maps.toMap(fixture.storageWorkers.values(), _ -> new HashSet<>());
+        for (long tableId : getCatalog().tables().keySet()) {
+            for (int shardIndex = 0; shardIndex < SHARD_COUNT; shardIndex++) {
+                Shard shard = getCatalog().getShard(tableId, shardIndex);
+                for (Replica replica : shard.replicas()) {
+                    for (long writeId : shard.getWriteIds()) {
+                        if (includesMissing || replica.hasWrite(writeId)) {
+                            filesByWorker
+                                    .get(getWorker(replica.workerIndex()))
+                                    .add(new FileId(tableId, shardIndex, writeId));
+                        }
+                    }
+                }
+            }
+        }
+        return filesByWorker;
+    }
+
+    private StorageWorker getWorker(int workerIndex) {
+        return fixture.storageWorkers.get(getCatalog().getWorkerName(workerIndex));
+    }
+
+    private Catalog getCatalog() {
+        return fixture.manager.getState().getCatalog();
+    }
+}

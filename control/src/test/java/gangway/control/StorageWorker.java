@@ -1,0 +1,94 @@
+package gangway.control;
+
+import com.google.common.collect.Sets;
+import gangway.control.catalog.FileId;
+import gangway.control.catalog.WorkerIdentity;
+import gangway.control.protocol.StorageManifest;
+import gangway.control.protocol.WorkerMessage;
+import gangway.control.worker.FileStore;
+import gangway.control.worker.StorageReconciler;
+import gangway.control.worker.WorkerController;
+import gangway.control.worker.WorkerEffect;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** A worker of a {@link ControlFixture} that reconciles a set of file names, one tick after each manifest arrives. */
+final class StorageWorker implements FileStore {
+    final Set<FileId> files = new HashSet<>();
+    /** The table of each grant that has started here. */
+    final Map<Long, Long> readTableIdsByGrant = new HashMap<>();
+
+    int maxListedFileCount;
+
+    private final ControlFixture fixture;
+    private final String name;
+    private final WorkerController controller;
+    private final StorageReconciler reconciler = new StorageReconciler(
+            this, (grantIndex, tableId) -> readTableIdsByGrant.getOrDefault(grantIndex, tableId) == tableId);
+    private StorageManifest pendingManifest;
+
+    StorageWorker(ControlFixture fixture, String name) {
+        this.fixture = fixture;
+        this.name = name;
+        controller = new WorkerController(
+                new WorkerIdentity(name, fixture.getNowMillis(), name, name, 64, 1), 0, List.of("manager"));
+    }
+
+    void onMessage(WorkerMessage message) {
+        performEffects(controller.onMessage(message, fixture.getNowMillis()));
+    }
+
+    void onTick() {
+        if (pendingManifest != null) {
+            StorageReconciler.Result result = reconciler.reconcileFiles(pendingManifest);
+            pendingManifest = null;
+            performEffects(controller.onStorageReconciled(result, fixture.getNowMillis()));
+        }
+        performEffects(controller.onTick(fixture.getNowMillis()));
+    }
+
+    @Override
+    public Set<FileId> listFiles(StorageManifest.TableRange range) {
+        return Set.copyOf(Sets.filter(files, file -> range.containsTable(file.tableId())));
+    }
+
+    @Override
+    public boolean hasFile(FileId file) {
+        return files.contains(file);
+    }
+
+    @Override
+    public boolean copyFile(FileId file, String sourceAddress) {
+        StorageWorker source = fixture.storageWorkers.get(sourceAddress);
+        return source != null && source.hasFile(file) && files.add(file);
+    }
+
+    @Override
+    public void deleteFile(FileId file) {
+        files.remove(file);
+    }
+
+    @Override
+    public void quarantineFile(FileId file) {
+        throw new AssertionError(file + " was quarantined without a forced recovery");
+    }
+
+    private void performEffects(List<WorkerEffect> effects) {
+        for (WorkerEffect effect : effects) {
+            if (effect instanceof WorkerEffect.Send send) {
+                fixture.sendToManager(name, send.message());
+            } else if (effect instanceof WorkerEffect.ReconcileStorage(StorageManifest manifest)) {
+                pendingManifest = manifest;
+                maxListedFileCount = Math.max(
+                        maxListedFileCount,
+                        manifest.tables().stream()
+                                .flatMap(table -> table.shards().stream())
+                                .mapToInt(shard -> shard.storedWriteIds().length)
+                                .sum());
+            }
+        }
+    }
+}

@@ -1,0 +1,42 @@
+package gangway.coordinator.backup;
+
+import gangway.columnar.ColumnStatistics;
+import gangway.control.catalog.ObjectAttributes;
+import gangway.control.catalog.Segment;
+import gangway.control.catalog.Table;
+import gangway.plan.catalog.TableDefinition;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** A table as a {@link BackupManifest} stores it. {@code statistics} is keyed by column id. */
+public record BackupTable(
+        TableDefinition definition,
+        ObjectAttributes attributes,
+        List<ShardSegments> shards,
+        long rowCount,
+        Map<Integer, ColumnStatistics> statistics) {
+
+    /** The segments of a shard in scan order. A restore ignores {@code replicas}, which only 0.2.0 and earlier wrote. */
+    public record ShardSegments(List<Segment> segments, List<UnusedReplica> replicas) {
+        public long[] getWriteIds() {
+            return segments.stream().mapToLong(Segment::writeId).toArray();
+        }
+    }
+
+    public record UnusedReplica(
+            int workerIndex, Set<Long> missingWriteIds, boolean isRetiring, long validFromVersion) {}
+
+    public long getId() {
+        return definition.id();
+    }
+
+    static BackupTable fromTable(Table table) {
+        List<ShardSegments> shards = IntStream.range(0, table.definition().getShardCount())
+                .mapToObj(shard -> new ShardSegments(table.writes().listSegments(shard), List.of()))
+                .toList();
+        return new BackupTable(
+                table.definition(), table.attributes(), shards, table.writes().getRowCount(), table.statistics());
+    }
+}

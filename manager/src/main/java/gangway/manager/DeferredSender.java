@@ -1,0 +1,34 @@
+package gangway.manager;
+
+import static java.util.Objects.requireNonNull;
+
+import gangway.control.manager.OutboundMessage;
+import gangway.rpc.RpcEndpoint;
+import gangway.transport.NodeAddress;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+
+/**
+ * Builds, encodes and sends large messages outside the manager's lock. It holds at most one message per recipient, so a
+ * recipient that asks again does not lengthen the queue. Thread-safe.
+ */
+final class DeferredSender {
+    private final RpcEndpoint endpoint;
+    private final Executor executor;
+    private final Map<String, OutboundMessage.Deferred> messagesByAddress = new ConcurrentHashMap<>();
+
+    DeferredSender(RpcEndpoint endpoint, Executor executor) {
+        this.endpoint = endpoint;
+        this.executor = executor;
+    }
+
+    void sendMessage(OutboundMessage.Deferred message) {
+        String address = message.address();
+        if (messagesByAddress.put(address, message) == null) {
+            executor.execute(() -> endpoint.send(
+                    NodeAddress.parse(address),
+                    requireNonNull(messagesByAddress.remove(address)).message()));
+        }
+    }
+}
