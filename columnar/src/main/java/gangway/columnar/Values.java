@@ -14,6 +14,18 @@ import org.jspecify.annotations.Nullable;
 public final class Values {
     private Values() {}
 
+    /** Estimates the part of a boxed value's size that its type does not bound. */
+    public static long estimateVariableBytes(@Nullable Object value) {
+        if (!(value instanceof List<?> elements)) {
+            return value instanceof String text ? text.length() : 0;
+        }
+        long byteCount = 4L * Long.BYTES * elements.size();
+        for (Object element : elements) {
+            byteCount += estimateVariableBytes(element);
+        }
+        return byteCount;
+    }
+
     public static @Nullable Object getValue(DataType type, Vector vector, int rowIndex) {
         if (vector.isNull(rowIndex)) {
             return null;

@@ -41,6 +41,7 @@ public final class VectorBuilder {
     private boolean[] nulls = NO_NULLS;
 
     private boolean hasNulls;
+    private long variableObjectBytes;
     private int capacity;
     private int rowCount;
 
@@ -68,6 +69,7 @@ public final class VectorBuilder {
                 + (long) Double.BYTES * doubles.length
                 + (long) Integer.BYTES * offsets.length
                 + (long) ESTIMATED_OBJECT_BYTES * objects.length
+                + variableObjectBytes
                 + bytes.length
                 + nulls.length;
     }
@@ -216,6 +218,7 @@ public final class VectorBuilder {
             longs = new long[capacity];
             objects = NO_OBJECTS;
         }
+        variableObjectBytes = 0;
         rowCount = 0;
     }
 
@@ -305,5 +308,6 @@ public final class VectorBuilder {
         }
         reserveRows(1);
         objects[rowCount++] = value;
+        variableObjectBytes += Values.estimateVariableBytes(value);
     }
 }

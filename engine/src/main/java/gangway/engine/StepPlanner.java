@@ -2,6 +2,7 @@ package gangway.engine;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import gangway.columnar.BatchBuilder;
 import gangway.columnar.DataType;
 import gangway.columnar.SortBound;
@@ -14,6 +15,7 @@ import gangway.engine.context.TaskContext;
 import gangway.engine.join.HashJoin;
 import gangway.engine.memory.TaskResources;
 import gangway.engine.operator.AssignShardOperator;
+import gangway.engine.operator.ExpressionMemory;
 import gangway.engine.operator.FilterOperator;
 import gangway.engine.operator.LimitOperator;
 import gangway.engine.operator.OutputOperator;
@@ -21,6 +23,7 @@ import gangway.engine.operator.ProjectOperator;
 import gangway.engine.operator.ProjectSetOperator;
 import gangway.engine.partition.PartitionedRows;
 import gangway.engine.pipeline.OperatorFactory;
+import gangway.engine.pipeline.OperatorMeter;
 import gangway.engine.pipeline.Pipeline;
 import gangway.engine.pipeline.RangeReader;
 import gangway.engine.pipeline.Step;
@@ -40,6 +43,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -47,21 +51,33 @@ import org.jspecify.annotations.Nullable;
 final class StepPlanner {
     private final TaskContext context;
     private final TaskResources resources;
+    private final TaskMeters meters;
     private final List<Step> steps = new ArrayList<>();
 
     /** The recursion of which this plans one iteration, or null if it plans a task. */
     private final @Nullable RecursiveUnion recursion;
 
-    private StepPlanner(TaskContext context, TaskResources resources, @Nullable RecursiveUnion recursion) {
+    /** The meter of the node that is being planned. */
+    private OperatorMeter meter;
+
+    private StepPlanner(
+            TaskContext context,
+            TaskResources resources,
+            TaskMeters meters,
+            OperatorMeter meter,
+            @Nullable RecursiveUnion recursion) {
         this.context = context;
         this.resources = resources;
+        this.meters = meters;
+        this.meter = meter;
         this.recursion = recursion;
     }
 
-    static List<Step> planSteps(PlanNode root, Partitioning output, TaskContext context, TaskResources resources) {
+    static List<Step> planSteps(
+            PlanNode root, Partitioning output, TaskContext context, TaskResources resources, TaskMeters meters) {
         List<DataType> types = (root instanceof PlanNode.TableWrite write ? write.input() : root).getOutputTypes();
-        StepPlanner planner = new StepPlanner(context, resources, null);
-        planner.addNode(root, List.of(), driver -> new OutputOperator(types, output, driver.sink()));
+        StepPlanner planner = new StepPlanner(context, resources, meters, meters.getRootMeter(), null);
+        planner.addNode(root, List.of(), driver -> new OutputOperator(types, output, driver));
         return planner.steps;
     }
 
@@ -69,8 +85,24 @@ final class StepPlanner {
     private void addNode(PlanNode node, List<RuntimeFilter> filters, OperatorFactory consumer) {
         if (recursion != null && recursion.isInvariant(node)) {
             addStoredRows(recursion.getInvariantRows(node), consumer);
-            return;
+        } else {
+            addMeasured(node, consumer, output -> addOperator(node, filters, output));
         }
+    }
+
+    /** Calls {@code planner} with the measured form of {@code consumer}, and charges the steps that it adds to {@code node}. */
+    private void addMeasured(PlanNode node, OperatorFactory consumer, Consumer<OperatorFactory> planner) {
+        OperatorMeter parent = meter;
+        meter = meters.getMeter(node, parent);
+        planner.accept(meter.measureOutput(consumer, parent));
+        meter = parent;
+    }
+
+    private void addStep(Step step) {
+        steps.add(meter.measureStep(step));
+    }
+
+    private void addOperator(PlanNode node, List<RuntimeFilter> filters, OperatorFactory consumer) {
         switch (node) {
             case PlanNode.TableScan scan -> addSource(() -> RuntimeFilter.openScan(scan, filters, context), consumer);
             case PlanNode.VirtualScan _, PlanNode.ExchangeSource _, PlanNode.ClientInput _ ->
@@ -83,12 +115,19 @@ final class StepPlanner {
                 addNode(
                         expand.input(),
                         List.of(),
-                        driver -> new ProjectOperator(expand.projections(), driver, consumer.createOperator(driver)));
+                        ExpressionMemory.wrapOperator(
+                                expand.input()::getOutputTypes,
+                                Iterables.concat(expand.projections()),
+                                driver -> new ProjectOperator(
+                                        expand.projections(), driver, consumer.createOperator(driver))));
             case PlanNode.ProjectSet projectSet ->
                 addNode(
                         projectSet.input(),
                         List.of(),
-                        driver -> new ProjectSetOperator(projectSet, driver, consumer.createOperator(driver)));
+                        ExpressionMemory.wrapOperator(
+                                projectSet.input()::getOutputTypes,
+                                projectSet.calls(),
+                                driver -> new ProjectSetOperator(projectSet, driver, consumer.createOperator(driver))));
             case PlanNode.Join join -> addJoin(join, filters, consumer);
             case PlanNode.Aggregate aggregate -> addAggregate(aggregate, filters, consumer);
             case PlanNode.UnionAll union -> union.inputs().forEach(input -> addNode(input, filters, consumer));
@@ -97,7 +136,7 @@ final class StepPlanner {
             case PlanNode.Window window -> {
                 SharedWindow sharedWindow = new SharedWindow(window, resources);
                 addNode(window.input(), List.of(), _ -> sharedWindow.createCollector());
-                steps.add(_ -> sharedWindow.startOutput(consumer));
+                addStep(_ -> sharedWindow.startOutput(consumer));
             }
             case PlanNode.Sort sort -> addSort(sort.input(), sort.keys(), SharedSort.NO_LIMIT, consumer);
             case PlanNode.TopN topN -> addSort(topN.input(), topN.keys(), topN.rowCount(), consumer);
@@ -119,16 +158,16 @@ final class StepPlanner {
 
     private void addSource(Supplier<BatchSource> opener, OperatorFactory consumer) {
         AtomicReference<BatchSource> openSource = new AtomicReference<>();
-        steps.add(_ -> {
+        addStep(_ -> {
             BatchSource source = opener.get();
             openSource.set(source);
             return driver -> Pipeline.runPipeline(source.openReader(driver.context()), consumer, driver);
         });
-        steps.add(Step.createSerial(_ -> requireNonNull(openSource.get()).finishReading()));
+        addStep(Step.createSerial(_ -> requireNonNull(openSource.get()).finishReading()));
     }
 
     private void addValues(PlanNode.ValuesList values, OperatorFactory consumer) {
-        steps.add(Step.createSerial(driver -> {
+        addStep(Step.createSerial(driver -> {
             BatchReader reader = new RangeReader(values.rows().size(), (startIndex, count) -> {
                 BatchBuilder builder = new BatchBuilder(values.types());
                 for (List<Expression> expressions : values.rows().subList(startIndex, startIndex + count)) {
@@ -149,8 +188,11 @@ final class StepPlanner {
         addNode(
                 filter.input(),
                 inputFilters,
-                driver -> new FilterOperator(
-                        filter.condition(), types, outputColumns, driver, consumer.createOperator(driver)));
+                ExpressionMemory.wrapOperator(
+                        () -> types,
+                        List.of(filter.condition()),
+                        driver -> new FilterOperator(
+                                filter.condition(), types, outputColumns, driver, consumer.createOperator(driver))));
     }
 
     private void addProject(PlanNode.Project project, List<RuntimeFilter> filters, OperatorFactory consumer) {
@@ -169,9 +211,16 @@ final class StepPlanner {
             int[] columns = usedColumns.stream().toArray();
             expressions.replaceAll(
                     expression -> Expressions.remapColumns(expression, column -> Arrays.binarySearch(columns, column)));
-            addFilter(filter, columns, inputFilters, projection);
+            addMeasured(
+                    filter,
+                    ExpressionMemory.wrapOperator(
+                            () -> Columns.selectTypes(filter.getOutputTypes(), columns), expressions, projection),
+                    output -> addFilter(filter, columns, inputFilters, output));
         } else {
-            addNode(project.input(), inputFilters, projection);
+            addNode(
+                    project.input(),
+                    inputFilters,
+                    ExpressionMemory.wrapOperator(project.input()::getOutputTypes, expressions, projection));
         }
     }
 
@@ -194,13 +243,13 @@ final class StepPlanner {
         }
         if (builtJoin == null) {
             addNode(node.build(), buildFilters, join::createBuildCollector);
-            steps.add(join::startBuild);
-            steps.add(_ -> join.continueBuild());
-            steps.add(Step.createSerial(join::finishBuild));
+            addStep(join::startBuild);
+            addStep(_ -> join.continueBuild());
+            addStep(Step.createSerial(join::finishBuild));
         }
         addNode(node.probe(), probeFilters, driver -> join.createProbe(consumer, driver));
-        steps.add(_ -> join.startRemainingOutput(consumer));
-        steps.add(Step.createSerial(_ -> {
+        addStep(_ -> join.startRemainingOutput(consumer));
+        addStep(Step.createSerial(_ -> {
             if (recursion == null || !recursion.retainJoin(node, join)) {
                 join.releaseTable();
             }
@@ -220,9 +269,9 @@ final class StepPlanner {
         }
         SharedAggregation aggregation = new SharedAggregation(layout, resources);
         addNode(node.input(), inputFilters, aggregation::createCollector);
-        steps.add(_ -> aggregation.finishInput());
-        steps.add(driver -> aggregation.startOutput(consumer, driver));
-        steps.add(Step.createSerial(_ -> aggregation.releaseInput()));
+        addStep(_ -> aggregation.finishInput());
+        addStep(driver -> aggregation.startOutput(consumer, driver));
+        addStep(Step.createSerial(_ -> aggregation.releaseInput()));
     }
 
     private void addRecursion(PlanNode.Recursion node, OperatorFactory consumer) {
@@ -230,15 +279,15 @@ final class StepPlanner {
         for (PlanNode input : union.getInvariants()) {
             addNode(input, List.of(), _ -> union.getInvariantRows(input).createWriter());
         }
-        steps.add(Step.createSerial(driver -> union.emitRows(consumer, driver, (term, collector) -> {
-            StepPlanner planner = new StepPlanner(context, resources, union);
+        addStep(Step.createSerial(driver -> union.emitRows(consumer, driver, (term, collector) -> {
+            StepPlanner planner = new StepPlanner(context, resources, meters, meters.getMeter(node, meter), union);
             planner.addNode(term, List.of(), collector);
             return planner.steps;
         })));
     }
 
     private void addStoredRows(PartitionedRows rows, OperatorFactory consumer) {
-        steps.add(Step.createSerial(
+        addStep(Step.createSerial(
                 driver -> Pipeline.runPipeline(rows.getPartition(0).openReader(driver), consumer, driver)));
     }
 
@@ -251,6 +300,6 @@ final class StepPlanner {
                         ? List.of()
                         : List.of(new RuntimeFilter(keys.getFirst().column(), () -> null, bound)),
                 sort::createCollector);
-        steps.add(Step.createSerial(driver -> sort.emitRows(consumer, driver)));
+        addStep(Step.createSerial(driver -> sort.emitRows(consumer, driver)));
     }
 }

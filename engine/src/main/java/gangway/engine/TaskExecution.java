@@ -7,10 +7,14 @@ import gangway.engine.context.DriverContext;
 import gangway.engine.context.TaskContext;
 import gangway.engine.memory.TaskResources;
 import gangway.engine.pipeline.Driver;
+import gangway.engine.pipeline.OperatorClock;
 import gangway.engine.pipeline.StepSequence;
 import gangway.expression.Checkpoints;
+import gangway.plan.OperatorStatistics;
 import gangway.plan.Partitioning;
 import gangway.plan.node.PlanNode;
+import gangway.plan.node.PlanNodes;
+import java.util.List;
 
 /**
  * One execution of a plan tree, by any number of drivers. Thread-safe.
@@ -20,6 +24,7 @@ import gangway.plan.node.PlanNode;
  */
 public final class TaskExecution implements AutoCloseable {
     private final TaskResources resources;
+    private final TaskMeters meters;
     private final StepSequence steps;
 
     /**
@@ -29,7 +34,8 @@ public final class TaskExecution implements AutoCloseable {
      */
     public TaskExecution(PlanNode root, Partitioning output, TaskContext context) {
         resources = new TaskResources(context);
-        steps = new StepSequence(StepPlanner.planSteps(root, output, context, resources));
+        meters = new TaskMeters(root);
+        steps = new StepSequence(StepPlanner.planSteps(root, output, context, resources, meters));
     }
 
     /**
@@ -39,7 +45,10 @@ public final class TaskExecution implements AutoCloseable {
      */
     public void runDriver(DriverContext context, BatchSink sink) {
         try {
-            Checkpoints.runWithContext(context, () -> steps.runSteps(new Driver(context, sink, resources, steps)));
+            resources.addDriver();
+            Checkpoints.runWithContext(
+                    context,
+                    () -> steps.runSteps(new Driver(context, sink, resources, steps, new OperatorClock(context))));
         } catch (RuntimeException | Error cause) {
             RuntimeException failure = cause instanceof RuntimeException exception
                     ? exception
@@ -47,6 +56,11 @@ public final class TaskExecution implements AutoCloseable {
             steps.recordFailure(failure);
             throw failure;
         }
+    }
+
+    /** Returns the measurements so far of each plan node, in the order of {@link PlanNodes#findNodes}. */
+    public List<OperatorStatistics> getOperatorStatistics() {
+        return meters.getStatistics();
     }
 
     public long getSpilledBytes() {

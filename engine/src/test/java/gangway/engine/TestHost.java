@@ -18,6 +18,7 @@ import gangway.engine.context.DriverContext;
 import gangway.engine.context.Quota;
 import gangway.engine.context.TaskContext;
 import gangway.expression.SessionValues;
+import gangway.plan.OperatorStatistics;
 import gangway.plan.Partitioning;
 import gangway.plan.node.PlanNode;
 import gangway.plan.node.ScanColumn;
@@ -61,6 +62,7 @@ class TestHost implements TaskContext {
         long softLimit = Long.MAX_VALUE;
         long hardLimit = Long.MAX_VALUE;
         long usedBytes;
+        long peakBytes;
 
         TestQuota(SqlState errorState) {
             this.errorState = errorState;
@@ -74,6 +76,7 @@ class TestHost implements TaskContext {
         private boolean tryReserveWithin(long byteCount, long limit) {
             boolean fits = usedBytes + byteCount <= limit;
             usedBytes += fits ? byteCount : 0;
+            peakBytes = Math.max(peakBytes, usedBytes);
             return fits;
         }
 
@@ -111,6 +114,8 @@ class TestHost implements TaskContext {
     final TestQuota disk = new TestQuota(SqlState.DISK_FULL);
     final AtomicLong readRowCount = new AtomicLong();
     long spilledBytes;
+
+    List<OperatorStatistics> operators = List.of();
 
     private final Mode mode;
     private final List<List<List<Object>>> tables = new ArrayList<>();
@@ -154,6 +159,7 @@ class TestHost implements TaskContext {
                 Uninterruptibles.getUninterruptibly(driver);
             }
             spilledBytes = task.getSpilledBytes();
+            operators = task.getOperatorStatistics();
             assertThat(openSourceCount).hasValue(0);
         } catch (ExecutionException exception) {
             throw (RuntimeException) exception.getCause();

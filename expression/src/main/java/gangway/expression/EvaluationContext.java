@@ -11,6 +11,9 @@ public interface EvaluationContext {
     /** Throws if the query is canceled, and may yield the core. Long-running functions call it periodically. */
     default void checkpoint() {}
 
+    /** Counts {@code byteCount} more bytes that the evaluator holds from now on, or throws SQLSTATE 53200. */
+    default void reserveMemory(long byteCount) {}
+
     /** Blocks for {@code durationNanos} without holding a core, and throws if the query is canceled meanwhile. */
     default void sleep(long durationNanos) {
         throw SqlException.createUnsupported("pg_sleep in this context");

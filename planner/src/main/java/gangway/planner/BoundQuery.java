@@ -9,6 +9,7 @@ import gangway.expression.SessionValues;
 import gangway.plan.DistributedPlan;
 import gangway.plan.ExecutablePlan;
 import gangway.plan.LocalPlan;
+import gangway.plan.PlanNotes;
 import gangway.plan.catalog.DataLayout;
 import gangway.plan.catalog.VirtualTableDefinition;
 import gangway.plan.node.PlanNode;
@@ -26,7 +27,6 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One execution of a statement. It may be used by one thread at a time. */
@@ -77,13 +77,8 @@ public final class BoundQuery {
         return schedule.plan();
     }
 
-    /**
-     * Returns the lines of {@code EXPLAIN} for a plan that this object returned.
-     *
-     * @param stageNotes further lines for a stage id, such as the measurements of {@code EXPLAIN ANALYZE}
-     */
-    public List<String> explainPlan(
-            ExecutablePlan executablePlan, DataLayout layout, IntFunction<List<String>> stageNotes) {
+    /** Returns the lines of {@code EXPLAIN} for a plan that this object returned. */
+    public List<String> explainPlan(ExecutablePlan executablePlan, DataLayout layout, PlanNotes notes) {
         SessionValues session = bindings.context().getSession();
         return executablePlan instanceof LocalPlan localPlan
                 ? PlanFormatter.formatLocalPlan(localPlan, plan, session)
@@ -92,7 +87,7 @@ public final class BoundQuery {
                         plan,
                         layout,
                         session,
-                        stageNotes);
+                        notes);
     }
 
     private @Nullable Schedule schedulePlan(BoundPlan boundPlan, ExecutionTarget target) {

@@ -2,6 +2,8 @@ package gangway.coordinator.execution;
 
 import gangway.control.catalog.Catalog;
 import gangway.plan.DistributedPlan;
+import gangway.plan.OperatorStatistics;
+import gangway.plan.PlanNotes;
 import gangway.rpc.query.QueryReport;
 import gangway.rpc.query.TaskReport;
 import java.util.List;
@@ -9,15 +11,13 @@ import java.util.Locale;
 import java.util.LongSummaryStatistics;
 
 /** The measurements of a successful attempt, for {@code EXPLAIN ANALYZE}. */
-public record QueryStatistics(DistributedPlan plan, Catalog catalog, List<QueryReport> reports) {
+public record QueryStatistics(DistributedPlan plan, Catalog catalog, List<QueryReport> reports) implements PlanNotes {
     private static final double NANOS_PER_MILLI = 1e6;
 
     /** Returns lines on the rows, time, spill and skew of a stage. Skew is the greatest task's CPU time over the mean. */
+    @Override
     public List<String> describeStage(int stageId) {
-        List<TaskReport> tasks = reports.stream()
-                .flatMap(report -> report.tasks().stream())
-                .filter(task -> task.stageId() == stageId)
-                .toList();
+        List<TaskReport> tasks = listTasks(stageId);
         LongSummaryStatistics cpuNanos =
                 tasks.stream().mapToLong(TaskReport::cpuNanos).summaryStatistics();
         return List.of(
@@ -42,6 +42,31 @@ public record QueryStatistics(DistributedPlan plan, Catalog catalog, List<QueryR
                         cpuNanos.getSum() / NANOS_PER_MILLI,
                         cpuNanos.getMax() / Math.max(1, cpuNanos.getAverage()),
                         tasks.stream().mapToInt(TaskReport::driverCount).sum()));
+    }
+
+    @Override
+    public String describeOperator(int stageId, int nodeIndex) {
+        OperatorStatistics operator = getOperatorStatistics(stageId, nodeIndex);
+        return String.format(
+                Locale.ROOT,
+                "  (actual rows=%d time=%.3f ms)",
+                operator.rowCount(),
+                operator.runningNanos() / NANOS_PER_MILLI);
+    }
+
+    /** Returns the sum over all tasks. {@code nodeIndex} counts the nodes of the stage, parents first. */
+    public OperatorStatistics getOperatorStatistics(int stageId, int nodeIndex) {
+        return listTasks(stageId).stream()
+                .filter(task -> nodeIndex < task.operators().size())
+                .map(task -> task.operators().get(nodeIndex))
+                .reduce(OperatorStatistics.NONE, OperatorStatistics::add);
+    }
+
+    private List<TaskReport> listTasks(int stageId) {
+        return reports.stream()
+                .flatMap(report -> report.tasks().stream())
+                .filter(task -> task.stageId() == stageId)
+                .toList();
     }
 
     /** Returns a line that compares the resource vector with the real peak of drivers. */

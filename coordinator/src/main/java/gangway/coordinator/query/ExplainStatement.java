@@ -118,9 +118,7 @@ public final class ExplainStatement {
                     : tickets.awaitWrite(handle);
             QueryStatistics statistics = requireNonNull(handle.getStatistics());
             return ImmutableList.<String>builder()
-                    .addAll(invocation
-                            .bound()
-                            .explainPlan(statistics.plan(), statistics.catalog(), statistics::describeStage))
+                    .addAll(invocation.bound().explainPlan(statistics.plan(), statistics.catalog(), statistics))
                     .add(
                             statistics.describeThreads(),
                             "Ticket: " + Blocking.awaitFuture(handle.getTicketId()),

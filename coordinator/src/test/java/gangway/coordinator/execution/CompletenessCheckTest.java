@@ -58,6 +58,6 @@ class CompletenessCheckTest {
 
     private static List<QueryReport> createReports(ScanAssignment... scans) {
         return List.of(new QueryReport(
-                7, 0, null, 1, List.of(new TaskReport(0, 1, 0, 0, 0, 0, 0, 0, List.of(scans), null)), null));
+                7, 0, null, 1, List.of(new TaskReport(0, 1, 0, 0, 0, 0, 0, 0, List.of(scans), null, List.of())), null));
     }
 }

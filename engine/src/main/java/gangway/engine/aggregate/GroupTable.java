@@ -121,11 +121,15 @@ final class GroupTable {
 
     /** Reserves the memory to hold the groups and to grow their arrays; returns false if the table must not grow. */
     boolean tryReserveMemory() {
+        return memory.tryResize(2 * getRetainedBytes());
+    }
+
+    private long getRetainedBytes() {
         long retainedBytes = keys.getRetainedBytes();
         for (Accumulator accumulator : accumulators) {
             retainedBytes += accumulator.getRetainedBytes();
         }
-        return memory.tryResize(2 * retainedBytes);
+        return retainedBytes;
     }
 
     /** Returns a finder of the groups. Afterwards only rows of existing groups may be added. */
@@ -141,11 +145,13 @@ final class GroupTable {
 
     BatchReader readStateRows() {
         return new RangeReader(
-                getGroupCount(), (startGroup, count) -> createStateRows(getKeys(startGroup, count), startGroup, count));
+                getGroupCount(),
+                getRetainedBytes() / 2,
+                (startGroup, count) -> createStateRows(getKeys(startGroup, count), startGroup, count));
     }
 
     BatchReader readResults() {
-        return new RangeReader(getGroupCount(), (startGroup, count) -> {
+        return new RangeReader(getGroupCount(), getRetainedBytes() / 2, (startGroup, count) -> {
             Vector[] results = new Vector[accumulators.length];
             Arrays.setAll(results, callIndex -> accumulators[callIndex].getResults(startGroup, count));
             return new Batch(count, Columns.concatenateColumns(getKeys(startGroup, count), results));

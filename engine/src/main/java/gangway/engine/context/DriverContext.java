@@ -7,4 +7,9 @@ import java.util.concurrent.CountDownLatch;
 public interface DriverContext extends EvaluationContext {
     /** Waits for another driver of the task to open {@code latch}, without holding a core. May throw if canceled. */
     void awaitLatch(CountDownLatch latch);
+
+    /** Returns a clock that, if the host can tell, advances only while this driver holds a core. */
+    default long getRunningNanos() {
+        return System.nanoTime();
+    }
 }

@@ -8,16 +8,22 @@ import java.util.concurrent.atomic.AtomicLong;
 /** The memory and spill files that one task holds. Thread-safe. */
 public final class TaskResources implements AutoCloseable {
     private final TaskContext context;
-    private final AtomicLong reservedBytes = new AtomicLong();
+    private final TaskMemory memory;
     private final AtomicLong spilledBytes = new AtomicLong();
     private final Set<SpillFile> openFiles = ConcurrentHashMap.newKeySet();
 
     public TaskResources(TaskContext context) {
         this.context = context;
+        memory = new TaskMemory(context);
+    }
+
+    /** Adds the memory that each driver may use without a reservation from the quota. */
+    public void addDriver() {
+        memory.addDriver();
     }
 
     public MemoryReservation createReservation() {
-        return new MemoryReservation(context.getMemoryQuota(), reservedBytes);
+        return new MemoryReservation(memory);
     }
 
     public SpillFile createSpillFile() {
@@ -33,10 +39,7 @@ public final class TaskResources implements AutoCloseable {
 
     @Override
     public void close() {
-        long byteCount = reservedBytes.getAndSet(0);
-        if (byteCount > 0) {
-            context.getMemoryQuota().release(byteCount);
-        }
+        memory.releaseAll();
         openFiles.forEach(SpillFile::close);
     }
 }

@@ -11,13 +11,13 @@ import org.jspecify.annotations.Nullable;
 final class OutputChannel {
     private final BatchSink sink;
     private final int worker;
-    private final int flushRowCount;
+    private final int flushBytes;
     private final BatchBuffer buffer;
 
-    OutputChannel(List<DataType> types, BatchSink sink, int worker, int flushRowCount) {
+    OutputChannel(List<DataType> types, BatchSink sink, int worker, int flushBytes) {
         this.sink = sink;
         this.worker = worker;
-        this.flushRowCount = flushRowCount;
+        this.flushBytes = flushBytes;
         buffer = new BatchBuffer(types, 0);
     }
 
@@ -30,10 +30,14 @@ final class OutputChannel {
         }
         for (int appendedCount = 0; appendedCount < count; ) {
             appendedCount += buffer.appendRows(batch, selection, offset + appendedCount, count - appendedCount);
-            if (buffer.isFull() || buffer.getRowCount() >= flushRowCount) {
+            if (buffer.isFull() || buffer.getByteCount() >= flushBytes) {
                 flushRows();
             }
         }
+    }
+
+    long getRetainedBytes() {
+        return buffer.getRetainedBytes();
     }
 
     void flushRows() {

@@ -11,6 +11,8 @@ import gangway.columnar.KeyHash;
 import gangway.columnar.LongVector;
 import gangway.columnar.simd.LookupLoops;
 import gangway.engine.context.BatchSink;
+import gangway.engine.memory.MemoryReservation;
+import gangway.engine.pipeline.Driver;
 import gangway.engine.pipeline.Operator;
 import gangway.engine.vector.KeyHasher;
 import gangway.engine.vector.RowRouter;
@@ -24,15 +26,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes the rows of a task to the driver's sink, in order for each receiver. */
 public final class OutputOperator implements Operator {
-    /** The rows that all channels together buffer, so that a driver's memory does not grow with the cluster. */
-    private static final int BUFFERED_ROW_COUNT = 32 * Batch.MAX_ROW_COUNT;
+    /** The bytes that all channels together buffer, so that a driver's memory does not grow with the cluster. */
+    private static final int BUFFERED_BYTES = 2 << 20;
 
     private final List<DataType> types;
     private final Partitioning partitioning;
     private final BatchSink sink;
     private final KeyHasher hasher;
     private final RowRouter router;
-    private final int flushRowCount;
+    private final MemoryReservation memory;
+    private final int flushBytes;
     /** The distinct receivers in ascending order. The first is always {@link Partitioning#NO_WORKER}. */
     private final int[] workerByChannel;
 
@@ -42,10 +45,11 @@ public final class OutputOperator implements Operator {
     private int[] channelIndexes = {};
     private int[] hotRows = {};
 
-    public OutputOperator(List<DataType> types, Partitioning partitioning, BatchSink sink) {
+    public OutputOperator(List<DataType> types, Partitioning partitioning, Driver driver) {
         this.types = types;
         this.partitioning = partitioning;
-        this.sink = sink;
+        sink = driver.sink();
+        memory = driver.resources().createReservation();
         int[] receivers = switch (partitioning) {
             case Partitioning.Hash hash -> hash.workerByPartition();
             case Partitioning.ByShard byShard -> byShard.workerByShard();
@@ -63,7 +67,7 @@ public final class OutputOperator implements Operator {
         channelByPartition = new int[receivers.length];
         Arrays.setAll(channelByPartition, partition -> Arrays.binarySearch(workerByChannel, receivers[partition]));
         channels = new OutputChannel[workerByChannel.length];
-        flushRowCount = BUFFERED_ROW_COUNT / Math.max(1, channels.length - 1);
+        flushBytes = BUFFERED_BYTES / Math.max(1, channels.length - 1);
         router = new RowRouter(channels.length);
         hasher = new KeyHasher(
                 types, partitioning instanceof Partitioning.Hash hash ? Ints.toArray(hash.keyColumns()) : new int[0]);
@@ -77,6 +81,11 @@ public final class OutputOperator implements Operator {
             case Partitioning.Result _, Partitioning.Broadcast _ ->
                 getChannel(0).appendRows(batch, null, 0, batch.rowCount());
         }
+        long retainedBytes = 0;
+        for (OutputChannel channel : channels) {
+            retainedBytes += channel == null ? 0 : channel.getRetainedBytes();
+        }
+        memory.resize(retainedBytes);
     }
 
     @Override
@@ -91,6 +100,7 @@ public final class OutputOperator implements Operator {
                 channel.flushRows();
             }
         }
+        memory.release();
     }
 
     private void routeByHash(Batch batch, Partitioning.HotKeys hotKeys) {
@@ -149,7 +159,7 @@ public final class OutputOperator implements Operator {
     private OutputChannel getChannel(int channelIndex) {
         OutputChannel channel = channels[channelIndex];
         if (channel == null) {
-            channel = new OutputChannel(types, sink, workerByChannel[channelIndex], flushRowCount);
+            channel = new OutputChannel(types, sink, workerByChannel[channelIndex], flushBytes);
             channels[channelIndex] = channel;
         }
         return channel;

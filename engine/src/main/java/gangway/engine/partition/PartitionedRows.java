@@ -152,9 +152,10 @@ public final class PartitionedRows {
         long workingSetBytes = WORKING_SET_FACTOR * decodedBytes / getPartitionCount();
         MemoryReservation trial = resources.createReservation();
         int consumerCount = 0;
-        for (; consumerCount < getPartitionCount() && trial.tryResize(workingSetBytes); consumerCount++) {
-            memory.absorbReservation(trial);
+        while (consumerCount < getPartitionCount() && trial.tryResize((consumerCount + 1) * workingSetBytes)) {
+            consumerCount++;
         }
+        trial.release();
         memory.release();
         return Math.max(1, consumerCount);
     }

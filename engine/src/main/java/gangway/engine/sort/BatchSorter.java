@@ -10,6 +10,7 @@ import gangway.columnar.Vector;
 import gangway.engine.context.BatchReader;
 import gangway.engine.pipeline.RangeReader;
 import gangway.engine.vector.BatchGatherer;
+import gangway.engine.vector.BatchSizes;
 import gangway.engine.vector.Columns;
 import gangway.expression.text.TextRows;
 import gangway.plan.node.SortKey;
@@ -56,7 +57,7 @@ final class BatchSorter {
         sortRows(types, keys, batch, order, order.length, checkpoint);
         BatchGatherer gatherer = new BatchGatherer(types);
         int[] selection = new int[Math.min(order.length, Batch.MAX_ROW_COUNT)];
-        return new RangeReader(order.length, (startIndex, count) -> {
+        return new RangeReader(order.length, BatchSizes.estimateBytes(batch), (startIndex, count) -> {
             System.arraycopy(order, startIndex, selection, 0, count);
             return gatherer.gatherRows(batch.columns(), selection, count);
         });

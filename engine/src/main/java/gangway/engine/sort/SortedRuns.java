@@ -10,6 +10,7 @@ import gangway.engine.memory.MemoryReservation;
 import gangway.engine.memory.SpillFile;
 import gangway.engine.memory.TaskResources;
 import gangway.engine.pipeline.Driver;
+import gangway.engine.vector.BatchSizes;
 import gangway.plan.node.SortKey;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -18,7 +19,10 @@ import java.util.Queue;
 
 /** Sorted runs of encoded batches. They stay in memory until it is refused, and then all move to disk. Not thread-safe. */
 final class SortedRuns {
+    private static final int MIN_MERGE_WIDTH = 4;
     private static final int MAX_MERGE_WIDTH = 64;
+    /** A merge holds each run's page, its decoded batch, and up to one more copy of that. */
+    private static final int COPIES_PER_MERGED_BATCH = 3;
 
     /** The batches on disk precede those in memory. Reading removes them. */
     private record Run(Queue<SpillFile.Block> blocks, Queue<byte[]> pages) {}
@@ -27,9 +31,11 @@ final class SortedRuns {
     private final List<SortKey> keys;
     private final TaskResources resources;
     private final MemoryReservation memory;
+    private final MemoryReservation mergeMemory;
     private final List<SpillFile> files = new ArrayList<>();
     private List<Run> runs = new ArrayList<>();
     private long pageBytes;
+    private long maxBatchBytes;
     private boolean isSpilling;
 
     SortedRuns(List<DataType> types, List<SortKey> keys, TaskResources resources) {
@@ -37,6 +43,7 @@ final class SortedRuns {
         this.keys = keys;
         this.resources = resources;
         memory = resources.createReservation();
+        mergeMemory = resources.createReservation();
     }
 
     boolean isEmpty() {
@@ -49,6 +56,7 @@ final class SortedRuns {
         BatchEncoder encoder = new BatchEncoder();
         for (Batch batch = sorted.readBatch(); batch != null; batch = sorted.readBatch()) {
             byte[] page = encoder.encodeBatch(batch);
+            maxBatchBytes = Math.max(maxBatchBytes, BatchSizes.estimateBytes(batch));
             if (!isSpilling && !memory.tryResize(pageBytes + page.length)) {
                 moveToDisk(driver);
             }
@@ -80,16 +88,18 @@ final class SortedRuns {
         files.addAll(other.files);
         memory.absorbReservation(other.memory);
         pageBytes += other.pageBytes;
+        maxBatchBytes = Math.max(maxBatchBytes, other.maxBatchBytes);
     }
 
     /** Returns all rows in order, with ties in the order of the runs. No run may be added afterwards. */
     BatchReader readMerged(Driver driver) {
-        while (runs.size() > MAX_MERGE_WIDTH) {
+        int mergeWidth = reserveMerge(driver);
+        while (runs.size() > mergeWidth) {
             List<Run> inputRuns = runs;
             List<SpillFile> inputFiles = List.copyOf(files);
             runs = new ArrayList<>();
             files.clear();
-            for (List<Run> group : Lists.partition(inputRuns, MAX_MERGE_WIDTH)) {
+            for (List<Run> group : Lists.partition(inputRuns, mergeWidth)) {
                 addRun(mergeRuns(group, driver), driver);
             }
             inputFiles.forEach(SpillFile::close);
@@ -98,8 +108,21 @@ final class SortedRuns {
     }
 
     void release() {
+        mergeMemory.release();
         memory.release();
         files.forEach(SpillFile::close);
+    }
+
+    /** Returns the number of runs that there is memory to merge at once. */
+    private int reserveMerge(Driver driver) {
+        int width = Math.min(runs.size(), MAX_MERGE_WIDTH);
+        long bytesPerRun = COPIES_PER_MERGED_BATCH * maxBatchBytes;
+        while (width > MIN_MERGE_WIDTH && !mergeMemory.tryResize(width * bytesPerRun)) {
+            width = pageBytes > 0 ? width : Math.max(MIN_MERGE_WIDTH, width / 2);
+            moveToDisk(driver);
+        }
+        mergeMemory.resize(width * bytesPerRun);
+        return width;
     }
 
     private BatchReader mergeRuns(List<Run> group, Driver driver) {

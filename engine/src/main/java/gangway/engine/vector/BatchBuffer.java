@@ -11,10 +11,14 @@ import org.jspecify.annotations.Nullable;
 /** A builder that is limited to the size of one batch, and keeps small dictionaries. Not thread-safe. */
 public final class BatchBuffer extends BatchBuilder {
     private static final int MAX_ENTRY_COUNT = 1024;
-    private static final int MAX_TEXT_BYTES = 1 << 20;
+
+    private final long fixedRowBytes;
+    private final int maxRowCount;
 
     public BatchBuffer(List<DataType> types, int expectedRowCount) {
         super(types, MAX_ENTRY_COUNT, expectedRowCount);
+        fixedRowBytes = (long) Long.BYTES * types.size();
+        maxRowCount = BatchSizes.computeRowLimit(fixedRowBytes, 1);
     }
 
     /** Returns a copy of one row. */
@@ -45,12 +49,16 @@ public final class BatchBuffer extends BatchBuilder {
      * @return the number of rows that fitted
      */
     public int appendRows(Batch batch, int @Nullable [] selection, int offset, int count) {
-        int appendedCount = Math.min(count, Batch.MAX_ROW_COUNT - getRowCount());
+        int appendedCount = Math.min(count, maxRowCount - getRowCount());
         appendSelected(batch, selection, offset, appendedCount);
         return appendedCount;
     }
 
+    public long getByteCount() {
+        return fixedRowBytes * getRowCount() + getTextBytes();
+    }
+
     public boolean isFull() {
-        return getRowCount() == Batch.MAX_ROW_COUNT || getTextBytes() >= MAX_TEXT_BYTES;
+        return getRowCount() >= maxRowCount || getTextBytes() >= BatchSizes.TARGET_BYTES;
     }
 }

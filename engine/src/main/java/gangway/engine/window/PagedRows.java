@@ -49,7 +49,9 @@ final class PagedRows {
         }
         rowCount += batch.rowCount();
         for (int offset = 0; offset < batch.rowCount(); ) {
-            offset += openPage.appendRows(batch, null, offset, batch.rowCount() - offset);
+            int count = Math.min(batch.rowCount() - offset, PAGE_ROW_COUNT - openPage.getRowCount());
+            openPage.appendRange(batch, offset, count);
+            offset += count;
             if (openPage.getRowCount() == PAGE_ROW_COUNT) {
                 storeOpenPage();
                 openPage = new BatchBuffer(types, PAGE_ROW_COUNT);

@@ -1,8 +1,7 @@
 package gangway.expression.kernel;
 
 import gangway.columnar.DataType;
-import gangway.columnar.SqlException;
-import gangway.columnar.SqlState;
+import gangway.columnar.Values;
 import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
 import gangway.expression.EvaluationContext;
@@ -12,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies a {@link RowFunction} row by row. */
 public final class BoxedKernel implements Kernel {
-    private static final long MAX_BATCH_TEXT_LENGTH = 256 << 20;
 
     private final RowFunction function;
     private final Row row;
@@ -31,7 +29,7 @@ public final class BoxedKernel implements Kernel {
         results.clear();
         results.reserveRows(rowCount);
         row.setVectors(arguments);
-        long textLength = 0;
+        long resultBytes = 0;
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
 
             if (nulls != null && nulls[rowIndex]) {
@@ -40,22 +38,10 @@ public final class BoxedKernel implements Kernel {
             }
             row.moveToRow(rowIndex);
             Object result = function.apply(row);
-            if (result instanceof String text) {
-                textLength += text.length();
-                checkBatchTextLength(textLength);
-            }
+            resultBytes += Values.estimateVariableBytes(result);
+            row.reserveResults(resultBytes);
             results.appendValue(result);
         }
         return results.build();
-    }
-
-    /** Keeps a function that lengthens strings from exhausting the heap. */
-    static void checkBatchTextLength(long length) {
-        if (length > MAX_BATCH_TEXT_LENGTH) {
-            throw new SqlException(
-                    SqlState.PROGRAM_LIMIT_EXCEEDED,
-                    "the strings that a function returns for one batch of rows exceed %s characters"
-                            .formatted(MAX_BATCH_TEXT_LENGTH));
-        }
     }
 }

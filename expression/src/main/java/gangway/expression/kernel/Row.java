@@ -6,6 +6,8 @@ import gangway.columnar.DataType;
 import gangway.columnar.DoubleVector;
 import gangway.columnar.Interval;
 import gangway.columnar.LongVector;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
 import gangway.columnar.Values;
 import gangway.columnar.Vector;
 import gangway.expression.EvaluationContext;
@@ -32,6 +34,10 @@ import org.jspecify.annotations.Nullable;
 public final class Row {
     /** One call can take milliseconds, and later grants on the worker may be waiting for a canceled query to exit. */
     private static final int CHECKPOINT_ROW_COUNT = 16;
+    /** The host counts this much for every call site in advance. */
+    private static final long UNRESERVED_RESULT_BYTES = 32 << 10;
+
+    private static final long MAX_RESULT_BYTES = 256 << 20;
 
     private final List<Expression> arguments;
     private final EvaluationContext context;
@@ -46,6 +52,7 @@ public final class Row {
     private Vector[] vectors = {};
     private int rowIndex;
     private long callCount;
+    private long resultCapacityBytes = UNRESERVED_RESULT_BYTES;
     private boolean isResultNull;
     private @Nullable ZoneId zone;
     private @Nullable Object cacheKey;
@@ -73,6 +80,22 @@ public final class Row {
         }
         rowIndex = newRowIndex;
         isResultNull = false;
+    }
+
+    /** Makes room for the results of the current batch, which take {@code byteCount} bytes so far. */
+    void reserveResults(long byteCount) {
+        if (byteCount <= resultCapacityBytes) {
+            return;
+        }
+        if (byteCount > MAX_RESULT_BYTES) {
+            throw new SqlException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "the values that a function returns for one batch of rows exceed %s bytes"
+                            .formatted(MAX_RESULT_BYTES));
+        }
+        long capacityBytes = Math.min(2 * byteCount, MAX_RESULT_BYTES);
+        context.reserveMemory(capacityBytes - resultCapacityBytes);
+        resultCapacityBytes = capacityBytes;
     }
 
     /** Makes the result of a {@link UnboxedKernels.TextFunction} NULL. */

@@ -61,7 +61,7 @@ public final class UnboxedKernels {
                 if (!resultNulls[rowIndex]) {
                     row.moveToRow(rowIndex);
                     function.writeResult(row, output);
-                    BoxedKernel.checkBatchTextLength(output.getLength());
+                    row.reserveResults(output.getLength());
                     resultNulls[rowIndex] = row.isResultNull();
                     hasNewNulls |= row.isResultNull();
                 }

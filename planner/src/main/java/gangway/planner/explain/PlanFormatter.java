@@ -1,10 +1,12 @@
 package gangway.planner.explain;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import gangway.expression.SessionValues;
 import gangway.plan.DistributedPlan;
 import gangway.plan.LocalPlan;
 import gangway.plan.Partitioning;
+import gangway.plan.PlanNotes;
 import gangway.plan.ResourceVector;
 import gangway.plan.Stage;
 import gangway.plan.Task;
@@ -18,7 +20,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.IntFunction;
 
 /**
  * Formats a plan. The first line has PostgreSQL's {@code cost=a..b} notation, which clients parse; the cost is the
@@ -38,19 +39,20 @@ public final class PlanFormatter {
         return lines;
     }
 
-    /** Lists the stages from the root down, each followed by its {@code stageNotes}, and then the resource vector. */
+    /** Lists the stages from the root down, each followed by its {@code notes}, and then the resource vector. */
     public static List<String> formatSchedule(
-            Schedule schedule,
-            BoundPlan estimates,
-            DataLayout layout,
-            SessionValues session,
-            IntFunction<List<String>> stageNotes) {
+            Schedule schedule, BoundPlan estimates, DataLayout layout, SessionValues session, PlanNotes notes) {
         DistributedPlan plan = schedule.plan();
         NodeFormatter nodeFormatter = new NodeFormatter(plan.tables(), session);
         List<String> lines = new ArrayList<>();
         for (Stage stage : plan.stages()) {
-            lines.addAll(0, nodeFormatter.formatStage(stage.root()));
-            lines.addAll(0, Lists.transform(stageNotes.apply(stage.id()), note -> "  " + note));
+            lines.addAll(
+                    0,
+                    Streams.mapWithIndex(
+                                    nodeFormatter.formatStage(stage.root()).stream(),
+                                    (line, nodeIndex) -> line + notes.describeOperator(stage.id(), (int) nodeIndex))
+                            .toList());
+            lines.addAll(0, Lists.transform(notes.describeStage(stage.id()), note -> "  " + note));
             List<Task> tasks = plan.tasks().stream()
                     .filter(task -> task.stageId() == stage.id())
                     .toList();

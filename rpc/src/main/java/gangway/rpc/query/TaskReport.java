@@ -1,6 +1,7 @@
 package gangway.rpc.query;
 
 import gangway.columnar.ColumnStatistics;
+import gangway.plan.OperatorStatistics;
 import gangway.plan.ScanAssignment;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param cpuNanos the time for which its drivers held cores
  * @param scans one element for each time that the task opened a scan
  * @param write the stored files, if the task is a table writer
+ * @param operators one element for each node of the stage, parents first; none if the task has not started
  */
 public record TaskReport(
         int stageId,
@@ -23,7 +25,8 @@ public record TaskReport(
         long outputBytes,
         long spilledBytes,
         List<ScanAssignment> scans,
-        @Nullable Write write) {
+        @Nullable Write write,
+        List<OperatorStatistics> operators) {
 
     /**
      * The files of one table writer, and the statistics of their rows by column id.

@@ -199,6 +199,11 @@ public final class CpuScheduler {
             return stopwatch.readTotalNanos();
         }
 
+        /** Returns the time for which the calling thread, which must be this one, has held a core. */
+        public long getRunningNanos() {
+            return stopwatch.readWallNanos();
+        }
+
         private void changeState(State newState) {
             ScheduledThread next;
             synchronized (lock) {

@@ -32,6 +32,7 @@ final class CpuStopwatch {
     private long startWallNanos;
     private long startCarrierNanos;
     private long totalNanos;
+    private long totalWallNanos;
 
     void startInterval() {
         startWallNanos = System.nanoTime();
@@ -41,6 +42,12 @@ final class CpuStopwatch {
     /** Adds the CPU time since {@link #startInterval} to the total. */
     void endInterval() {
         totalNanos = readTotalNanos();
+        totalWallNanos = readWallNanos();
+    }
+
+    /** Returns the elapsed time of all intervals. Unlike {@link #readTotalNanos}, it needs no system call. */
+    long readWallNanos() {
+        return totalWallNanos + System.nanoTime() - startWallNanos;
     }
 
     /** Returns the total, including the open interval. */

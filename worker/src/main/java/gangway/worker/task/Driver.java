@@ -47,6 +47,11 @@ public final class Driver implements DriverContext, Waiter {
     }
 
     @Override
+    public long getRunningNanos() {
+        return thread.getRunningNanos();
+    }
+
+    @Override
     public SessionValues getSession() {
         return query.getPlan().session();
     }

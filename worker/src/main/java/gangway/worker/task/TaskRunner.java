@@ -160,6 +160,7 @@ public final class TaskRunner implements TaskContext {
                 output.getSentBytes(),
                 execution == null ? 0 : execution.getSpilledBytes(),
                 scannedShards,
-                write);
+                write,
+                execution == null ? List.of() : execution.getOperatorStatistics());
     }
 }

@@ -1,0 +1,59 @@
+package gangway.engine.memory;
+
+import gangway.engine.context.Quota;
+import gangway.engine.context.TaskContext;
+
+/**
+ * The memory of one task. Structures that can spill request whole granules. All remainders are added up here, so that
+ * any number of small structures is counted although none of them touches the shared quota. Thread-safe.
+ */
+final class TaskMemory {
+    static final long GRANULE_BYTES = 256 << 10;
+    /** These remainders are free, so that an ordinary task runs even while other queries hold all memory. */
+    private static final long FREE_BYTES_PER_DRIVER = 1 << 20;
+
+    private final TaskContext context;
+    private long reservedBytes;
+    /** Negative while free bytes are left. */
+    private long remainderBytes;
+
+    TaskMemory(TaskContext context) {
+        this.context = context;
+    }
+
+    void addDriver() {
+        adjustBytes(0, -FREE_BYTES_PER_DRIVER);
+    }
+
+    synchronized boolean tryReserve(long byteCount, boolean mayOverdraw) {
+        Quota quota = context.getMemoryQuota();
+        boolean isGranted = mayOverdraw ? quota.tryOverdraw(byteCount) : quota.tryReserve(byteCount);
+        reservedBytes += isGranted ? byteCount : 0;
+        return isGranted;
+    }
+
+    /** Changes the granules and the remainders by two amounts of any sign, or throws SQLSTATE 53200. */
+    synchronized void adjustBytes(long granuleIncrease, long remainderIncrease) {
+        long increase =
+                granuleIncrease + computeCharge(remainderBytes + remainderIncrease) - computeCharge(remainderBytes);
+        if (increase > 0) {
+            context.getMemoryQuota().reserve(increase);
+        } else if (increase < 0) {
+            context.getMemoryQuota().release(-increase);
+        }
+        reservedBytes += increase;
+        remainderBytes += remainderIncrease;
+    }
+
+    synchronized void releaseAll() {
+        if (reservedBytes > 0) {
+            context.getMemoryQuota().release(reservedBytes);
+        }
+        reservedBytes = 0;
+        remainderBytes = 0;
+    }
+
+    private static long computeCharge(long remainderBytes) {
+        return Math.max(0, remainderBytes) & -GRANULE_BYTES;
+    }
+}

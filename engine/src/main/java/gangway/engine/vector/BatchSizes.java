@@ -1,0 +1,44 @@
+package gangway.engine.vector;
+
+import gangway.columnar.Batch;
+import gangway.columnar.Dictionary;
+import gangway.columnar.DictionaryVector;
+import gangway.columnar.ObjectVector;
+import gangway.columnar.TextVector;
+import gangway.columnar.Vector;
+
+/** Bounds batches by bytes as well as rows, so that the memory of a pipeline does not grow with the width of its rows. */
+public final class BatchSizes {
+    /** The size at which a producer ends a batch. A batch of one row may have any size. */
+    public static final int TARGET_BYTES = 1 << 20;
+
+    private static final int ESTIMATED_OBJECT_BYTES = 48;
+
+    private BatchSizes() {}
+
+    /** Returns how many of {@code rowCount} rows with {@code byteCount} bytes in total make one batch. */
+    public static int computeRowLimit(long byteCount, long rowCount) {
+        return Math.clamp(TARGET_BYTES * rowCount / Math.max(1, byteCount), 1, Batch.MAX_ROW_COUNT);
+    }
+
+    /** Returns the bytes that a copy of {@code batch} takes if it keeps no dictionary. */
+    public static long estimateBytes(Batch batch) {
+        long rowCount = batch.rowCount();
+        long byteCount = Long.BYTES * rowCount * batch.columns().length;
+        for (Vector column : batch.columns()) {
+            if (column instanceof TextVector text) {
+                byteCount += countTextBytes(text, batch.rowCount());
+            } else if (column instanceof DictionaryVector(int[] _, Dictionary dictionary, boolean[] _)) {
+                byteCount +=
+                        rowCount * countTextBytes(dictionary.getEntries(), dictionary.getSize()) / dictionary.getSize();
+            } else if (column instanceof ObjectVector) {
+                byteCount += ESTIMATED_OBJECT_BYTES * rowCount;
+            }
+        }
+        return byteCount;
+    }
+
+    private static int countTextBytes(TextVector text, int rowCount) {
+        return text.offsets()[rowCount] - text.offsets()[0];
+    }
+}

@@ -1,0 +1,102 @@
+package gangway.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import gangway.columnar.DataType;
+import gangway.engine.memory.MemoryReservation;
+import gangway.engine.memory.TaskResources;
+import gangway.expression.ComparisonOperator;
+import gangway.expression.Expression;
+import gangway.expression.Expression.Case;
+import gangway.expression.Expression.ColumnReference;
+import gangway.expression.Expression.Comparison;
+import gangway.expression.Expression.Constant;
+import gangway.expression.function.FunctionRegistry;
+import gangway.plan.OperatorStatistics;
+import gangway.plan.node.PlanNode;
+import gangway.plan.node.SortKey;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Memory that grows with the plan or the width of the rows is counted, and bounded where it can be. */
+final class MemoryAccountingTest {
+    private static final ColumnReference ID = new ColumnReference(0, DataType.BIGINT);
+
+    private final TestHost host = new TestHost(TestHost.Mode.ONE_DRIVER);
+
+    @Test
+    void countsManySmallStructuresTogether() {
+        try (TaskResources resources = new TaskResources(host)) {
+            List<MemoryReservation> reservations =
+                    Stream.generate(resources::createReservation).limit(1000).toList();
+            reservations.forEach(
+                    reservation -> assertThat(reservation.tryResize(128 << 10)).isTrue());
+            assertThat(host.memory.usedBytes).isBetween(120L << 20, 125L << 20);
+            reservations.forEach(MemoryReservation::release);
+            assertThat(host.memory.usedBytes).isZero();
+        }
+    }
+
+    @Test
+    void evaluatesHugeCaseInBoundedMemory() {
+        List<Case.Branch> branches = LongStream.range(0, 10_000)
+                .mapToObj(id -> new Case.Branch(
+                        new Comparison(ComparisonOperator.EQUAL, ID, createConstant(id)), createConstant(-id)))
+                .toList();
+        List<List<Object>> rows = host.runPlan(new PlanNode.Project(
+                addIds(5000), List.of(ID, new Case(branches, createConstant(1), DataType.BIGINT))));
+
+        assertThat(rows).hasSize(5000).allMatch(row -> (Long) row.get(0) == -(Long) row.get(1));
+        assertThat(host.memory.peakBytes).isBetween(4L << 20, 16L << 20);
+    }
+
+    @Test
+    void refusesFunctionResultsBeyondTheQuota() {
+        host.memory.hardLimit = 16 << 20;
+        Expression text = FunctionRegistry.resolveFunction(
+                "repeat",
+                List.of(new Expression.Cast(ID, DataType.TEXT, true), new Constant(100_000L, DataType.INTEGER)));
+        PlanNode plan =
+                new PlanNode.Project(addIds(5000), List.of(FunctionRegistry.resolveFunction("length", List.of(text))));
+
+        assertThatThrownBy(() -> host.runPlan(plan)).hasMessageContaining("hardLimit");
+    }
+
+    @Test
+    void sortsWideRowsWithinTheQuota() {
+        host.memory.softLimit = 8 << 20;
+        host.memory.hardLimit = 32 << 20;
+        PlanNode wideRows = new PlanNode.Project(addIds(6000), Collections.nCopies(1000, ID));
+        PlanNode sorted = new PlanNode.Sort(wideRows, List.of(new SortKey(77, true, false)));
+
+        assertThat(host.runPlan(new PlanNode.Project(sorted, List.of(ID))))
+                .isEqualTo(LongStream.range(0, 6000).mapToObj(List::of).toList().reversed());
+
+        assertThat(host.memory.peakBytes).isGreaterThan(8L << 20);
+    }
+
+    @Test
+    void reportsRowsAndTimeOfEachOperator() {
+        PlanNode filter =
+                new PlanNode.Filter(addIds(5000), new Comparison(ComparisonOperator.LESS, ID, createConstant(70)));
+        host.runPlan(
+                new PlanNode.TopN(new PlanNode.Project(filter, List.of(ID)), List.of(new SortKey(0, false, false)), 9));
+
+        assertThat(host.operators).extracting(OperatorStatistics::rowCount).containsExactly(9L, 70L, 70L, 5000L);
+        assertThat(host.operators).allMatch(operator -> operator.runningNanos() > 0);
+    }
+
+    private PlanNode addIds(int rowCount) {
+        return host.addTable(
+                List.of(DataType.BIGINT),
+                LongStream.range(0, rowCount).mapToObj(List::<Object>of).toList());
+    }
+
+    private static Constant createConstant(long value) {
+        return new Constant(value, DataType.BIGINT);
+    }
+}
