@@ -15,6 +15,13 @@ final class TicketConverter {
     }
 
     static TicketRegistry.Snapshot convertTickets(ClusterSnapshot released) {
-        return transcodeRecord(released.tickets(), TicketRegistry.Snapshot.class);
+        TicketRegistry.Snapshot tickets = transcodeRecord(released.tickets(), TicketRegistry.Snapshot.class);
+        return new TicketRegistry.Snapshot(
+                tickets.lastTicketId(),
+                tickets.lastAdmissionIndex(),
+                tickets.liveTickets(),
+                tickets.history(),
+                tickets.usageByTeam(),
+                RequestConverter.convertRequests(tickets.history(), released.clusterTimeMillis()));
     }
 }

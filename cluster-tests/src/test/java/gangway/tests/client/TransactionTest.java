@@ -2,6 +2,8 @@ package gangway.tests.client;
 
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TransactionTest extends ClientTestBase {
     @Test
@@ -49,16 +51,55 @@ class TransactionTest extends ClientTestBase {
         client.assertRows("TABLE counter", "10");
     }
 
-    @Test
-    void reportsAConflictAgainForTheSameRequestId() throws SQLException {
-        String setRequestId = "SET gangway.request_id = 'conflict'";
-        client.execute("CREATE TABLE balance AS SELECT 0 AS n", "BEGIN", setRequestId, "UPDATE balance SET n = 1");
-        otherClient.execute("UPDATE balance SET n = 10");
-        client.assertError("40001", "TABLE balance");
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "TRUNCATE inbox",
+                "TRUNCATE inbox; INSERT INTO inbox VALUES (3)",
+                "DROP TABLE inbox; CREATE TABLE inbox (id int, note int)",
+                "ALTER TABLE inbox RENAME TO old; CREATE TABLE inbox AS TABLE old; DROP TABLE old",
+                "ALTER TABLE inbox ADD copy int; UPDATE inbox SET copy = note; ALTER TABLE inbox DROP note",
+                "ALTER SCHEMA mail RENAME TO old",
+                "DROP SCHEMA mail CASCADE"
+            })
+    void keepsAWriteThatWasConfirmedBeforeTheCommitOfARemoval(String removalSql) throws SQLException {
+        createInbox();
+        client.execute("BEGIN", removalSql);
+        otherClient.execute("INSERT INTO mail.inbox VALUES (2)");
 
-        client.execute("ROLLBACK", setRequestId);
-        client.assertError("40001", "UPDATE balance SET n = 1");
-        client.assertRows("TABLE balance", "10");
+        client.assertError("40001", "COMMIT");
+        client.assertRows("SELECT id FROM inbox ORDER BY id", "1", "2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"CREATE TABLE copy AS TABLE inbox", "CREATE VIEW v AS TABLE inbox; TABLE v; DROP VIEW v"})
+    void keepsAWriteThatWasConfirmedAfterTheTableWasCopied(String copySql) throws SQLException {
+        createInbox();
+        client.execute("TRUNCATE inbox", "BEGIN", copySql);
+        otherClient.execute("INSERT INTO mail.inbox VALUES (2)");
+
+        client.assertError("40001", "DROP TABLE inbox; COMMIT");
+        client.execute("ROLLBACK");
+        client.assertRows("SELECT id FROM inbox", "2");
+    }
+
+    @Test
+    void acceptsAConcurrentWriteAfterARemovalWasRolledBack() throws SQLException {
+        createInbox();
+        client.execute("BEGIN", "INSERT INTO inbox VALUES (3)", "SAVEPOINT s", "TRUNCATE inbox", "ROLLBACK TO s");
+        otherClient.execute("INSERT INTO mail.inbox VALUES (2)");
+
+        client.execute("COMMIT");
+        client.assertRows("SELECT id FROM inbox ORDER BY id", "1", "2", "3");
+    }
+
+    private void createInbox() throws SQLException {
+        client.execute(
+                "DROP SCHEMA IF EXISTS mail CASCADE",
+                "CREATE SCHEMA mail",
+                "SET search_path = mail",
+                "CREATE TABLE inbox (id int, note int)",
+                "INSERT INTO inbox VALUES (1)");
     }
 
     @Test

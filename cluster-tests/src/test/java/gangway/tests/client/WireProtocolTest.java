@@ -85,6 +85,57 @@ class WireProtocolTest extends ClientTestBase {
     }
 
     @Test
+    void readsTheVersionOfTheBindMessage() throws IOException {
+        wire.runQuery("BEGIN; CREATE TABLE bound (a int)");
+        wire.sendMessage('P', "", "SELECT count(*) FROM bound", NONE);
+        wire.sendMessage('B', "p", "", NONE, NONE, NONE);
+        wire.runQuery("INSERT INTO bound VALUES (1)");
+
+        assertThat(fetchLastValue("p", 1)).isEqualTo("0");
+    }
+
+    @Test
+    void closesOnlyThePortalsOfARolledBackSavepoint() throws IOException {
+        wire.runQuery(
+                "BEGIN; DECLARE earlier CURSOR FOR VALUES (1), (2); SAVEPOINT a; DECLARE later CURSOR FOR SELECT 1; ROLLBACK TO a");
+
+        assertThat(fetchLastValue("earlier", 1)).isEqualTo("1");
+        assertThat(wire.runQuery("FETCH later")).containsExactly("E:34000", "Z:E");
+    }
+
+    @Test
+    void dropsTheUnnamedStatementAtAQueryMessage() throws IOException {
+        wire.sendMessage('P', "", "SELECT 1", NONE);
+        wire.runQuery("SELECT 2");
+        wire.sendMessage('B', "", "", NONE, NONE, NONE);
+        wire.sendMessage('S');
+
+        assertThat(wire.readReplies()).containsExactly("E:26000", "Z:I");
+    }
+
+    @Test
+    void refusesDiscardAllInAnImplicitBlock() throws IOException {
+        wire.runQuery("CREATE TABLE discarded (a int)");
+        assertThat(wire.runQuery("INSERT INTO discarded VALUES (1); DISCARD ALL"))
+                .contains("E:25001");
+        for (String sql : List.of("INSERT INTO discarded VALUES (1)", "DISCARD ALL")) {
+            wire.sendMessage('P', "", sql, NONE);
+            wire.sendMessage('B', "", "", NONE, NONE, NONE);
+            wire.sendMessage('E', "", 0);
+        }
+        wire.sendMessage('S');
+
+        assertThat(wire.readReplies()).contains("E:25001");
+        assertThat(wire.runQuery("TABLE discarded")).contains("C:SELECT 0");
+    }
+
+    @Test
+    void warnsOfSetLocalOutsideABlock() throws IOException {
+        assertThat(wire.runQuery("SET LOCAL statement_timeout = 0")).containsExactly("N", "C:SET", "Z:I");
+        assertThat(wire.runQuery("SET LOCAL statement_timeout = 0; SELECT 1")).doesNotContain("N");
+    }
+
+    @Test
     void discardsMessagesBetweenAnErrorAndSync() throws IOException {
         wire.sendMessage('P', "", "SELECT $1::int", NONE);
         wire.sendMessage('B', "", "", NONE, NONE, NONE);

@@ -58,6 +58,32 @@ class CoordinatorFailureTest extends ExecutionTestBase {
     }
 
     @Test
+    void adoptedReadGetsTheValuesOfItsConnection() throws Exception {
+        String sql =
+                "SELECT now(), pg_backend_pid(), current_setting('application_name'), current_setting('lock_timeout'), count(*) FROM shipments";
+        String pendingSql =
+                "SELECT coordinator FROM gangway.tickets WHERE team = 'valued' AND state IN ('queued', 'running')";
+        try (Connection connection =
+                openSession("valued", "SET application_name = 'close'; SET lock_timeout = 7; BEGIN")) {
+            List<String> expectedRows = queryRows(connection, sql);
+            nodes.executeSql("ALTER TEAM valued PAUSE");
+            Future<List<String>> answer = BackgroundClients.startTask(() -> queryRows(connection, sql));
+            cluster.waitForRows(pendingSql, "coordinator-1");
+
+            nodes.pauseNode("coordinator-1");
+            try {
+                cluster.waitForRows(pendingSql, "coordinator-0");
+                nodes.executeSql("ALTER TEAM valued RESUME");
+                cluster.waitForRows(pendingSql);
+            } finally {
+                nodes.resumeNode("coordinator-1");
+            }
+
+            assertThat(answer.get()).isEqualTo(expectedRows);
+        }
+    }
+
+    @Test
     void commitWithoutManagersReportsUnknownOutcomeAndNamesItsTicket() throws Exception {
         try (Connection connection = openSession(
                         "unresolved", "BEGIN; CREATE TABLE postings AS SELECT id FROM shipments WHERE id = 7");

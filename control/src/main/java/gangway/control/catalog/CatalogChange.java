@@ -5,7 +5,6 @@ import gangway.plan.catalog.TableDefinition;
 import gangway.plan.catalog.ViewDefinition;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /** A change of the {@link Catalog}. The issuer checks privileges; the catalog checks existence and conflicts. */
 public sealed interface CatalogChange {
@@ -66,10 +65,10 @@ public sealed interface CatalogChange {
             implements StorageChange {}
 
     /**
-     * Changes nothing, but fails with SQLSTATE 40001 if the table has a write that is not in {@code writeIds}. It guards
-     * a change that depends on every row, such as {@code SET NOT NULL}.
+     * Changes nothing, but fails with SQLSTATE 40001 unless the table has {@code schemaVersion}, and its rows are those of
+     * {@code catalogVersion}. It precedes the other changes of a transaction that alters, truncates or drops the table.
      */
-    record RequireWrites(long tableId, Set<Long> writeIds) implements StorageChange {}
+    record RequireUnchanged(long tableId, int schemaVersion, long catalogVersion) implements StorageChange {}
 
     record TruncateTable(long tableId) implements StorageChange {}
 

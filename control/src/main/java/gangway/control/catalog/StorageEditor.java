@@ -1,7 +1,6 @@
 package gangway.control.catalog;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
 import gangway.columnar.ColumnStatistics;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -22,10 +21,10 @@ final class StorageEditor {
     void applyChange(CatalogChange.StorageChange change) {
         switch (change) {
             case CatalogChange.AppendWrite write -> appendWrite(write);
-            case CatalogChange.RequireWrites(long tableId, Set<Long> writeIds) -> {
+            case CatalogChange.RequireUnchanged(long tableId, int schemaVersion, long catalogVersion) -> {
                 Table table = draft.requireTable(tableId);
-                if (!writeIds.containsAll(
-                        Lists.transform(table.writes().getContents().writes(), Write::writeId))) {
+                WriteValidator.checkSchemaVersion(table, schemaVersion);
+                if (table.dataVersion() > catalogVersion) {
                     throw new SqlException(
                             SqlState.SERIALIZATION_FAILURE,
                             "could not serialize access due to a concurrent write to table "

@@ -16,11 +16,13 @@ import gangway.control.protocol.WorkerMessage;
 import gangway.control.ticket.Grant;
 import gangway.control.ticket.QueryRequest;
 import gangway.control.ticket.QueueStatus;
+import gangway.control.ticket.RequestRecord;
 import gangway.plan.ResourceVector;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A coordinator's side of the control protocol. The host plans and runs queries; this class decides everything that
@@ -137,8 +139,15 @@ public final class CoordinatorController {
      * @param writeIds the write id of every succeeded write of the transaction, including those that wrote no row
      */
     public List<CoordinatorEffect> commitTransaction(long requestId, List<CatalogChange> changes, List<Long> writeIds) {
+        return commitTransaction(requestId, changes, writeIds, null);
+    }
+
+    /** Commits a transaction unless one of the ids of {@code request} has been committed. */
+    public List<CoordinatorEffect> commitTransaction(
+            long requestId, List<CatalogChange> changes, List<Long> writeIds, @Nullable RequestRecord request) {
         requests.sendRequest(
-                requestId, new Command.CommitTransaction(requestId, List.copyOf(changes), List.copyOf(writeIds)));
+                requestId,
+                new Command.CommitTransaction(requestId, List.copyOf(changes), List.copyOf(writeIds), request));
         return drainEffects();
     }
 

@@ -3,8 +3,10 @@ package gangway.control.protocol;
 import gangway.columnar.SqlError;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.ticket.QueryRequest;
+import gangway.control.ticket.RequestRecord;
 import gangway.plan.ResourceVector;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A coordinator's request to change the replicated state. Each is applied exactly once, in the order of issue. */
 public sealed interface Command {
@@ -25,8 +27,15 @@ public sealed interface Command {
     /** Ends any unfinished ticket: as cancelled if {@code error} has SQLSTATE 57014, otherwise as failed. */
     record EndTicket(long ticketId, SqlError error) implements Command {}
 
-    /** Applies all of {@code changes} and marks the tickets of {@code writeIds} succeeded, or does neither. */
-    record CommitTransaction(long requestId, List<CatalogChange> changes, List<Long> writeIds) implements Command {}
+    /**
+     * Applies all of {@code changes}, marks the tickets of {@code writeIds} succeeded and records the client's request
+     * ids, or does none of that.
+     */
+    record CommitTransaction(
+            long requestId,
+            List<CatalogChange> changes,
+            List<Long> writeIds,
+            @Nullable RequestRecord request) implements Command {}
 
     /** Closes write intents, so that their files can be deleted, and ends their tickets as {@link EndTicket} does. */
     record AbortWrites(List<Long> writeIds, SqlError error) implements Command {}

@@ -1,5 +1,6 @@
 package gangway.control.protocol;
 
+import gangway.control.ticket.RequestKey;
 import gangway.control.ticket.TicketState;
 import org.jspecify.annotations.Nullable;
 
@@ -9,7 +10,10 @@ public sealed interface ReadRequest {
     record GetTicket(long ticketId) implements ReadRequest {}
 
     /** Returns {@link ReadResult.Tickets} with at most one element. */
-    record GetTicketOfRequest(String userName, String requestId) implements ReadRequest {}
+    record GetTicketOfRequest(RequestKey key) implements ReadRequest {}
+
+    /** Returns {@link ReadResult.CommittedRequest}. */
+    record GetCommittedRequest(RequestKey key) implements ReadRequest {}
 
     /** Returns all queued and running {@link ReadResult.Tickets}, and the cursor of the tickets finished by then. */
     record ListUnfinishedTickets() implements ReadRequest {}

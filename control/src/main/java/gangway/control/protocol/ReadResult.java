@@ -1,6 +1,7 @@
 package gangway.control.protocol;
 
 import gangway.control.catalog.Team;
+import gangway.control.ticket.RequestRecord;
 import gangway.control.ticket.TeamUsage;
 import gangway.control.ticket.Ticket;
 import gangway.control.ticket.TicketBlock;
@@ -8,6 +9,7 @@ import gangway.plan.ResourceVector;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The result of a {@link ReadRequest}. */
 public sealed interface ReadResult {
@@ -29,6 +31,9 @@ public sealed interface ReadResult {
             return new Tickets(tickets.subList(startIndex, startIndex + count).reversed(), nextCursor);
         }
     }
+
+    /** {@code request} is null if no transaction has committed with the id. */
+    record CommittedRequest(@Nullable RequestRecord request) implements ReadResult {}
 
     record Reservations(List<Reservation> reservations) implements ReadResult {}
 

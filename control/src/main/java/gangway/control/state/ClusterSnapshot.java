@@ -38,7 +38,8 @@ public record ClusterSnapshot(
                         tickets.lastAdmissionIndex(),
                         tickets.liveTickets(),
                         tickets.history(),
-                        tickets.usageByTeam()),
+                        tickets.usageByTeam(),
+                        tickets.requests()),
                 deferredReplies,
                 Stream.concat(lostWrites.stream(), Stream.of(lost)).toList());
     }

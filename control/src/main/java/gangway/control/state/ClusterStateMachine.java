@@ -40,7 +40,13 @@ public final class ClusterStateMachine {
             List.of(),
             new CoordinatorRegistry.Snapshot(0, List.of()),
             new AdmissionScheduler.Snapshot(Map.of(), 0, 0),
-            new TicketRegistry.Snapshot(0, 0, List.of(), new TicketHistory.Snapshot(0, List.of(), List.of()), Map.of()),
+            new TicketRegistry.Snapshot(
+                    0,
+                    0,
+                    List.of(),
+                    new TicketHistory.Snapshot(0, List.of(), List.of()),
+                    Map.of(),
+                    RequestRegistry.Snapshot.EMPTY),
             List.of(),
             List.of());
 
@@ -282,6 +288,7 @@ public final class ClusterStateMachine {
     }
 
     private void commitTransaction(int coordinatorId, Command.CommitTransaction commit) {
+        tickets.requests.expireCommits();
         Catalog newCatalog;
         try {
             newCatalog = validateTransaction(commit);
@@ -293,6 +300,9 @@ public final class ClusterStateMachine {
             return;
         }
         tickets.closeWrites(commit.writeIds(), null);
+        if (commit.request() != null) {
+            tickets.requests.recordCommit(commit.request());
+        }
         publishCatalog(newCatalog, commit.changes());
         List<String> teamsAboveLimit = new ArrayList<>();
         for (CatalogChange change : commit.changes()) {
@@ -310,6 +320,10 @@ public final class ClusterStateMachine {
     }
 
     private Catalog validateTransaction(Command.CommitTransaction commit) {
+        // This comes first, because a repeat may well conflict with its original.
+        if (commit.request() != null) {
+            tickets.requests.checkCommit(commit.request());
+        }
         if (!commit.writeIds().stream().allMatch(tickets::canCommitWrite)) {
             throw new SqlException(TicketErrors.INTENT_CLOSED);
         }

@@ -6,6 +6,7 @@ import gangway.control.admission.QueueExplainer;
 import gangway.control.catalog.Catalog;
 import gangway.control.protocol.ReadRequest;
 import gangway.control.protocol.ReadResult;
+import gangway.control.ticket.RequestKey;
 import gangway.control.ticket.Ticket;
 import gangway.control.ticket.TicketState;
 import java.util.ArrayList;
@@ -24,8 +25,9 @@ record StateReader(
     ReadResult readState(ReadRequest request) {
         return switch (request) {
             case ReadRequest.GetTicket(long ticketId) -> readTicket(ticketId);
-            case ReadRequest.GetTicketOfRequest(String userName, String requestId) ->
-                readTicket(tickets.history.findTicketId(userName, requestId));
+            case ReadRequest.GetTicketOfRequest(RequestKey key) -> readTicket(tickets.requests.findTicketId(key));
+            case ReadRequest.GetCommittedRequest(RequestKey key) ->
+                new ReadResult.CommittedRequest(tickets.requests.findCommittedRequest(key));
             case ReadRequest.ListUnfinishedTickets() ->
                 new ReadResult.Tickets(describeUnfinished(tickets.listTickets()), tickets.history.getCursor());
             case ReadRequest.ListFinishedTickets(long cursor, boolean includesTexts) ->
@@ -54,7 +56,7 @@ record StateReader(
     private @Nullable Ticket findStatus(long ticketId) {
         LiveTicket ticket = tickets.findTicket(ticketId);
         if (ticket == null) {
-            return tickets.history.findTicket(ticketId);
+            return tickets.requests.findFinishedTicket(ticketId);
         }
         return ticket.describeUnfinished(
                 ticket.admission.isQueued()

@@ -11,20 +11,17 @@ import gangway.control.protocol.ReadResult;
 import gangway.control.ticket.Ticket;
 import gangway.control.ticket.TicketBlock;
 import gangway.control.ticket.TicketState;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Queue;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The latest finished tickets, and the request ids of all tickets that can be looked up. A ticket's position is the
- * number of tickets that finished before it. All but the newest are compressed in blocks.
+ * The latest finished tickets. A ticket's position is the number of tickets that finished before it. All but the
+ * newest are compressed in blocks.
  */
 public final class TicketHistory {
     public static final int RETAINED_TICKET_COUNT = 100_000;
@@ -37,14 +34,9 @@ public final class TicketHistory {
     /** The replicated fields. {@code blocks} and then {@code tickets} are the last of {@code finishedCount}. */
     public record Snapshot(long finishedCount, List<Ticket> tickets, List<TicketBlock> blocks) {}
 
-    private record RequestKey(String userName, String requestId) {}
-
-    private record FinishedRequest(RequestKey key, long position) {}
-
     private final NavigableMap<Long, TicketBlock> blocksByPosition = new TreeMap<>();
     private final List<Ticket> newestTickets = new ArrayList<>();
-    private final Map<RequestKey, Long> ticketIdsByRequest = new HashMap<>();
-    private final Queue<FinishedRequest> finishedRequests = new ArrayDeque<>();
+
     private long finishedCount;
 
     TicketHistory(Snapshot snapshot) {
@@ -53,24 +45,13 @@ public final class TicketHistory {
                 - (long) snapshot.blocks().size() * BLOCK_TICKET_COUNT;
         for (TicketBlock block : snapshot.blocks()) {
             blocksByPosition.put(finishedCount, block);
-            block.decodeTickets(false).forEach(this::assignPosition);
+            finishedCount += BLOCK_TICKET_COUNT;
         }
         snapshot.tickets().forEach(this::addTicket);
     }
 
-    void recordRequestId(String userName, @Nullable String requestId, long ticketId) {
-        if (requestId != null) {
-            ticketIdsByRequest.put(new RequestKey(userName, requestId), ticketId);
-        }
-    }
-
-    @Nullable
-    Long findTicketId(String userName, @Nullable String requestId) {
-        return requestId == null ? null : ticketIdsByRequest.get(new RequestKey(userName, requestId));
-    }
-
     void addTicket(Ticket ticket) {
-        assignPosition(ticket);
+        finishedCount++;
         newestTickets.add(ticket);
         if (newestTickets.size() == BLOCK_TICKET_COUNT) {
             blocksByPosition.put(getNewestPosition(), TicketBlock.encodeTickets(newestTickets));
@@ -145,19 +126,6 @@ public final class TicketHistory {
     /** Returns the position of the first of {@link #newestTickets}. */
     private long getNewestPosition() {
         return finishedCount - newestTickets.size();
-    }
-
-    /** Counts {@code ticket}, and frees the request id of the ticket that it evicts. */
-    private void assignPosition(Ticket ticket) {
-        long position = finishedCount++;
-        if (!finishedRequests.isEmpty() && finishedRequests.element().position() < getFirstPosition()) {
-            ticketIdsByRequest.remove(finishedRequests.remove().key());
-        }
-        if (ticket.requestId() != null) {
-            RequestKey key = new RequestKey(ticket.userName(), ticket.requestId());
-            ticketIdsByRequest.put(key, ticket.ticketId());
-            finishedRequests.add(new FinishedRequest(key, position));
-        }
     }
 
     private void discardOldestTexts() {

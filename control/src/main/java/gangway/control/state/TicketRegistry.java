@@ -19,6 +19,7 @@ import gangway.control.protocol.Timeouts;
 import gangway.control.ticket.Grant;
 import gangway.control.ticket.QueryRequest;
 import gangway.control.ticket.TeamUsage;
+import gangway.control.ticket.Ticket;
 import gangway.control.ticket.TicketState;
 import gangway.plan.ResourceVector;
 import java.util.ArrayList;
@@ -45,11 +46,13 @@ public final class TicketRegistry {
             long lastAdmissionIndex,
             List<LiveTicket.Snapshot> liveTickets,
             TicketHistory.Snapshot history,
-            Map<String, TeamUsage> usageByTeam) {}
+            Map<String, TeamUsage> usageByTeam,
+            RequestRegistry.Snapshot requests) {}
 
     final TicketHistory history;
     final UsageLedger usage;
     final AbortedWrites abortedWrites = new AbortedWrites();
+    final RequestRegistry requests;
 
     private final ApplyContext context;
     private final AdmissionScheduler scheduler;
@@ -81,6 +84,7 @@ public final class TicketRegistry {
         lastTicketId = saved.lastTicketId();
         lastAdmissionIndex = saved.lastAdmissionIndex();
         history = new TicketHistory(saved.history());
+        requests = new RequestRegistry(context, history, saved.requests());
         usage = new UsageLedger(saved.usageByTeam());
         Map<Long, AdmissionRequest> requests = scheduler.restoreSnapshot(
                 snapshot.scheduler(), Lists.transform(saved.liveTickets(), LiveTicket.Snapshot::admission));
@@ -97,7 +101,7 @@ public final class TicketRegistry {
     void submitTicket(CoordinatorRecord coordinator, Command.SubmitTicket submit, Catalog catalog) {
         QueryRequest request = submit.request();
         int coordinatorId = coordinator.getCoordinatorId();
-        Long existingTicketId = history.findTicketId(request.userName(), request.requestId());
+        Long existingTicketId = requests.findTicketToJoin(request);
         if (existingTicketId != null) {
             coordinators.sendEvent(coordinatorId, new Event.TicketJoined(submit.queryId(), existingTicketId));
             return;
@@ -296,7 +300,8 @@ public final class TicketRegistry {
                 lastAdmissionIndex,
                 ticketsById.values().stream().map(LiveTicket::createSnapshot).toList(),
                 history.createSnapshot(),
-                usage.createSnapshot());
+                usage.createSnapshot(),
+                requests.createSnapshot());
     }
 
     private @Nullable SqlError findRefusal(QueryRequest request, Catalog catalog) {
@@ -446,13 +451,15 @@ public final class TicketRegistry {
         ticketsById.remove(ticket.getTicketId());
         memory.removeRequest(ticket.request);
         usage.recordFinish(ticket.request.team(), state);
-        history.addTicket(ticket.describeFinished(state, context.wallTimeMillis, error));
+        Ticket finished = ticket.describeFinished(state, context.wallTimeMillis, error);
+        history.addTicket(finished);
+        requests.onTicketFinished(finished, ticket.request);
     }
 
     private void addTicket(LiveTicket ticket) {
         ticketsById.put(ticket.getTicketId(), ticket);
         memory.addRequest(ticket.request);
-        history.recordRequestId(ticket.request.userName(), ticket.request.requestId(), ticket.getTicketId());
+        requests.onTicketAdded(ticket.getTicketId(), ticket.request);
     }
 
     private void raiseFence(int workerIndex) {

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * Everything that any coordinator needs to plan and run a statement.
  *
  * @param backendPid the process id of the client's connection, or 0 if there is none
- * @param requestId the client's idempotency key, unique per {@code userName}
+ * @param requestId the client's idempotency key, unique per user
  * @param parameterValues boxed SQL values
  * @param settings the session settings that differ from their defaults
  * @param isWrite whether each grant opens a write intent, so that the ticket succeeds only by a commit
@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param needsSession whether only the client's coordinator can run the statement, because it may see uncommitted changes
  *     or temporary tables, or because its text or parameters are too large to be stored
  * @param isPrivileged whether the statement has an administrator's privileges
+ * @param transactionTimeMicros the connection's {@code now()}, or 0 if there is no connection
+ * @param statementTimeMicros likewise, its {@code statement_timestamp()}
  */
 public record QueryRequest(
         String team,
@@ -35,7 +37,9 @@ public record QueryRequest(
         long deletedTableId,
         boolean needsSession,
         long userId,
-        boolean isPrivileged) {
+        boolean isPrivileged,
+        long transactionTimeMicros,
+        long statementTimeMicros) {
     private static final int VALUE_BYTES = 16;
 
     /** Creates the request of a statement without a session, and so without parameters or settings. */
@@ -61,7 +65,9 @@ public record QueryRequest(
                 0,
                 false,
                 0,
-                false);
+                false,
+                0,
+                0);
     }
 
     public QueryRequest withUser(long newUserId, boolean newIsPrivileged) {
@@ -97,7 +103,21 @@ public record QueryRequest(
                 deletedTableId,
                 needsSession,
                 userId,
-                isPrivileged);
+                isPrivileged,
+                transactionTimeMicros,
+                statementTimeMicros);
+    }
+
+    public @Nullable RequestKey findRequestKey() {
+        return requestId == null ? null : new RequestKey(userName, userId, requestId);
+    }
+
+    public long hashStatement() {
+        return StatementDigest.hashStatement(
+                team,
+                List.of(settings.getOrDefault("search_path", ""), settings.getOrDefault("TimeZone", "")),
+                sql,
+                parameterValues);
     }
 
     /** Returns the approximate size of the statement, its parameters and its settings. */

@@ -17,7 +17,6 @@ import gangway.plan.catalog.ViewDefinition;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -135,7 +134,10 @@ final class CatalogTest {
                 () -> appendFile(false, new ShardWrite(0, 0, 1, 1, List.of(0), allWriteIds)));
         assertFails(
                 SqlState.SERIALIZATION_FAILURE,
-                () -> applyChange(new CatalogChange.RequireWrites(TABLE_ID, Set.of(compaction))));
+                () -> applyChange(new CatalogChange.RequireUnchanged(
+                        TABLE_ID, catalog.getTable(TABLE_ID).definition().schemaVersion(), catalog.version() - 2)));
+        applyChange(new CatalogChange.RequireUnchanged(
+                TABLE_ID, catalog.getTable(TABLE_ID).definition().schemaVersion(), catalog.version() - 1));
         assertThat(catalog.getShard(TABLE_ID, 0).getWriteIds()).containsExactly(compaction, concurrentInsert);
         assertThat(catalog.getRowCount(TABLE_ID)).isEqualTo(12);
     }

@@ -38,8 +38,6 @@ class TicketHistoryTest {
                     .hasSameSizeAs(copy.createSnapshot().tickets());
             assertThat(copy.findTicket(299)).isNull();
             assertThat(copy.findTicket(300)).isEqualTo(expectedTickets.getFirst());
-            assertThat(copy.findTicketId("ana", "request-298")).isNull();
-            assertThat(copy.findTicketId("ana", "request-300")).isEqualTo(300);
         }
     }
 

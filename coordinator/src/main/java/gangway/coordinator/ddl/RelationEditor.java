@@ -34,11 +34,9 @@ import gangway.planner.syntax.AlterAction;
 import gangway.planner.syntax.SqlText;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 
 /** Applies the actions of {@code ALTER TABLE} and {@code ALTER VIEW}. Only a type change that alters values rewrites rows. */
 final class RelationEditor {
@@ -242,7 +240,7 @@ final class RelationEditor {
         }
         TableDefinition interimTable = table;
         if (!assignments.isEmpty()) {
-            excludeConcurrentWrites(table);
+
             interimTable = setColumns(table, interimColumns);
             String updateSql =
                     "UPDATE %s SET %s".formatted(Identifiers.quoteName(table.name()), String.join(", ", assignments));
@@ -295,7 +293,7 @@ final class RelationEditor {
 
     /** Throws 23502 if {@code valueSql}, the value of {@code columnName}, is NULL for any row. */
     private void requireNoNulls(TableDefinition table, String columnName, String valueSql) {
-        excludeConcurrentWrites(table);
+
         if (!queries.queryRows("SELECT 1 FROM %s WHERE %s IS NULL LIMIT 1"
                         .formatted(Identifiers.quoteName(table.name()), valueSql))
                 .isEmpty()) {
@@ -304,14 +302,6 @@ final class RelationEditor {
                     "column \"%s\" of relation \"%s\" contains null values"
                             .formatted(columnName, table.name().name()));
         }
-    }
-
-    /** Makes the commit fail with 40001 if another transaction adds rows that this statement has not seen. */
-    private void excludeConcurrentWrites(TableDefinition table) {
-        Set<Long> writeIds = transaction.getCatalog().listShards(table.id()).stream()
-                .flatMap(shard -> LongStream.of(shard.getWriteIds()).boxed())
-                .collect(Collectors.toSet());
-        transaction.addChange(new CatalogChange.RequireWrites(table.id(), writeIds));
     }
 
     private static void requireOutsideDistributionKey(TableDefinition table, int columnIndex) {

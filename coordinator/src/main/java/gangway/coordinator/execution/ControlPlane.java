@@ -14,6 +14,7 @@ import gangway.control.protocol.CoordinatorMessage;
 import gangway.control.protocol.ReadRequest;
 import gangway.control.protocol.ReadResult;
 import gangway.control.protocol.Timeouts;
+import gangway.control.ticket.RequestRecord;
 import gangway.rpc.RpcEndpoint;
 import gangway.rpc.node.NodeConfig;
 import gangway.rpc.query.NodeTimer;
@@ -33,6 +34,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The catalog replica, commits and reads of the managers' state. It performs the I/O of a {@link CoordinatorController}.
@@ -100,10 +102,16 @@ public final class ControlPlane {
 
     /** Commits atomically, and completes with a catalog that includes the commit. A failure aborts {@code writeIds}. */
     public CompletableFuture<Catalog> commitTransaction(List<CatalogChange> changes, List<Long> writeIds) {
+        return commitTransaction(changes, writeIds, null);
+    }
+
+    /** Commits likewise, and fails with SQLSTATE 23505 if one of the ids of {@code request} has been committed. */
+    public CompletableFuture<Catalog> commitTransaction(
+            List<CatalogChange> changes, List<Long> writeIds, @Nullable RequestRecord request) {
         List<CatalogChange> committedChanges = List.copyOf(changes);
         return sendRequest(
                         pendingRequests,
-                        requestId -> controller.commitTransaction(requestId, committedChanges, writeIds))
+                        requestId -> controller.commitTransaction(requestId, committedChanges, writeIds, request))
                 .thenApply(updated -> {
                     onCommitted.accept(committedChanges);
                     return updated;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Lists;
 import gangway.columnar.Batch;
 import gangway.columnar.BatchEncoder;
+import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.protocol.ReadRequest;
@@ -14,28 +15,31 @@ import gangway.control.ticket.TicketState;
 import gangway.planner.OutputColumn;
 import java.time.Duration;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Obtains the answer of a ticket that another connection or coordinator runs. */
 final class JoinedTicket {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
-    /** A copy of the ticket's result, which the caller owns. */
-    record Answer(ResultSpool spool, @Nullable WriteResult write) {}
-
     private JoinedTicket() {}
 
-    /** Waits until the ticket has finished. Throws its error if it did not succeed. */
-    static Answer awaitAnswer(ExecutionServices services, long ticketId, QuerySpecification specification) {
+    /** Waits for the ticket of a read, and returns a copy of its result, which the caller owns. Throws its error. */
+    static ResultSpool awaitAnswer(ExecutionServices services, long ticketId, QuerySpecification specification) {
         Ticket ticket = awaitFinishedTicket(services.controlPlane(), ticketId);
         if (ticket.state() != TicketState.SUCCEEDED) {
-            throw new SqlException(requireNonNull(ticket.error()));
+            SqlError error = requireNonNull(ticket.error());
+            throw new SqlException(
+                    ticket.requestId() == null
+                            ? error
+                            : error.withHint(
+                                    "This is the outcome of ticket %s, which had the same request id. Repeat the statement to run it again."
+                                            .formatted(ticketId)));
         }
         TicketResult result = services.retainedResults().openResult(ticket);
         if (result == null) {
             throw new SqlException(
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                    "ticket %s succeeded, but its result has expired or was lost".formatted(ticketId));
+                    "ticket %s succeeded, but its result has expired or was lost".formatted(ticketId),
+                    "Repeat the statement with a new request id.");
         }
         if (!Lists.transform(result.getColumns(), OutputColumn::type)
                 .equals(Lists.transform(specification.columns(), OutputColumn::type))) {
@@ -44,15 +48,13 @@ final class JoinedTicket {
                     "gangway.request_id names ticket %s, whose statement has other result columns".formatted(ticketId));
         }
         ResultSpool spool = new ResultSpool(services.spoolSpace(), specification, /* hasPriority= */ false);
-        if (specification.request().isWrite()) {
-            return new Answer(spool, new WriteResult(result.getRowCount(), List.of(), List.of()));
-        }
+
         try {
             BatchEncoder encoder = new BatchEncoder();
             for (Batch batch = result.readBatch(); batch != null; batch = result.readBatch()) {
                 Blocking.awaitFuture(spool.appendPages(List.of(encoder.encodeBatch(batch)), batch.rowCount()));
             }
-            return new Answer(spool, null);
+            return spool;
         } catch (RuntimeException exception) {
             spool.close();
             throw exception;

@@ -141,10 +141,13 @@ final class QueryExecution implements Attempt.Listener {
     }
 
     private ResourceVector planSpecification() {
-        return plans == null
-                ? ResourceVector.EMPTY
-                : plans.createPlan(specification.applyTransaction(controlPlane.getCatalog()))
-                        .vector();
+        if (plans == null) {
+            return ResourceVector.EMPTY;
+        }
+        Catalog committedCatalog = controlPlane.getCatalog();
+        DistributedPlan plan = plans.createPlan(specification.applyTransaction(committedCatalog));
+        handle.setReadSet(new ReadSet(committedCatalog.version(), plan.tables()));
+        return plan.vector();
     }
 
     void requestTicket(ResourceVector vector) {
@@ -209,6 +212,7 @@ final class QueryExecution implements Attempt.Listener {
                 releaseGrant(grant, List.of(), 0, new Outcome.Retry(plan.vector(), PLAN_INVALID));
                 return;
             }
+            handle.setReadSet(new ReadSet(committedCatalog.version(), plan.tables()));
             Attempt next = new Attempt(
                     services,
                     grant,
@@ -241,13 +245,13 @@ final class QueryExecution implements Attempt.Listener {
         }
         joinThread = Thread.startVirtualThread(() -> {
             try {
-                JoinedTicket.Answer answer = JoinedTicket.awaitAnswer(services, ticketId, specification);
+                ResultSpool answer = JoinedTicket.awaitAnswer(services, ticketId, specification);
                 events.execute(() -> {
                     if (isEnded) {
-                        answer.spool().close();
+                        answer.close();
                     } else {
-                        retainResult(ticketId, answer.spool());
-                        handle.publishSuccess(answer.spool(), null, answer.write());
+                        retainResult(ticketId, answer);
+                        handle.publishSuccess(answer, null, null);
                         endQuery(null);
                     }
                 });
@@ -354,7 +358,8 @@ final class QueryExecution implements Attempt.Listener {
                 new Outcome.Succeeded(write == null ? null : write.rowCount()));
         if (write != null && specification.request().isDetached()) {
             // The commit, or its failure, ends the ticket.
-            var _ = controlPlane.commitTransaction(appendToTransaction(write), write.writeIds());
+            var _ = controlPlane.commitTransaction(
+                    appendToTransaction(write), write.writeIds(), specification.createRequestRecord());
             write = null;
         }
         handle.publishSuccess(ended.getSpool(), statistics, write);
@@ -429,7 +434,10 @@ final class QueryExecution implements Attempt.Listener {
         releaseGrant(grant, List.of(), 0, new Outcome.Succeeded(isWrite ? 0L : null));
         if (isWrite) {
             // A schema change. As for a write of rows, the commit or its failure ends the ticket.
-            var _ = controlPlane.commitTransaction(specification.transactionChanges(), List.of(grant.grantIndex()));
+            var _ = controlPlane.commitTransaction(
+                    specification.transactionChanges(),
+                    List.of(grant.grantIndex()),
+                    specification.createRequestRecord());
         }
         handle.publishSuccess(spool, null, null);
         endQuery(null);

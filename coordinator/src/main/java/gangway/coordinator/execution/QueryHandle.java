@@ -9,6 +9,7 @@ import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.ticket.QueueStatus;
 import gangway.engine.context.BatchReader;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -42,6 +43,7 @@ public final class QueryHandle implements AutoCloseable {
     private @Nullable SqlError failure;
     private boolean isEnded;
     private boolean isClosed;
+    private volatile ReadSet readSet = new ReadSet(0, List.of());
 
     // Confined to the reading thread.
     private final BatchDecoder decoder = new BatchDecoder();
@@ -96,6 +98,15 @@ public final class QueryHandle implements AutoCloseable {
     /** Returns the measurements after the last batch or the write; null if the statement joined another ticket. */
     public synchronized @Nullable QueryStatistics getStatistics() {
         return statistics;
+    }
+
+    /** Returns the tables of the latest plan. If another coordinator ran the statement, it read a later version. */
+    public ReadSet getReadSet() {
+        return readSet;
+    }
+
+    void setReadSet(ReadSet reads) {
+        readSet = reads;
     }
 
     /** Ends the statement with {@code error}, unless it has ended. Does not block. */

@@ -9,6 +9,8 @@ import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.CompactionPolicy;
 import gangway.control.catalog.Table;
 import gangway.control.ticket.QueryRequest;
+import gangway.control.ticket.RequestKey;
+import gangway.control.ticket.RequestRecord;
 import gangway.expression.SessionValues;
 import gangway.plan.DistributedPlan;
 import gangway.planner.ExecutionTarget;
@@ -79,7 +81,14 @@ public record QuerySpecification(
 
     /** Returns whether other connections and coordinators can ask for the result. */
     boolean retainsResult() {
-        return request.isDetached() || request.requestId() != null;
+        return request.isDetached() || (request.requestId() != null && !request.isWrite());
+    }
+
+    /** Returns the request id that the commit of a detached write records, or null if it has none. */
+    @Nullable
+    RequestRecord createRequestRecord() {
+        RequestKey key = request.findRequestKey();
+        return key == null ? null : new RequestRecord(request.team(), List.of(key), List.of());
     }
 
     boolean isCompaction() {

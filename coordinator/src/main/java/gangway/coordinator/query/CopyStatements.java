@@ -45,6 +45,10 @@ public final class CopyStatements {
                 new CopyInput(table, columns, options, queries.createContext(view), buffer, session::sendNotice));
     }
 
+    public static boolean isBinary(DataStatement.CopyFrom statement) {
+        return CopyOptions.parse(indexOptions(statement.options()), true).isBinary();
+    }
+
     public StatementResult startCopyTo(
             AnalyzedQuery query, List<@Nullable Object> parameters, List<Option> optionList) {
         CopyOptions options = CopyOptions.parse(indexOptions(optionList), false);

@@ -11,6 +11,7 @@ import gangway.coordinator.execution.Blocking;
 import gangway.coordinator.execution.QueryHandle;
 import gangway.coordinator.execution.QueryStatistics;
 import gangway.coordinator.security.AccessControl;
+import gangway.coordinator.state.RequestIds;
 import gangway.coordinator.state.SessionState;
 import gangway.plan.ExecutablePlan;
 import gangway.plan.LocalPlan;
@@ -94,6 +95,16 @@ public final class ExplainStatement {
 
     private List<String> runAndDescribe(QueryInvocation invocation) {
         PreparedQuery.WriteTarget target = invocation.query().prepared().findWriteTarget();
+        RequestIds requestIds = session.getRequestIds();
+        // Neither a skipped write nor a joined read has measurements.
+        if (!requestIds.getLatestId().isEmpty()) {
+            throw SqlException.createUnsupported("EXPLAIN ANALYZE with gangway.request_id");
+        }
+        if (target != null) {
+            requestIds.recordStatement(
+                    requestIds.hashStatement("EXPLAIN " + invocation.query().sql(), invocation.parameters()),
+                    "EXPLAIN");
+        }
         LocalPlan localPlan = invocation.bound().findLocalPlan();
         if (localPlan != null) {
             long rowCount = target == null
@@ -105,9 +116,7 @@ public final class ExplainStatement {
                     .add("Rows: " + rowCount)
                     .build();
         }
-        if (session.hasRequestId()) {
-            throw SqlException.createUnsupported("EXPLAIN ANALYZE with gangway.request_id");
-        }
+
         if (target != null) {
             session.getTransaction().requireWritable(target.operation().name());
         }

@@ -192,9 +192,7 @@ public final class QueryRunner {
             }
         }
         Batch rows = runLocalPlan(invocation, localPlan);
-        if (session.hasRequestId()) {
-            return tickets.insertRows(query.sql(), target.table(), rows);
-        }
+
         if (rows.rowCount() > 0) {
             insertBuffer.appendRows(query.sql(), target.table(), rows);
         }
@@ -218,7 +216,7 @@ public final class QueryRunner {
      *     concurrent with the statement, and the planner refuses those that matter.
      */
     private void revalidateInvocation(QueryInvocation invocation, boolean isSynchronized) {
-        if (session.getTransaction().getChanges().isEmpty()
+        if (!session.getTransaction().hasChanges()
                 && session.getTransaction().getCatalog().version()
                         == invocation.view().getCatalog().version()) {
             return;

@@ -1,6 +1,7 @@
 package gangway.coordinator.query;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.Strings;
 import com.google.common.collect.Iterables;
 import gangway.columnar.Batch;
 import gangway.columnar.DataType;
@@ -15,6 +16,7 @@ import gangway.coordinator.execution.WriteResult;
 import gangway.coordinator.security.Identity;
 import gangway.coordinator.state.Cancellation;
 import gangway.coordinator.state.CatalogView;
+import gangway.coordinator.state.RequestIds;
 import gangway.coordinator.state.SessionState;
 import gangway.coordinator.state.Setting;
 import gangway.coordinator.state.Settings;
@@ -84,6 +86,7 @@ final class TicketClient {
     /** Waits until the write is stored, adds it to the transaction and returns its row count. */
     long awaitWrite(QueryHandle handle) {
         WriteResult result = handle.awaitWrite(this::sendQueueNotice);
+        session.getTransaction().recordRead(handle.getReadSet());
         session.getTransaction().addWrite(Blocking.awaitFuture(handle.getTicketId()), result);
         return result.rowCount();
     }
@@ -96,6 +99,7 @@ final class TicketClient {
             handle.close();
             throw exception;
         }
+        session.getTransaction().recordRead(handle.getReadSet());
         Cancellation cancellation = session.getCancellation();
         return new BatchRowStream(
                 () -> {
@@ -111,12 +115,13 @@ final class TicketClient {
     private QueryRequest createRequest(
             CatalogView view, String sql, List<DataType> types, List<@Nullable Object> values, boolean isWrite) {
         Identity identity = view.getAccess().identity();
-        String requestId = session.consumeRequestId();
-        // The whole statement tells a retry from another statement that reuses the request id.
-        boolean isComplete = requestId != null
-                || (!isWrite && sql.length() <= MAX_SQL_LENGTH && Iterables.all(values, TicketClient::isSmallValue));
+        String requestId = findTicketRequestId(isWrite);
+        // The whole statement tells a repeated read from another one that reuses the request id.
+        boolean isComplete = !isWrite
+                && (requestId != null
+                        || (sql.length() <= MAX_SQL_LENGTH && Iterables.all(values, TicketClient::isSmallValue)));
         boolean needsSession = !isComplete
-                || !session.getTransaction().getChanges().isEmpty()
+                || session.getTransaction().hasChanges()
                 || view.getSearchPath().contains(view.getTemporarySchema());
         return new QueryRequest(
                 identity.team(),
@@ -133,7 +138,16 @@ final class TicketClient {
                 /* deletedTableId= */ 0,
                 needsSession,
                 identity.userId(),
-                identity.isAdministrator());
+                identity.isAdministrator(),
+                session.getLatestStatement().transactionTimeMicros(),
+                session.getLatestStatement().timeMicros());
+    }
+
+    /** A read whose ticket has a request id may get an earlier result, so it has one only if it is a whole transaction. */
+    private @Nullable String findTicketRequestId(boolean isWrite) {
+        RequestIds requestIds = session.getRequestIds();
+        boolean isFirstUse = requestIds.attachPendingId();
+        return isWrite || (isFirstUse && !requestIds.isRepeat()) ? Strings.emptyToNull(requestIds.getLatestId()) : null;
     }
 
     private static boolean isSmallValue(@Nullable Object value) {

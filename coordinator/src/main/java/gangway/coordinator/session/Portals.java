@@ -5,6 +5,7 @@ import gangway.columnar.SqlState;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -18,9 +19,14 @@ public final class Portals {
         HELD
     }
 
-    private record OpenPortal(Portal portal, Lifetime lifetime) {}
+    private record OpenPortal(Portal portal, Lifetime lifetime, long savepointId) {}
 
     private final Map<String, OpenPortal> portalsByName = new HashMap<>();
+    private final LongSupplier currentSavepointId;
+
+    Portals(LongSupplier currentSavepointId) {
+        this.currentSavepointId = currentSavepointId;
+    }
 
     /** Throws unless a portal called {@code name} can be added. The unnamed portal is replaceable. */
     void checkNameIsFree(String name) {
@@ -40,7 +46,12 @@ public final class Portals {
     void addPortal(String name, Portal portal, boolean isHoldable) {
         checkNameIsFree(name);
         closePortal(name);
-        portalsByName.put(name, new OpenPortal(portal, isHoldable ? Lifetime.HELD_IF_COMMITTED : Lifetime.TRANSACTION));
+        portalsByName.put(
+                name,
+                new OpenPortal(
+                        portal,
+                        isHoldable ? Lifetime.HELD_IF_COMMITTED : Lifetime.TRANSACTION,
+                        currentSavepointId.getAsLong()));
     }
 
     @Nullable
@@ -65,25 +76,29 @@ public final class Portals {
     }
 
     void closeBeforeCommit() {
-        closeMatching(lifetime -> lifetime == Lifetime.TRANSACTION);
+        closeMatching(openPortal -> openPortal.lifetime() == Lifetime.TRANSACTION);
     }
 
     void holdAfterCommit() {
-        portalsByName.replaceAll((_, openPortal) -> new OpenPortal(openPortal.portal(), Lifetime.HELD));
+        portalsByName.replaceAll((_, openPortal) -> new OpenPortal(openPortal.portal(), Lifetime.HELD, 0));
     }
 
     void closeAfterRollback() {
-        closeMatching(lifetime -> lifetime != Lifetime.HELD);
+        closeMatching(openPortal -> openPortal.lifetime() != Lifetime.HELD);
+    }
+
+    void closeSinceSavepoint(long savepointId) {
+        closeMatching(openPortal -> openPortal.savepointId() >= savepointId);
     }
 
     void closeAll() {
         closeMatching(_ -> true);
     }
 
-    private void closeMatching(Predicate<Lifetime> condition) {
+    private void closeMatching(Predicate<OpenPortal> condition) {
         for (Iterator<OpenPortal> iterator = portalsByName.values().iterator(); iterator.hasNext(); ) {
             OpenPortal openPortal = iterator.next();
-            if (condition.test(openPortal.lifetime())) {
+            if (condition.test(openPortal)) {
                 iterator.remove();
                 openPortal.portal().close();
             }

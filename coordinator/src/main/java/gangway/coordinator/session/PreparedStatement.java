@@ -2,11 +2,13 @@ package gangway.coordinator.session;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlState;
 import gangway.coordinator.query.AnalyzedQuery;
 import gangway.coordinator.query.ResultColumn;
+import gangway.plan.catalog.VirtualTableDefinition;
 import gangway.planner.syntax.Statement;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -32,5 +34,19 @@ public record PreparedStatement(
 
     AnalyzedQuery requireQuery() {
         return requireNonNull(query, "query");
+    }
+
+    boolean isWrite() {
+        return syntax != null
+                ? WriteRecorder.isWrite(syntax)
+                : query != null && query.prepared().findWriteTarget() != null;
+    }
+
+    /** Returns whether this is a query whose rows depend on when it starts. */
+    boolean readsStoredRelations() {
+        return syntax == null
+                && query != null
+                && !isWrite()
+                && !Iterables.all(query.prepared().getReadRelations(), VirtualTableDefinition.class::isInstance);
     }
 }

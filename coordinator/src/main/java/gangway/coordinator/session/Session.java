@@ -36,7 +36,7 @@ public final class Session implements AutoCloseable {
     private final int secretKey;
     private final Runnable onClose;
     private final PreparedStatements preparedStatements = new PreparedStatements();
-    private final Portals portals = new Portals();
+    private final Portals portals;
     private final TransactionControl transactionControl;
     private final StatementDispatcher dispatcher;
     private @Nullable Settings reportedSettings;
@@ -45,10 +45,14 @@ public final class Session implements AutoCloseable {
         this.onClose = onClose;
         state = registration.session();
         secretKey = registration.secretKey();
+        portals = new Portals(state.getTransaction()::getSavepointId);
         QueryRunner queries = new QueryRunner(state, directory);
         transactionControl = new TransactionControl(state, queries, portals);
         dispatcher = new StatementDispatcher(
-                state, queries, new SessionStatements(state, queries, transactionControl, preparedStatements, portals));
+                state,
+                queries,
+                new SessionStatements(state, queries, transactionControl, preparedStatements, portals),
+                new WriteRecorder(state.getRequestIds(), transactionControl));
     }
 
     public int getProcessId() {
@@ -82,12 +86,15 @@ public final class Session implements AutoCloseable {
 
     /** Returns at least one action. Each executes the next statement of {@code script}; the caller closes its result. */
     public List<Supplier<StatementResult>> parseScript(String script) {
+        preparedStatements.removeStatement("");
+        portals.closePortal("");
         List<ParsedStatement> statements = ParsedStatement.parseScript(script);
         if (statements.isEmpty()) {
             return List.of(() -> new StatementResult.Command(""));
         }
         return Lists.transform(statements, statement -> () -> {
             state.startStatement(statement.sql());
+            state.getTransaction().recordExecution(statements.size() > 1);
             PreparedStatement prepared = dispatcher.prepareStatement(statement, List.of());
             if (!prepared.parameterTypes().isEmpty()) {
                 throw new SqlException(
@@ -118,14 +125,19 @@ public final class Session implements AutoCloseable {
     public void bindPortal(
             String name, PreparedStatement statement, List<@Nullable Object> parameters, ValueFormats resultFormats) {
         dispatcher.checkTransactionStatus(statement);
-        portals.addPortal(
-                name, new Portal(statement, parameters, dispatcher.describeExecution(statement), resultFormats), false);
+        Portal portal = new Portal(statement, parameters, dispatcher.describeExecution(statement), resultFormats);
+        portals.addPortal(name, portal, false);
+        if (statement.readsStoredRelations()) {
+            // A query reads the version of its Bind message, whatever precedes its Execute message.
+            portal.resumeExecution(dispatcher);
+        }
     }
 
     /** Starts or continues a portal, which owns the result. */
     public StatementResult executePortal(Portal portal) {
         state.startStatement(portal.getStatement().sql());
         dispatcher.checkTransactionStatus(portal.getStatement());
+        state.getTransaction().recordExecution(/* isPartOfScript= */ false);
         return portal.resumeExecution(dispatcher);
     }
 

@@ -2,6 +2,7 @@ package gangway.coordinator.session;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Strings;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.Privilege;
@@ -72,6 +73,9 @@ public final class SessionManager {
         SessionState session = openDetachedState(request);
         try {
             session.startStatement(statement.sql());
+            if (request.statementTimeMicros() != 0) {
+                session.restoreTimes(request.transactionTimeMicros(), request.statementTimeMicros());
+            }
             Settings settings = session.getSettings();
             QueryRunner queries = new QueryRunner(session, directory);
             String sql = statement.sql();
@@ -142,6 +146,7 @@ public final class SessionManager {
                         Identity.fromRequest(request),
                         null);
         Map<String, String> settings = new HashMap<>(request.settings());
+        settings.put(Setting.REQUEST_ID.getSqlName(), Strings.nullToEmpty(request.requestId()));
         if (!request.team().equals(identity.team()) || (identity.isAdministrator() && !request.isPrivileged())) {
             settings.put(Setting.ROLE.getSqlName(), request.team());
         }
@@ -150,7 +155,7 @@ public final class SessionManager {
                 SessionClient.DETACHED,
                 identity,
                 Settings.create(identity, settings),
-                0,
+                request.backendPid(),
                 temporarySchemas.allocateName());
     }
 

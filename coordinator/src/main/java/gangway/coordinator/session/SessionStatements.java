@@ -14,7 +14,6 @@ import gangway.coordinator.state.SessionState;
 import gangway.coordinator.state.Setting;
 import gangway.coordinator.state.Settings;
 import gangway.coordinator.state.Transaction;
-import gangway.coordinator.state.TransactionStatus;
 import gangway.expression.EvaluationContext;
 import gangway.expression.evaluation.Evaluator;
 import gangway.plan.catalog.ColumnDefinition;
@@ -77,8 +76,12 @@ final class SessionStatements {
             case SessionStatement.Show show -> showSetting(show.name());
             case SessionStatement.Begin begin ->
                 runCommand("BEGIN", () -> transactionControl.beginBlock(begin.modes()));
-            case SessionStatement.SetTransaction set ->
-                runCommand("SET", () -> transactionControl.applyModes(set.modes(), set.isSessionDefault()));
+            case SessionStatement.SetTransaction set -> {
+                if (!set.isSessionDefault()) {
+                    warnOutsideBlock("SET TRANSACTION");
+                }
+                yield runCommand("SET", () -> transactionControl.applyModes(set.modes(), set.isSessionDefault()));
+            }
             case SessionStatement.Commit() -> new Command(transactionControl.endBlock(true));
             case SessionStatement.Rollback() -> new Command(transactionControl.endBlock(false));
             case SessionStatement.Savepoint(String name) -> {
@@ -119,15 +122,29 @@ final class SessionStatements {
         return new Command(tag);
     }
 
+    private void warnOutsideBlock(String command) {
+        if (session.getTransaction().isSingleStatement()) {
+            session.sendWarning(
+                    SqlState.NO_ACTIVE_SQL_TRANSACTION, command + " can only be used in transaction blocks");
+        }
+    }
+
     private Command changeSetting(SessionStatement.SetSetting statement) {
+        if (statement.isLocal()) {
+            warnOutsideBlock("SET LOCAL");
+        }
         if (statement.values().isEmpty()) {
             return runCommand("RESET", () -> session.changeSetting(statement.name(), null, statement.isLocal()));
         }
         List<String> values = Setting.findSetting(statement.name()) == Setting.SEARCH_PATH
                 ? Lists.transform(statement.values(), Identifiers::quoteIfNeeded)
                 : statement.values();
-        return runCommand(
-                "SET", () -> session.changeSetting(statement.name(), String.join(", ", values), statement.isLocal()));
+        session.changeSetting(statement.name(), String.join(", ", values), statement.isLocal());
+        if (session.getRequestIds().hasStatements()) {
+            // If this has set a committed request id, the next read must not see the earlier writes twice.
+            transactionControl.detectRepeat();
+        }
+        return new Command("SET");
     }
 
     private static List<ResultColumn> describeShow(String name) {
@@ -222,15 +239,14 @@ final class SessionStatements {
 
     private void discardState() {
         Transaction transaction = session.getTransaction();
-        if (transaction.getStatus() != TransactionStatus.IDLE) {
-            throw new SqlException(
-                    SqlState.ACTIVE_SQL_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
-        }
+        transaction.requireSingleStatement("DISCARD ALL");
         portals.closeAll();
         preparedStatements.removeAll();
         session.changeSetting(Setting.ROLE.getSqlName(), null, false);
         session.resetSettings();
         DropPlanner.planSchemaDrop(transaction.getCatalog(), session.getTemporarySchema())
                 .forEach(transaction::addChange);
+        // The closed portals and statements can't be restored, so a later error in a pipeline must not undo the rest.
+        transactionControl.commit();
     }
 }

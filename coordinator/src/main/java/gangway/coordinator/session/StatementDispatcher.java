@@ -19,8 +19,10 @@ import gangway.planner.syntax.NestedStatement;
 import gangway.planner.syntax.Query;
 import gangway.planner.syntax.SchemaStatement;
 import gangway.planner.syntax.SessionStatement;
+import gangway.planner.syntax.SqlParser;
 import gangway.planner.syntax.Statement;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Prepares a statement of any kind, and passes each execution to the class that runs that kind. */
@@ -28,16 +30,45 @@ final class StatementDispatcher {
     private final SessionState session;
     private final QueryRunner queries;
     private final SessionStatements sessionStatements;
+    private final WriteRecorder recorder;
 
-    StatementDispatcher(SessionState session, QueryRunner queries, SessionStatements sessionStatements) {
+    StatementDispatcher(
+            SessionState session, QueryRunner queries, SessionStatements sessionStatements, WriteRecorder recorder) {
+        this.recorder = recorder;
         this.session = session;
         this.queries = queries;
         this.sessionStatements = sessionStatements;
     }
 
     PreparedStatement prepareStatement(ParsedStatement statement, List<DataType> parameterTypes) {
+        checkTransactionStatus(statement.syntax());
+        try {
+            return analyzeStatement(statement, parameterTypes);
+        } catch (SqlException exception) {
+            if (session.getRequestIds().getLatestId().isEmpty()) {
+                throw exception;
+            }
+            // A repeat skips its writes, whose tables the original may have renamed or dropped.
+            Statement syntax = Objects.requireNonNullElseGet(
+                    statement.syntax(),
+                    () -> ParsedStatement.shiftErrorPosition(
+                            statement.offset(), () -> SqlParser.parseStatement(statement.sql())));
+            if (!WriteRecorder.isWrite(syntax) || !recorder.isRepeat()) {
+                throw exception;
+            }
+            return new PreparedStatement(
+                    statement.sql(),
+                    syntax,
+                    null,
+                    parameterTypes.stream()
+                            .map(type -> type.equals(DataType.UNKNOWN) ? DataType.TEXT : type)
+                            .toList(),
+                    null);
+        }
+    }
+
+    private PreparedStatement analyzeStatement(ParsedStatement statement, List<DataType> parameterTypes) {
         Statement syntax = statement.syntax();
-        checkTransactionStatus(syntax);
         if (syntax == null) {
             AnalyzedQuery query = analyzeQuery(statement.sql(), statement.offset(), parameterTypes);
             return new PreparedStatement(
@@ -80,6 +111,12 @@ final class StatementDispatcher {
     }
 
     StatementResult executeStatement(PreparedStatement prepared, List<@Nullable Object> parameters) {
+        return prepared.isWrite()
+                ? recorder.executeWrite(prepared, parameters, () -> dispatchStatement(prepared, parameters))
+                : dispatchStatement(prepared, parameters);
+    }
+
+    private StatementResult dispatchStatement(PreparedStatement prepared, List<@Nullable Object> parameters) {
         Statement syntax = prepared.syntax();
         if (syntax == null) {
             return prepared.query() == null
@@ -109,7 +146,8 @@ final class StatementDispatcher {
                     DataStatement.Update _,
                     DataStatement.Delete _,
                     DataStatement.Merge _ ->
-                throw new IllegalArgumentException("a query or write was parsed outside the planner");
+                // It was prepared in a repeat, without an analysis.
+                queries.runStatement(queries.analyzeQuery(prepared.sql(), prepared.parameterTypes()), parameters);
         };
     }
 

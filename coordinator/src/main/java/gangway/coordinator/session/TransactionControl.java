@@ -1,9 +1,11 @@
 package gangway.coordinator.session;
 
 import gangway.columnar.SqlError;
+import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.coordinator.ddl.DropPlanner;
 import gangway.coordinator.query.QueryRunner;
+import gangway.coordinator.state.RequestIds;
 import gangway.coordinator.state.SessionState;
 import gangway.coordinator.state.Setting;
 import gangway.coordinator.state.Transaction;
@@ -16,12 +18,14 @@ final class TransactionControl {
     private final Transaction transaction;
     private final QueryRunner queries;
     private final Portals portals;
+    private final RequestIds requestIds;
 
     TransactionControl(SessionState session, QueryRunner queries, Portals portals) {
         this.session = session;
         this.queries = queries;
         this.portals = portals;
         transaction = session.getTransaction();
+        requestIds = session.getRequestIds();
     }
 
     void beginBlock(SessionStatement.TransactionModes modes) {
@@ -30,6 +34,7 @@ final class TransactionControl {
         }
         applyModes(modes, false);
         transaction.beginBlock();
+        requestIds.attachPendingId();
     }
 
     void applyModes(SessionStatement.TransactionModes modes, boolean isSessionDefault) {
@@ -59,28 +64,63 @@ final class TransactionControl {
         return "ROLLBACK";
     }
 
+    /** Returns whether the transaction repeats a committed one. If so, what it wrote before it had its id is discarded. */
+    boolean detectRepeat() {
+        boolean isRepeat = requestIds.isRepeat();
+        if (isRepeat) {
+            queries.discardInserts();
+            transaction.discardChanges();
+        }
+        return isRepeat;
+    }
+
     void commit() {
         transaction.endBlock();
         portals.closeBeforeCommit();
-        queries.flushInserts();
-        if (!transaction.getTableIdsToDrop().isEmpty()) {
-            DropPlanner.planTableDrops(transaction.getCatalog(), transaction.getTableIdsToDrop())
-                    .forEach(transaction::addChange);
+        if (!requestIds.hasStatements() && !transaction.hasChanges()) {
+            transaction.commit(null);
+        } else if (detectRepeat() || !tryCommitChanges()) {
+            requestIds.requireCompleteRepeat();
+            transaction.commit(null);
         }
-        transaction.commit();
+        requestIds.startNextTransaction();
         portals.holdAfterCommit();
+    }
+
+    /** Returns false if a concurrent transaction has committed one of the request ids. */
+    private boolean tryCommitChanges() {
+        try {
+            queries.flushInserts();
+            if (!transaction.getTableIdsToDrop().isEmpty()) {
+                DropPlanner.planTableDrops(transaction.getCatalog(), transaction.getTableIdsToDrop())
+                        .forEach(transaction::addChange);
+            }
+            transaction.commit(requestIds.createRecord());
+            return true;
+        } catch (SqlException exception) {
+            requestIds.invalidateChecks();
+            if ((exception.getState() == SqlState.UNIQUE_VIOLATION
+                            || exception.getState() == SqlState.SERIALIZATION_FAILURE)
+                    && detectRepeat()) {
+                return false;
+            }
+            throw exception;
+        }
     }
 
     void rollback() {
         queries.discardInserts();
         portals.closeAfterRollback();
         transaction.rollback();
+        requestIds.startNextTransaction();
     }
 
     void rollbackToSavepoint(String name) {
         transaction.requireBlock("ROLLBACK TO SAVEPOINT");
         queries.discardInserts();
         transaction.rollbackToSavepoint(name);
+        portals.closeSinceSavepoint(transaction.getSavepointId());
+        requestIds.recordRollback(transaction.getSavepointId());
     }
 
     void fail(SqlError cause) {
@@ -89,5 +129,10 @@ final class TransactionControl {
             portals.closeAfterRollback();
         }
         transaction.fail(cause);
+        if (transaction.getStatus() == TransactionStatus.IDLE) {
+            // The id was meant for the failed statement, and must not pass to the next one.
+            requestIds.attachPendingId();
+            requestIds.startNextTransaction();
+        }
     }
 }

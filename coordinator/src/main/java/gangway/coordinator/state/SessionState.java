@@ -39,10 +39,9 @@ public final class SessionState {
     private final Cancellation cancellation = new Cancellation();
     private final Transaction transaction;
     private final SessionMemory memory;
+    private final RequestIds requestIds;
     private volatile Identity latestIdentity;
     private volatile StatementStart statement = new StatementStart("", readClockMicros(), 0);
-    /** Not a part of the transaction, because a rollback must not give a used id to the next query. */
-    private String requestId;
 
     private @Nullable Future<?> timer;
 
@@ -62,7 +61,7 @@ public final class SessionState {
         memory =
                 new SessionMemory(services.sessionMemory(), () -> latestIdentity.team(), cancellation, this::terminate);
         transaction = new Transaction(services.getControlPlane(), cancellation, settings);
-        requestId = settings.getValue(Setting.REQUEST_ID);
+        requestIds = new RequestIds(this, settings.getValue(Setting.REQUEST_ID));
         checkRole(settings);
     }
 
@@ -168,6 +167,11 @@ public final class SessionState {
         cancellation.throwIfCanceled();
     }
 
+    /** Gives the current statement the times of the connection that submitted it. */
+    public void restoreTimes(long transactionTimeMicros, long statementTimeMicros) {
+        statement = new StatementStart(statement.sql(), statementTimeMicros, transactionTimeMicros);
+    }
+
     /** Cancels the current request once {@code statement_timeout} has passed from now. */
     public void startTimeout() {
         restartTimer(getSettings().getStatementTimeoutMillis(), () -> cancellation.cancelRequest(STATEMENT_TIMEOUT));
@@ -204,7 +208,7 @@ public final class SessionState {
 
     public @Nullable String findSetting(String name) {
         return Setting.findSetting(name) == Setting.REQUEST_ID
-                ? requestId
+                ? requestIds.getLatestId()
                 : getSettings().findValue(name);
     }
 
@@ -220,7 +224,7 @@ public final class SessionState {
     public void changeSetting(String name, @Nullable String value, boolean isLocal) {
         Setting setting = Setting.findSetting(name);
         if (setting == Setting.REQUEST_ID) {
-            requestId = value == null ? "" : Settings.normalizeValue(name, value);
+            requestIds.setId(value == null ? "" : Settings.normalizeValue(name, value));
             return;
         }
         Settings newSettings = getSettings().withValue(name, value, isLocal);
@@ -231,7 +235,7 @@ public final class SessionState {
     }
 
     public void resetSettings() {
-        requestId = "";
+        requestIds.setId("");
         transaction.setSettings(getSettings().withStartupValues());
     }
 
@@ -242,15 +246,8 @@ public final class SessionState {
         latestIdentity = services.authenticator().getIdentity(transaction.getCatalog(), login, settings.findRole());
     }
 
-    public boolean hasRequestId() {
-        return !requestId.isEmpty();
-    }
-
-    /** Returns {@code gangway.request_id}, or null if it is empty, and clears it: it applies to one ticket. */
-    public @Nullable String consumeRequestId() {
-        String consumedId = requestId;
-        requestId = "";
-        return consumedId.isEmpty() ? null : consumedId;
+    public RequestIds getRequestIds() {
+        return requestIds;
     }
 
     public void sendNotice(String message) {

@@ -35,7 +35,7 @@ public final class Settings {
         this.startupValues = startupValues;
         this.sessionValues = sessionValues;
         this.currentValues = currentValues;
-        executionValues = Map.copyOf(Maps.filterKeys(currentValues, Settings::affectsExecution));
+        executionValues = Map.copyOf(Maps.filterEntries(currentValues, Settings::isExecutionValue));
         searchPath = getParser(Setting.SEARCH_PATH).parseIdentifiers();
         statementTimeoutMillis = getParser(Setting.STATEMENT_TIMEOUT).parseMillis();
     }
@@ -135,11 +135,14 @@ public final class Settings {
         return executionValues;
     }
 
-    private static boolean affectsExecution(String name) {
-        return switch (Setting.findSetting(name)) {
+    /** {@code current_setting} can read any value. A ticket has the user and the request id in fields of their own. */
+    private static boolean isExecutionValue(Map.Entry<String, String> entry) {
+        return switch (Setting.findSetting(entry.getKey())) {
             case null -> true;
-            case MAX_THREADS_PER_WORKER, SEARCH_PATH, STATEMENT_TIMEOUT, TIME_ZONE -> true;
-            default -> false;
+            case IS_SUPERUSER, REQUEST_ID, SESSION_AUTHORIZATION -> false;
+            // The defaults of these are other settings.
+            case TRANSACTION_ISOLATION, TRANSACTION_READ_ONLY -> true;
+            case Setting setting -> !entry.getValue().equals(setting.getDefaultValue());
         };
     }
 

@@ -1,12 +1,18 @@
 package gangway.coordinator.state;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
+import gangway.control.ticket.RequestRecord;
 import gangway.coordinator.execution.Blocking;
 import gangway.coordinator.execution.ControlPlane;
+import gangway.coordinator.execution.ReadSet;
 import gangway.coordinator.execution.WriteResult;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,10 +34,13 @@ import org.jspecify.annotations.Nullable;
 public final class Transaction {
     private static final SqlError ROLLED_BACK =
             new SqlError(SqlState.QUERY_CANCELED, "the transaction was rolled back");
+    private static final SqlError REPEATED =
+            new SqlError(SqlState.QUERY_CANCELED, "the transaction has already committed under its request id");
     /** How long a canceled commit may still take to report its outcome. */
     private static final Duration COMMIT_GRACE_PERIOD = Duration.ofSeconds(3);
 
-    private record Savepoint(String name, int changeCount, int writeCount, Settings settings) {}
+    private record Savepoint(
+            String name, long id, int changeCount, int guardCount, int writeCount, Settings settings) {}
 
     private record Write(long writeId, long ticketId) {}
 
@@ -40,6 +49,7 @@ public final class Transaction {
     private final List<CatalogChange> changes = new ArrayList<>();
     private final List<Write> writes = new ArrayList<>();
     private final Set<Long> tableIdsToDrop = new HashSet<>();
+    private final TableGuards guards = new TableGuards();
     /** The first element is the start of the transaction. */
     private final List<Savepoint> savepoints = new ArrayList<>();
 
@@ -47,7 +57,10 @@ public final class Transaction {
     private volatile Settings settings;
     private long startTimeMicros;
     private @Nullable Catalog overlay;
-    private long overlayBaseVersion;
+    private @Nullable Catalog overlayBase;
+    private long lastSavepointId;
+    private int statementCount;
+    private boolean isInScript;
 
     Transaction(ControlPlane controlPlane, Cancellation cancellation, Settings settings) {
         this.controlPlane = controlPlane;
@@ -78,33 +91,55 @@ public final class Transaction {
         return startTimeMicros;
     }
 
+    /** Counts a statement that is about to run, which may be one of several in a Query message. */
+    public void recordExecution(boolean isPartOfScript) {
+        statementCount++;
+        isInScript = isPartOfScript;
+    }
+
+    /** Returns whether the current statement is so far the whole transaction, and is in no block, even an implicit one. */
+    public boolean isSingleStatement() {
+        return statementCount <= 1 && !isInScript && status == TransactionStatus.IDLE;
+    }
+
+    public boolean hasChanges() {
+        return !changes.isEmpty() || !writes.isEmpty();
+    }
+
+    /** Returns the changes, after their preconditions. */
     public List<CatalogChange> getChanges() {
-        return Collections.unmodifiableList(changes);
+        return changes.isEmpty()
+                ? List.of()
+                : ImmutableList.copyOf(Iterables.concat(guards.listPreconditions(isSingleStatement()), changes));
+    }
+
+    public void recordRead(ReadSet reads) {
+        guards.recordRead(reads);
     }
 
     /** Returns the catalog replica with this transaction's changes. */
     public Catalog getCatalog() {
         Catalog replica = controlPlane.getCatalog();
-        if (changes.isEmpty()) {
-            overlayBaseVersion = replica.version();
-            return replica;
-        }
-        if (overlay == null || overlayBaseVersion != replica.version()) {
-            overlay = replica.applyChanges(changes);
-            overlayBaseVersion = replica.version();
+        if (overlay == null || overlayBase == null || overlayBase.version() != replica.version()) {
+            overlay = replica.applyChanges(getChanges());
+            overlayBase = replica;
         }
         return overlay;
     }
 
-    /** Validates {@code change} against the transaction's catalog and adds it. */
+    /** Validates {@code change} against the catalog that {@link #getCatalog} returned last, and adds it. */
     public void addChange(CatalogChange change) {
-        overlay = getCatalog().applyChanges(List.of(change));
+        Catalog before = overlay != null ? overlay : getCatalog();
+        overlay = before.applyChanges(List.of(change));
+        guards.recordChange(change, requireNonNull(overlayBase), before);
         changes.add(change);
     }
 
     /** Adds the files of a succeeded write, whose ticket ends with the transaction. */
     public void addWrite(long ticketId, WriteResult result) {
         result.writeIds().forEach(writeId -> writes.add(new Write(writeId, ticketId)));
+        // The write ran on a catalog that may be newer than that of its analysis.
+        getCatalog();
         result.changes().forEach(this::addChange);
     }
 
@@ -132,6 +167,12 @@ public final class Transaction {
         }
     }
 
+    public void requireSingleStatement(String command) {
+        if (!isSingleStatement()) {
+            throw new SqlException(SqlState.ACTIVE_SQL_TRANSACTION, command + " cannot run inside a transaction block");
+        }
+    }
+
     public void beginBlock() {
         status = TransactionStatus.IN_BLOCK;
     }
@@ -147,7 +188,13 @@ public final class Transaction {
     }
 
     public void createSavepoint(String name) {
-        savepoints.add(new Savepoint(name, changes.size(), writes.size(), settings));
+        savepoints.add(new Savepoint(
+                name, ++lastSavepointId, changes.size(), guards.getGuardCount(), writes.size(), settings));
+    }
+
+    /** Returns the id of the innermost savepoint. Later savepoints have greater ids. */
+    public long getSavepointId() {
+        return savepoints.getLast().id();
     }
 
     public void releaseSavepoint(String name) {
@@ -162,7 +209,7 @@ public final class Transaction {
 
     /** Undoes the work since the last savepoint. A block then accepts only a rollback. */
     public void fail(SqlError cause) {
-        // A repeated request id reports the ticket's error, and a conflict must remain recognizable as retryable.
+        // A conflict must remain recognizable as retryable in the ticket.
         SqlState state = cause.state() == SqlState.SERIALIZATION_FAILURE ? cause.state() : ROLLED_BACK.state();
         // A ticket is visible to its whole team, and the message of another statement may quote a password.
         restoreLastSavepoint(new SqlError(state, ROLLED_BACK.message())
@@ -181,15 +228,24 @@ public final class Transaction {
         startNextTransaction();
     }
 
-    /** Returns once the changes are durable. After an exception the caller must call {@link #fail}. */
-    public void commit() {
-        if (!changes.isEmpty() || !writes.isEmpty()) {
+    /** Discards the changes, but keeps the savepoints and settings, because the transaction has proved to be a repeat. */
+    public void discardChanges() {
+        savepoints.replaceAll(
+                savepoint -> new Savepoint(savepoint.name(), savepoint.id(), 0, 0, 0, savepoint.settings()));
+        Settings currentSettings = settings;
+        restoreLastSavepoint(REPEATED);
+        settings = currentSettings;
+    }
+
+    /** Returns once the changes and {@code request} are durable. After an exception the caller must call {@link #fail}. */
+    public void commit(@Nullable RequestRecord request) {
+        if (hasChanges() || request != null) {
             cancellation.throwIfCanceled();
             List<Write> committedWrites = List.copyOf(writes);
             // From here on the commit command decides the outcome of the writes, so they must not be aborted.
             writes.clear();
             awaitCommit(
-                    controlPlane.commitTransaction(List.copyOf(changes), listWriteIds(committedWrites)),
+                    controlPlane.commitTransaction(getChanges(), listWriteIds(committedWrites), request),
                     committedWrites);
         }
         startNextTransaction();
@@ -217,6 +273,7 @@ public final class Transaction {
             truncateList(writes, savepoint.writeCount());
         }
         truncateList(changes, savepoint.changeCount());
+        guards.truncateGuards(savepoint.guardCount());
         settings = savepoint.settings();
         overlay = null;
     }
@@ -224,11 +281,15 @@ public final class Transaction {
     private void startNextTransaction() {
         changes.clear();
         tableIdsToDrop.clear();
+        guards.clear();
         savepoints.clear();
         settings = settings.withoutLocalValues();
         createSavepoint("");
         overlay = null;
         startTimeMicros = 0;
+        overlayBase = null;
+        statementCount = 0;
+        isInScript = false;
     }
 
     private int findSavepointIndex(String name) {

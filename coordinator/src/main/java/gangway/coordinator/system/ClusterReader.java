@@ -6,6 +6,7 @@ import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
 import gangway.control.protocol.ReadRequest;
 import gangway.control.protocol.ReadResult;
+import gangway.control.ticket.RequestKey;
 import gangway.control.ticket.Ticket;
 import gangway.control.ticket.TicketState;
 import gangway.coordinator.execution.Blocking;
@@ -54,7 +55,9 @@ public final class ClusterReader {
     public @Nullable Ticket findTicketOfRequest(String requestId, Identity identity) {
         return Iterables.getFirst(
                 filterVisible(
-                        readTickets(new ReadRequest.GetTicketOfRequest(identity.userName(), requestId)), identity),
+                        readTickets(new ReadRequest.GetTicketOfRequest(
+                                new RequestKey(identity.userName(), identity.userId(), requestId))),
+                        identity),
                 null);
     }
 

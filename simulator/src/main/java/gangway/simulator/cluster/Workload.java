@@ -60,7 +60,10 @@ final class Workload {
             requests.add(drawRequest());
             coordinator.submitQuery(requests.getLast());
         } else if (percentile < 74) {
-            coordinator.submitQuery(earlier);
+            // Only a detached request is promised its original ticket; a connection's repeat is found at its commit.
+            if (earlier.isDetached()) {
+                coordinator.submitQuery(earlier);
+            }
         } else if (percentile < 80) {
             coordinator.cancelLocalQuery();
         } else if (percentile < 89) {

@@ -62,7 +62,7 @@ public final class AdmissionBenchmark {
                 .<CatalogChange>mapToObj(
                         index -> new CatalogChange.CreateTeam("team-" + index, TeamOptions.NONE, false))
                 .toList();
-        records.add(createBatch(1, new Command.CommitTransaction(0, teams, List.of())));
+        records.add(createBatch(1, new Command.CommitTransaction(0, teams, List.of(), null)));
         for (int index = 0; index < TICKET_COUNT; index++) {
             records.add(createSubmission("team-" + index % TEAM_COUNT));
         }

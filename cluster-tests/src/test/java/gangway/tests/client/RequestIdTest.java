@@ -1,0 +1,181 @@
+package gangway.tests.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import java.io.IOException;
+import java.io.StringReader;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.postgresql.PGConnection;
+
+class RequestIdTest extends ClientTestBase {
+    private static final String ALREADY_COMMITTED = "23505";
+
+    private final String requestId = UUID.randomUUID().toString();
+    private final String setId = "SET gangway.request_id = '" + requestId + "'";
+
+    @BeforeEach
+    void createReport() throws SQLException {
+        client.execute("DROP TABLE IF EXISTS report", "CREATE TABLE report AS SELECT 1 AS n");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "%s; BEGIN; TRUNCATE report; INSERT INTO report SELECT generate_series(1, 3); COMMIT | 6",
+                "%s; BEGIN; DROP TABLE report; CREATE TABLE report AS SELECT 7 AS n; COMMIT | 7",
+                "%s; BEGIN; ALTER TABLE report RENAME TO old; UPDATE old SET n = n * 2; CREATE TABLE report AS TABLE old; DROP TABLE old; COMMIT | 2",
+                "BEGIN; DELETE FROM report; %s; INSERT INTO report VALUES (5); COMMIT | 5",
+                "BEGIN; UPDATE report SET n = n + 1; UPDATE report SET n = n + 10; %s; COMMIT | 12",
+                "%s; BEGIN; SAVEPOINT s; DELETE FROM report; ROLLBACK TO s; INSERT INTO report VALUES (2); COMMIT | 3",
+                "%s; SELECT 1; SHOW TimeZone; INSERT INTO report VALUES (2) | 3"
+            })
+    void repeatedTransactionTakesEffectOnceAndReturnsTheSameTags(String script, String expectedSum)
+            throws SQLException {
+        List<Integer> counts = runScript(client, script.formatted(setId));
+
+        assertThat(runScript(otherClient, script.formatted(setId))).isEqualTo(counts);
+        client.assertRows("SELECT sum(n) FROM report", expectedSum);
+    }
+
+    @Test
+    void repeatReadsCurrentRows() throws SQLException {
+        client.execute(setId, "BEGIN", "TABLE report", "INSERT INTO report VALUES (2)", "COMMIT");
+
+        otherClient.execute("BEGIN", "INSERT INTO report VALUES (2)", setId);
+        otherClient.assertRows("SELECT sum(n) FROM report", "3");
+        otherClient.execute("COMMIT");
+    }
+
+    @Test
+    void refusesOtherWritesUnderACommittedId() throws SQLException {
+        String original = "INSERT INTO report VALUES (2); INSERT INTO report VALUES (3)";
+        client.execute(setId, original);
+
+        for (String sql : List.of(
+                "INSERT INTO report VALUES (4)",
+                "TRUNCATE report",
+                "INSERT INTO report VALUES (2)",
+                original + "; DELETE FROM report")) {
+            client.execute(setId);
+            client.assertError(ALREADY_COMMITTED, sql);
+        }
+        client.execute("INSERT INTO report VALUES (10)");
+        client.assertRows("SELECT sum(n) FROM report", "16");
+    }
+
+    @Test
+    void comparesTheParametersOfABatch() throws SQLException {
+        insertBatch(0);
+        insertBatch(0);
+
+        SqlClient.assertSqlState(ALREADY_COMMITTED, () -> insertBatch(1));
+        client.assertRows("SELECT count(*), sum(n) FROM report", "101|1");
+    }
+
+    @Test
+    void comparesTheDataOfACopy() throws Exception {
+        assertThat(copyRows("2\n3\n")).isEqualTo(2);
+        assertThat(copyRows("2\n3\n")).isEqualTo(2);
+
+        SqlClient.assertSqlState(ALREADY_COMMITTED, () -> copyRows("2\n4\n"));
+        client.assertRows("SELECT sum(n) FROM report", "6");
+    }
+
+    @Test
+    void commitsOneOfTwoConcurrentTransactionsWithTheSameId() throws SQLException {
+        for (SqlClient each : List.of(client, otherClient)) {
+            each.execute("BEGIN", setId, "INSERT INTO report TABLE report");
+        }
+        client.execute("COMMIT");
+        otherClient.execute("COMMIT");
+
+        client.assertRows("SELECT count(*) FROM report", "2");
+    }
+
+    @Test
+    void recordsEachIdOfATransaction() throws SQLException {
+        String setSecondId = "SET gangway.request_id = 'second-" + requestId + "'";
+        client.execute(
+                "BEGIN",
+                setId,
+                "INSERT INTO report VALUES (2)",
+                setSecondId,
+                "INSERT INTO report VALUES (3)",
+                "COMMIT");
+
+        client.execute(setSecondId);
+        client.assertError(ALREADY_COMMITTED, "INSERT INTO report VALUES (3)");
+    }
+
+    @Test
+    void runsAgainUnderTheIdOfAFailedTransaction() throws SQLException {
+        client.execute("BEGIN", setId, "UPDATE report SET n = n + 1");
+        otherClient.execute("UPDATE report SET n = 10");
+        client.assertError("40001", "COMMIT");
+
+        client.execute(setId, "UPDATE report SET n = n + 1");
+        client.assertRows("TABLE report", "11");
+    }
+
+    @Test
+    void runsAgainUnderTheIdOfACancelledRead() throws SQLException {
+        client.execute("ALTER TEAM admin PAUSE", "SET statement_timeout = 200", setId);
+        client.assertError("57014", "TABLE report");
+
+        client.execute("RESET statement_timeout", "ALTER TEAM admin RESUME", setId);
+        client.assertRows("TABLE report", "1");
+    }
+
+    @Test
+    void givesNoResultOfAFormerTeam() throws SQLException {
+        client.execute("CREATE TEAM finance; CREATE TEAM sales; CREATE USER ana TEAM finance");
+        for (String team : List.of("finance", "sales")) {
+            client.execute("ALTER USER ana TEAM " + team);
+            try (SqlClient ana = connect(0, "ana")) {
+                ana.execute("CREATE SCHEMA " + team, "CREATE TABLE pay AS SELECT '%s' AS note".formatted(team), setId);
+                ana.assertRows("TABLE pay", team);
+            }
+        }
+    }
+
+    private void insertBatch(int middleValue) throws SQLException {
+        client.execute(setId);
+        try (PreparedStatement statement = client.connection().prepareStatement("INSERT INTO report VALUES (?)")) {
+            for (int index = 0; index < 100; index++) {
+                statement.setInt(1, index == 50 ? middleValue : 0);
+                statement.addBatch();
+            }
+            statement.executeBatch();
+        }
+    }
+
+    private long copyRows(String text) throws SQLException, IOException {
+        client.execute(setId);
+        return client.connection()
+                .unwrap(PGConnection.class)
+                .getCopyAPI()
+                .copyIn("COPY report FROM STDIN", new StringReader(text));
+    }
+
+    private static List<Integer> runScript(SqlClient sender, String script) throws SQLException {
+        List<Integer> updateCounts = new ArrayList<>();
+        try (Statement statement = sender.connection().createStatement()) {
+            for (String sql : Splitter.on(';').split(script)) {
+                statement.execute(sql);
+                updateCounts.add(statement.getUpdateCount());
+            }
+        }
+        return updateCounts;
+    }
+}

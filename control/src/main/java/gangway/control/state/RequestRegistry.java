@@ -1,0 +1,266 @@
+package gangway.control.state;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.control.ticket.QueryRequest;
+import gangway.control.ticket.RequestKey;
+import gangway.control.ticket.RequestRecord;
+import gangway.control.ticket.Ticket;
+import gangway.control.ticket.TicketState;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a client may come back for: the request ids of committed transactions, the tickets that a repeated submission
+ * joins, and the finished tickets of such submissions. Every limit is per team, so no team evicts another's entries.
+ */
+public final class RequestRegistry {
+    static final long RETENTION_MILLIS = 24 * 3_600_000L;
+
+    /** A team at this limit can't commit with a request id, because forgetting an id would let a retry write twice. */
+    static final long MAX_COMMITTED_BYTES_PER_TEAM = 32L << 20;
+
+    static final int JOINABLE_TICKET_COUNT_PER_TEAM = 20_000;
+    static final int FINISHED_TICKET_COUNT_PER_TEAM = 1_000;
+
+    private static final int OBJECT_BYTES = 64;
+
+    /** The replicated fields. Each team's elements are in order of age. */
+    public record Snapshot(List<Commit> commits, List<Submission> submissions, List<Ticket> finishedTickets) {
+        public static final Snapshot EMPTY = new Snapshot(List.of(), List.of(), List.of());
+    }
+
+    /**
+     * A committed transaction.
+     *
+     * @param ticket the ticket of a detached write, which is the answer to its repeat
+     */
+    public record Commit(
+            RequestRecord request,
+            long clusterTimeMillis,
+            @Nullable Ticket ticket) {}
+
+    /** The finished ticket of a detached statement or a read that had a request id. */
+    public record Submission(String team, RequestKey key, long ticketId, boolean isDetached, long statementHash) {}
+
+    private static final class TeamRequests {
+        final Queue<Commit> commits = new ArrayDeque<>();
+        final SequencedSet<Submission> submissions = new LinkedHashSet<>();
+        final SequencedMap<Long, Ticket> finishedTicketsById = new LinkedHashMap<>();
+        long committedBytes;
+    }
+
+    private final ApplyContext context;
+    private final TicketHistory history;
+    private final Map<String, TeamRequests> requestsByTeam = new TreeMap<>();
+    private final Map<RequestKey, Commit> commitsByKey = new HashMap<>();
+    private final Map<Long, Ticket> committedTicketsById = new HashMap<>();
+    private final Map<RequestKey, Submission> finishedSubmissionsByKey = new HashMap<>();
+
+    /** In ticket order. It is derived from the unfinished tickets. */
+    private final ListMultimap<RequestKey, Submission> unfinishedSubmissionsByKey = ArrayListMultimap.create();
+
+    RequestRegistry(ApplyContext context, TicketHistory history, Snapshot snapshot) {
+        this.context = context;
+        this.history = history;
+        snapshot.commits().forEach(this::addCommit);
+        snapshot.submissions().forEach(this::addFinishedSubmission);
+        snapshot.finishedTickets().forEach(this::retainTicket);
+    }
+
+    void onTicketAdded(long ticketId, QueryRequest request) {
+        RequestKey key = findJoinKey(request);
+        if (key != null) {
+            unfinishedSubmissionsByKey.put(
+                    key, new Submission(request.team(), key, ticketId, request.isDetached(), request.hashStatement()));
+        }
+    }
+
+    void onTicketFinished(Ticket ticket, QueryRequest request) {
+        RequestKey key = findJoinKey(request);
+        if (key != null) {
+            List<Submission> unfinished = unfinishedSubmissionsByKey.get(key);
+            Submission submission = unfinished.remove(
+                    Iterables.indexOf(unfinished, candidate -> candidate.ticketId() == ticket.ticketId()));
+            Submission earlier = finishedSubmissionsByKey.get(key);
+            if (submission.isDetached() || earlier == null || !earlier.isDetached()) {
+                addFinishedSubmission(submission);
+            }
+        }
+        if (key != null || request.isDetached()) {
+            retainTicket(ticket);
+        }
+    }
+
+    /**
+     * Returns the ticket that answers {@code request}, or null if it needs a new one. A detached statement gets the ticket
+     * of its request id, whatever that was. A connection's read gets only that of the same statement, unless it failed.
+     */
+    @Nullable
+    Long findTicketToJoin(QueryRequest request) {
+        RequestKey key = findJoinKey(request);
+        if (key == null) {
+            return null;
+        }
+        if (request.isDetached()) {
+            return findTicketId(key);
+        }
+        long statementHash = request.hashStatement();
+        for (Submission unfinished : unfinishedSubmissionsByKey.get(key)) {
+            if (unfinished.statementHash() == statementHash) {
+                return unfinished.ticketId();
+            }
+        }
+        Submission finished = finishedSubmissionsByKey.get(key);
+        Ticket ticket = finished == null || finished.statementHash() != statementHash
+                ? null
+                : findFinishedTicket(finished.ticketId());
+        return ticket != null && ticket.state() == TicketState.SUCCEEDED ? ticket.ticketId() : null;
+    }
+
+    /** Returns the ticket of the detached statement with {@code key}, if it can be looked up. */
+    @Nullable
+    Long findTicketId(RequestKey key) {
+        Commit commit = commitsByKey.get(key);
+        if (commit != null && commit.ticket() != null) {
+            return commit.ticket().ticketId();
+        }
+        for (Submission unfinished : unfinishedSubmissionsByKey.get(key)) {
+            if (unfinished.isDetached()) {
+                return unfinished.ticketId();
+            }
+        }
+        Submission finished = finishedSubmissionsByKey.get(key);
+        return finished != null && finished.isDetached() && findFinishedTicket(finished.ticketId()) != null
+                ? finished.ticketId()
+                : null;
+    }
+
+    @Nullable
+    Ticket findFinishedTicket(long ticketId) {
+        Ticket ticket = committedTicketsById.get(ticketId);
+        for (Iterator<TeamRequests> teams = requestsByTeam.values().iterator(); ticket == null && teams.hasNext(); ) {
+            ticket = teams.next().finishedTicketsById.get(ticketId);
+        }
+        return ticket != null ? ticket : history.findTicket(ticketId);
+    }
+
+    @Nullable
+    RequestRecord findCommittedRequest(RequestKey key) {
+        Commit commit = commitsByKey.get(key);
+        return commit == null ? null : commit.request();
+    }
+
+    /** Throws if one of the ids has been committed, or if the team can't store another record. */
+    void checkCommit(RequestRecord request) {
+        for (RequestKey key : request.keys()) {
+            if (commitsByKey.containsKey(key)) {
+                throw new SqlException(key.createAlreadyCommittedError());
+            }
+        }
+        TeamRequests team = requestsByTeam.get(request.team());
+        if ((team == null ? 0 : team.committedBytes) + estimateBytes(request, null) > MAX_COMMITTED_BYTES_PER_TEAM) {
+            throw new SqlException(
+                    SqlState.INSUFFICIENT_RESOURCES,
+                    "the request ids that team \"%s\" has committed in the last %s hours exceed its %s MiB"
+                            .formatted(
+                                    request.team(), RETENTION_MILLIS / 3_600_000, MAX_COMMITTED_BYTES_PER_TEAM >> 20),
+                    "Retry later, or combine writes into fewer transactions.");
+        }
+    }
+
+    /** Records a transaction that has passed {@link #checkCommit}, after its tickets have finished. */
+    void recordCommit(RequestRecord request) {
+        Submission submission = finishedSubmissionsByKey.get(request.keys().getFirst());
+        Ticket ticket =
+                submission != null && submission.isDetached() ? findFinishedTicket(submission.ticketId()) : null;
+        addCommit(new Commit(request, context.clusterTimeMillis, ticket));
+    }
+
+    /** Forgets the commits that are older than {@link #RETENTION_MILLIS}. */
+    void expireCommits() {
+        for (TeamRequests team : requestsByTeam.values()) {
+            while (!team.commits.isEmpty()
+                    && team.commits.element().clusterTimeMillis() + RETENTION_MILLIS < context.clusterTimeMillis) {
+                Commit commit = team.commits.remove();
+                team.committedBytes -= estimateBytes(commit.request(), commit.ticket());
+                commit.request().keys().forEach(commitsByKey::remove);
+                if (commit.ticket() != null) {
+                    committedTicketsById.remove(commit.ticket().ticketId());
+                }
+            }
+        }
+    }
+
+    Snapshot createSnapshot() {
+        Snapshot snapshot = new Snapshot(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+        for (TeamRequests team : requestsByTeam.values()) {
+            snapshot.commits().addAll(team.commits);
+            snapshot.submissions().addAll(team.submissions);
+            snapshot.finishedTickets().addAll(team.finishedTicketsById.values());
+        }
+        return snapshot;
+    }
+
+    /** A connection's write joins no ticket: only the commit of its transaction tells whether it is a repeat. */
+    private static @Nullable RequestKey findJoinKey(QueryRequest request) {
+        return request.isDetached() || !request.isWrite() ? request.findRequestKey() : null;
+    }
+
+    private void addCommit(Commit commit) {
+        TeamRequests team = getTeam(commit.request().team());
+        team.commits.add(commit);
+        team.committedBytes += estimateBytes(commit.request(), commit.ticket());
+        commit.request().keys().forEach(key -> commitsByKey.put(key, commit));
+        if (commit.ticket() != null) {
+            committedTicketsById.put(commit.ticket().ticketId(), commit.ticket());
+        }
+    }
+
+    private void addFinishedSubmission(Submission submission) {
+        Submission replaced = finishedSubmissionsByKey.put(submission.key(), submission);
+        if (replaced != null) {
+            getTeam(replaced.team()).submissions.remove(replaced);
+        }
+        SequencedSet<Submission> submissions = getTeam(submission.team()).submissions;
+        submissions.add(submission);
+        if (submissions.size() > JOINABLE_TICKET_COUNT_PER_TEAM) {
+            finishedSubmissionsByKey.remove(submissions.removeFirst().key());
+        }
+    }
+
+    private void retainTicket(Ticket ticket) {
+        SequencedMap<Long, Ticket> tickets = getTeam(ticket.team()).finishedTicketsById;
+        tickets.put(ticket.ticketId(), ticket);
+        if (tickets.size() > FINISHED_TICKET_COUNT_PER_TEAM) {
+            tickets.pollFirstEntry();
+        }
+    }
+
+    private TeamRequests getTeam(String name) {
+        return requestsByTeam.computeIfAbsent(name, _ -> new TeamRequests());
+    }
+
+    private static long estimateBytes(RequestRecord request, @Nullable Ticket ticket) {
+        return OBJECT_BYTES
+                + request.keys().stream()
+                        .mapToLong(key -> 2L * OBJECT_BYTES + key.requestId().length())
+                        .sum()
+                + (long) request.statements().size() * OBJECT_BYTES
+                + (ticket == null ? 0 : 4 * OBJECT_BYTES + ticket.sql().length());
+    }
+}

@@ -1,0 +1,119 @@
+package gangway.coordinator.session;
+
+import gangway.control.ticket.StatementDigest;
+import gangway.coordinator.query.CopyStatements;
+import gangway.coordinator.query.CopyTarget;
+import gangway.coordinator.query.StatementResult;
+import gangway.coordinator.state.RequestIds;
+import gangway.planner.syntax.AdministrationStatement;
+import gangway.planner.syntax.DataStatement;
+import gangway.planner.syntax.Query;
+import gangway.planner.syntax.SchemaStatement;
+import gangway.planner.syntax.SessionStatement;
+import gangway.planner.syntax.Statement;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
+import java.util.zip.CRC32;
+import java.util.zip.CRC32C;
+import java.util.zip.Checksum;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a write or a schema change and logs it for the transaction's request ids, or skips it in a repeat. */
+final class WriteRecorder {
+    private static final String COPY_TAG_PREFIX = "COPY ";
+
+    private final RequestIds requestIds;
+    private final TransactionControl transactionControl;
+
+    WriteRecorder(RequestIds requestIds, TransactionControl transactionControl) {
+        this.requestIds = requestIds;
+        this.transactionControl = transactionControl;
+    }
+
+    /** Returns whether a statement's effect is part of the commit. */
+    static boolean isWrite(Statement syntax) {
+        return switch (syntax) {
+            case Query _,
+                    SessionStatement _,
+                    DataStatement.CopyTo _,
+                    DataStatement.Explain _,
+                    SchemaStatement.Maintain _,
+                    AdministrationStatement.CancelTicket _,
+                    AdministrationStatement.CancelTickets _ -> false;
+            default -> true;
+        };
+    }
+
+    boolean isRepeat() {
+        return transactionControl.detectRepeat();
+    }
+
+    StatementResult executeWrite(
+            PreparedStatement statement, List<@Nullable Object> parameters, Supplier<StatementResult> execution) {
+        // The text of these may contain a password, and is not kept. So no repeat of them is recognized as exact.
+        long statementHash = statement.syntax() instanceof AdministrationStatement.CreateUser
+                        || statement.syntax() instanceof AdministrationStatement.AlterUser
+                ? ThreadLocalRandom.current().nextLong()
+                : requestIds.hashStatement(statement.sql(), parameters);
+        if (isRepeat()) {
+            return statement.syntax() instanceof DataStatement.CopyFrom copy
+                    ? new StatementResult.CopyIn(
+                            copy.columnNames().size(),
+                            CopyStatements.isBinary(copy),
+                            new RecordedCopy(statementHash, null))
+                    : new StatementResult.Command(requestIds.skipStatement(statementHash, ""));
+        }
+        StatementResult result = execution.get();
+        if (result instanceof StatementResult.CopyIn copy) {
+            return new StatementResult.CopyIn(
+                    copy.columnCount(), copy.isBinary(), new RecordedCopy(statementHash, copy.target()));
+        }
+        requestIds.recordStatement(statementHash, ((StatementResult.Command) result).tag());
+        return result;
+    }
+
+    /** Adds the data of a {@code COPY} to its hash. Two CRCs give 64 bits at the speed of memory. */
+    private final class RecordedCopy implements CopyTarget {
+        private final Checksum highChecksum = new CRC32C();
+        private final Checksum lowChecksum = new CRC32();
+        private final long statementHash;
+
+        /** Null in a repeat. */
+        private final @Nullable CopyTarget target;
+
+        RecordedCopy(long statementHash, @Nullable CopyTarget target) {
+            this.statementHash = statementHash;
+            this.target = target;
+        }
+
+        @Override
+        public void writeChunk(byte[] bytes, int offset, int length) {
+            highChecksum.update(bytes, offset, length);
+            lowChecksum.update(bytes, offset, length);
+            if (target != null) {
+                target.writeChunk(bytes, offset, length);
+            }
+        }
+
+        @Override
+        public long finishInput() {
+            long hash = StatementDigest.combineHashes(
+                    statementHash, (highChecksum.getValue() << Integer.SIZE) | lowChecksum.getValue());
+            if (target == null) {
+                return Long.parseLong(
+                        requestIds.skipStatement(hash, COPY_TAG_PREFIX).substring(COPY_TAG_PREFIX.length()));
+            }
+            long rowCount = target.finishInput();
+            requestIds.recordStatement(hash, COPY_TAG_PREFIX + rowCount);
+            return rowCount;
+        }
+
+        @Override
+        public void close() {
+            if (target != null) {
+                target.close();
+            }
+        }
+    }
+}

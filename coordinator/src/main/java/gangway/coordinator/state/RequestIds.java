@@ -1,0 +1,180 @@
+package gangway.coordinator.state;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.Iterables;
+import gangway.columnar.SqlException;
+import gangway.control.protocol.ReadRequest;
+import gangway.control.protocol.ReadResult;
+import gangway.control.ticket.RequestKey;
+import gangway.control.ticket.RequestRecord;
+import gangway.control.ticket.StatementDigest;
+import gangway.coordinator.security.Identity;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A session's {@code gangway.request_id}, and the ids of its current transaction. The transaction is a repeat if one of
+ * them has been committed. It then changes nothing, and its writes and schema changes get their recorded tags.
+ *
+ * <p>An id can be set at any point of a transaction, so every transaction logs its statements.
+ */
+public final class RequestIds {
+    private final SessionState session;
+    private final StatementLog log = new StatementLog();
+    private final SequencedSet<String> transactionIds = new LinkedHashSet<>();
+    private final Set<String> checkedIds = new HashSet<>();
+    private final SortedMap<Long, Long> statementCountsBySavepointId = new TreeMap<>();
+
+    /** An id that was set outside a transaction block, and that no transaction has used yet; empty if there is none. */
+    private String pendingId;
+
+    private @Nullable RequestRecord original;
+
+    RequestIds(SessionState session, String startupId) {
+        this.session = session;
+        pendingId = startupId;
+    }
+
+    /** Returns the latest id that is still in effect, or the empty string. */
+    public String getLatestId() {
+        return pendingId.isEmpty() && !transactionIds.isEmpty() ? transactionIds.getLast() : pendingId;
+    }
+
+    void setId(String id) {
+        pendingId = id;
+        if (session.getTransaction().getStatus() != TransactionStatus.IDLE || !log.isEmpty()) {
+            attachPendingId();
+        }
+    }
+
+    /**
+     * Gives the pending id to the current transaction, and returns whether there was one. The statements that drivers send
+     * by themselves, which have no ticket and change nothing, leave it pending.
+     */
+    public boolean attachPendingId() {
+        if (pendingId.isEmpty()) {
+            return false;
+        }
+        transactionIds.add(pendingId);
+        pendingId = "";
+        return true;
+    }
+
+    /** Returns whether the transaction is a repeat. It asks the managers once for each id. */
+    public boolean isRepeat() {
+        attachPendingId();
+        for (String id : transactionIds) {
+            if (original == null && checkedIds.add(id)) {
+                original = fetchRecord(id);
+            }
+        }
+        return original != null;
+    }
+
+    /** Returns whether the transaction has run or skipped a write or a schema change. */
+    public boolean hasStatements() {
+        return !log.isEmpty();
+    }
+
+    /** The time zone is not hashed, because drivers take it from their host, and a retry may run on another. */
+    public long hashStatement(String sql, List<@Nullable Object> parameterValues) {
+        return StatementDigest.hashStatement(
+                session.getLatestIdentity().team(),
+                List.of(session.getSettings().getValue(Setting.SEARCH_PATH)),
+                sql,
+                parameterValues);
+    }
+
+    /** Logs a statement that has run. Throws if the transaction is a repeat and differs from its original. */
+    public void recordStatement(long statementHash, String tag) {
+        log.addStatement(statementHash, tag);
+        statementCountsBySavepointId.merge(session.getTransaction().getSavepointId(), 1L, Long::sum);
+        if (original != null && !log.mayBePrefixOf(original.statements())) {
+            throw createAlreadyCommittedError();
+        }
+    }
+
+    /** Logs which statements a rollback to the savepoint with {@code savepointId} has undone, if any. */
+    public void recordRollback(long savepointId) {
+        SortedMap<Long, Long> undoneCounts = statementCountsBySavepointId.tailMap(savepointId);
+        long undoneCount =
+                undoneCounts.values().stream().mapToLong(Long::longValue).sum();
+        undoneCounts.clear();
+        if (undoneCount > 0) {
+            log.addStatement(undoneCount, "ROLLBACK");
+        }
+    }
+
+    /** Returns the recorded tag of a repeat's next statement, which starts with {@code tagPrefix}, or else throws. */
+    public String skipStatement(long statementHash, String tagPrefix) {
+        String tag = requireNonNullElse(log.findNextTag(requireNonNull(original).statements()), "");
+        recordStatement(statementHash, tag);
+        if (!tag.startsWith(tagPrefix)) {
+            throw createAlreadyCommittedError();
+        }
+        return tag;
+    }
+
+    /** Throws unless the repeat had all statements of its original, and only its ids. */
+    public void requireCompleteRepeat() {
+        RequestRecord recorded = requireNonNull(original);
+        // Changes without a statement come from a function, and can't be compared.
+        if (log.isEmpty()
+                || !log.hasSameStatements(recorded.statements())
+                || !new HashSet<>(recorded.keys()).containsAll(listKeys())) {
+            throw createAlreadyCommittedError();
+        }
+    }
+
+    /** Makes {@link #isRepeat} ask again, after the managers have refused the commit because of an id. */
+    public void invalidateChecks() {
+        checkedIds.clear();
+    }
+
+    /** Returns what the commit must check and record, or null if the transaction has no id. */
+    public @Nullable RequestRecord createRecord() {
+        attachPendingId();
+        return transactionIds.isEmpty()
+                ? null
+                : new RequestRecord(session.getLatestIdentity().team(), listKeys(), log.listRuns());
+    }
+
+    public void startNextTransaction() {
+        log.clear();
+        statementCountsBySavepointId.clear();
+        transactionIds.clear();
+        checkedIds.clear();
+        original = null;
+    }
+
+    private @Nullable RequestRecord fetchRecord(String id) {
+        return session.getCancellation()
+                .awaitFuture(session.getServices()
+                        .getControlPlane()
+                        .readState(
+                                new ReadRequest.GetCommittedRequest(createKey(id)), ReadResult.CommittedRequest.class))
+                .request();
+    }
+
+    private SqlException createAlreadyCommittedError() {
+        RequestKey key = Iterables.find(listKeys(), requireNonNull(original).keys()::contains);
+        return new SqlException(key.createAlreadyCommittedError());
+    }
+
+    private List<RequestKey> listKeys() {
+        return transactionIds.stream().map(this::createKey).toList();
+    }
+
+    private RequestKey createKey(String id) {
+        Identity identity = session.getLatestIdentity();
+        return new RequestKey(identity.userName(), identity.userId(), id);
+    }
+}

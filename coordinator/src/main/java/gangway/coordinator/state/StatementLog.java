@@ -1,0 +1,71 @@
+package gangway.coordinator.state;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import gangway.control.ticket.RequestRecord.StatementRun;
+import gangway.control.ticket.StatementDigest;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The digests and command tags of a transaction's writes and schema changes, in order. */
+final class StatementLog {
+    /** Beyond this many runs, statements with equal tags share one, so that a batch of inserts has a small record. */
+    private static final int SEPARATE_RUN_COUNT = 16;
+
+    private final List<StatementRun> runs = new ArrayList<>();
+
+    void addStatement(long statementHash, String tag) {
+        long digest = StatementDigest.combineHashes(
+                runs.isEmpty() ? 0 : runs.getLast().digest(), statementHash);
+        long endIndex = countStatements(runs) + 1;
+        if (runs.size() > SEPARATE_RUN_COUNT && runs.getLast().tag().equals(tag)) {
+            runs.removeLast();
+        }
+        runs.add(new StatementRun(tag, endIndex, digest));
+    }
+
+    /** Returns the tag of the statement of {@code original} that follows those of this log, or null if there is none. */
+    @Nullable
+    String findNextTag(List<StatementRun> original) {
+        StatementRun run = findRun(original, countStatements(runs) + 1);
+        return run == null ? null : run.tag();
+    }
+
+    /** Returns false if this log is known not to be a prefix of {@code original}. Inside a run, that is not known. */
+    boolean mayBePrefixOf(List<StatementRun> original) {
+        if (runs.isEmpty()) {
+            return true;
+        }
+        StatementRun last = runs.getLast();
+        StatementRun run = findRun(original, last.endIndex());
+        return run != null && (run.endIndex() > last.endIndex() || run.digest() == last.digest());
+    }
+
+    boolean hasSameStatements(List<StatementRun> original) {
+        return countStatements(runs) == countStatements(original) && mayBePrefixOf(original);
+    }
+
+    List<StatementRun> listRuns() {
+        return List.copyOf(runs);
+    }
+
+    boolean isEmpty() {
+        return runs.isEmpty();
+    }
+
+    void clear() {
+        runs.clear();
+    }
+
+    private static long countStatements(List<StatementRun> statementRuns) {
+        return statementRuns.isEmpty() ? 0 : statementRuns.getLast().endIndex();
+    }
+
+    /** Returns the run of the statement with {@code statementNumber}, which counts from 1. */
+    private static @Nullable StatementRun findRun(List<StatementRun> statementRuns, long statementNumber) {
+        int index = Collections.binarySearch(Lists.transform(statementRuns, StatementRun::endIndex), statementNumber);
+        return Iterables.get(statementRuns, index < 0 ? -index - 1 : index, null);
+    }
+}
