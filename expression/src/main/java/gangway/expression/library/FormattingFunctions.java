@@ -98,7 +98,7 @@ final class FormattingFunctions {
     }
 
     private static DateTimeReader readFields(Row row) {
-        return new DateTimeReader(row.getCompiled(row.getText(1), DateTimeTemplate::parse), row.getText(0));
+        return new DateTimeReader(row.getCompiled(row.getText(1), DateTimeTemplate::parse), row.getText(0), row.getSession().timeZone());
     }
 
     private static NumberTemplate getNumberTemplate(Row row) {

@@ -1,5 +1,7 @@
 package gangway.expression.template;
 
+import static java.util.Objects.requireNonNullElse;
+import org.jspecify.annotations.Nullable;
 import static gangway.expression.value.DateTimes.MICROS_PER_MINUTE;
 import static gangway.expression.value.DateTimes.MICROS_PER_SECOND;
 
@@ -51,7 +53,7 @@ public final class DateTimeReader {
         OFFSET_MINUTE
     }
 
-    private final String text;
+    private final String text; private final String zoneSetting; private @Nullable ZoneId namedZone;
     private final Map<Slot, Long> values = new EnumMap<>(Slot.class);
     private int position;
     private boolean isExact;
@@ -59,7 +61,7 @@ public final class DateTimeReader {
     private boolean usesIsoCalendar;
     private boolean usesGregorianCalendar;
 
-    public DateTimeReader(DateTimeTemplate template, String text) {
+    public DateTimeReader(DateTimeTemplate template, String text, String zoneSetting) { this.zoneSetting = zoneSetting;
         this.text = text;
         List<DateTimeTemplate.Item> items = template.items;
         // White space that was skipped around a field stands in for the literals that follow it.
@@ -116,7 +118,7 @@ public final class DateTimeReader {
     public long getTimestamp(ZoneId sessionZone) {
         long local = DateTimes.createTimestamp(getDate(), getTimeMicros());
         if (!values.containsKey(Slot.OFFSET_SIGN)) {
-            return TimeZones.convertToUtc(local, sessionZone);
+            return TimeZones.convertToUtc(local, requireNonNullElse(namedZone, sessionZone));
         }
         long offsetMinutes = getBelow(Slot.OFFSET_HOUR, 16) * 60 + getBelow(Slot.OFFSET_MINUTE, 60);
         return DateTimes.addMicros(local, -getValue(Slot.OFFSET_SIGN, 1) * offsetMinutes * MICROS_PER_MINUTE);
@@ -233,10 +235,7 @@ public final class DateTimeReader {
         Matcher letters = LETTERS.matcher(text).region(position, text.length());
         if (keyword.equals("TZ")
                 && letters.lookingAt()
-                && TimeZones.findZone(letters.group()).orElse(null) instanceof ZoneOffset offset) {
-            setValue(Slot.OFFSET_SIGN, offset.getTotalSeconds() < 0 ? -1 : 1);
-            setValue(Slot.OFFSET_HOUR, Math.abs(offset.getTotalSeconds()) / 3600);
-            setValue(Slot.OFFSET_MINUTE, Math.abs(offset.getTotalSeconds()) / 60 % 60);
+                && TimeZones.findZone(letters.group(), zoneSetting).orElse(null) instanceof ZoneId zone) { namedZone = zone;
             position = letters.end();
             return;
         }

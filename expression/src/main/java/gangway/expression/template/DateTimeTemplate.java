@@ -31,7 +31,7 @@ public final class DateTimeTemplate {
 
     public static DateTimeTemplate parse(String template) {
         List<Item> items = new ArrayList<>();
-        boolean isUnpadded = false;
+        String prefix = "";
         for (TemplateToken token : TemplateToken.splitTemplate(template, KEYWORDS)) {
             String keyword = token.getKeyword();
             boolean isPrefix = keyword.equals("FM") || keyword.equals("TM");
@@ -41,9 +41,10 @@ public final class DateTimeTemplate {
                 Item field = items.removeLast();
                 items.add(new Item(field.token(), field.keyword(), field.isUnpadded(), token));
             } else if (!isPrefix) {
-                items.add(new Item(token, keyword.equals("TH") ? "" : keyword, isUnpadded, null));
+                boolean isUnpadded = prefix.equals("FM") || (prefix.equals("TM") && (keyword.equals("MONTH") || keyword.equals("DAY")));
+ items.add(new Item(token, keyword.equals("TH") ? "" : keyword, isUnpadded, null));
             }
-            isUnpadded = isPrefix;
+            prefix = keyword;
         }
         return new DateTimeTemplate(items);
     }

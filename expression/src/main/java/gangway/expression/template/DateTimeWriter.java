@@ -26,7 +26,8 @@ public final class DateTimeWriter {
                 continue;
             }
             long number = getNumber(keyword, digitCount, fields);
-            int width = item.isUnpadded() || keyword.startsWith("SSSS") ? 0 : digitCount;
+            boolean isFraction = keyword.equals("MS") || keyword.equals("US") || keyword.startsWith("FF");
+ int width = (item.isUnpadded() && !isFraction) || keyword.startsWith("SSSS") ? 0 : digitCount;
             // The sign of an interval's days or fraction counts toward the width.
             boolean includesSign =
                     number < 0 && (keyword.startsWith("D") || keyword.equals("MS") || keyword.equals("US"));

@@ -161,8 +161,8 @@ final class DateTimeParser {
         } else if (findName(DateTimes.DAY_NAMES, word) == ABSENT) {
             setZone(
                     word.contains("/")
-                            ? TimeZones.parseZone(word)
-                            : TimeZones.findZone(word).orElseThrow(this::createSyntaxError));
+                            ? TimeZones.parseZone(word, session.timeZone())
+                            : TimeZones.findZone(word, session.timeZone()).orElseThrow(this::createSyntaxError));
         }
     }
 
