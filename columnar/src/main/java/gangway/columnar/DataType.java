@@ -32,6 +32,11 @@ public record DataType(
     public static final DataType UUID = of(TypeKind.UUID);
     public static final DataType UNKNOWN = of(TypeKind.UNKNOWN);
 
+    /** The catalog's array of oids, whose subscripts start at 0 and whose text has no braces. Its scale only marks it. */
+    public static final DataType OID_VECTOR = new DataType(TypeKind.ARRAY, UNSPECIFIED, 0, of(TypeKind.OID));
+
+    private static final int OID_VECTOR_OID = 30;
+
     public DataType {
         checkArgument(
                 (kind == TypeKind.ARRAY) == (elementType != null), "elementType is %s for kind %s", elementType, kind);
@@ -68,6 +73,9 @@ public record DataType(
     }
 
     public int getOid() {
+        if (equals(OID_VECTOR)) {
+            return OID_VECTOR_OID;
+        }
         return elementType == null ? kind.getOid() : elementType.kind.getArrayOid();
     }
 
@@ -75,7 +83,7 @@ public record DataType(
     @Override
     public String toString() {
         if (elementType != null) {
-            return elementType + "[]";
+            return equals(OID_VECTOR) ? "oidvector" : elementType + "[]";
         }
         if (precision == UNSPECIFIED) {
             return kind.getSqlName();

@@ -1,15 +1,12 @@
 package gangway.coordinator.pgcatalog;
 
 import com.google.common.base.Ascii;
-import com.google.common.base.Enums;
-import com.google.common.base.Splitter;
 import com.google.common.base.Suppliers;
 import com.google.common.primitives.Ints;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.columnar.TypeKind;
-import gangway.control.catalog.Privilege;
 import gangway.coordinator.pgcatalog.CatalogObjects.ColumnEntry;
 import gangway.coordinator.pgcatalog.CatalogObjects.RelationEntry;
 import gangway.coordinator.state.CatalogView;
@@ -18,9 +15,11 @@ import gangway.planner.analysis.TypeNames;
 import gangway.planner.syntax.QualifiedName;
 import gangway.planner.syntax.SqlParser;
 import gangway.planner.syntax.TypeName;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -86,7 +85,7 @@ public final class CatalogFunctions {
                                 CatalogView.isTemporarySchema(schema) && !schema.equals(view.getTemporarySchema()));
             case "pg_function_is_visible" ->
                 FunctionEntry.findEntry(arguments.getInt(0)).map(_ -> true);
-            case "pg_get_function_arguments" ->
+            case "pg_get_function_arguments", "pg_get_function_identity_arguments" ->
                 FunctionEntry.findEntry(arguments.getInt(0)).map(FunctionEntry::formatArguments);
             case "pg_get_function_result" ->
                 FunctionEntry.findEntry(arguments.getInt(0)).map(FunctionEntry::formatResult);
@@ -105,19 +104,40 @@ public final class CatalogFunctions {
                                 .filter(column -> column.number() == arguments.getInt(1))
                                 .findFirst())
                         .map(ColumnEntry::findComment);
-            case "has_table_privilege" ->
-                findRelation(arguments)
-                        .map(entry -> parsePrivileges(arguments.getString(1))
-                                .anyMatch(privilege -> view.getAccess().hasPrivilege(entry.relation(), privilege)));
-            case "has_schema_privilege" ->
-                findSchema(arguments)
-                        .map(schema -> parsePrivileges(arguments.getString(1))
-                                .anyMatch(privilege -> view.getAccess().hasSchemaPrivilege(schema, privilege)));
-            case "has_database_privilege" ->
-                Optional.of(!Ascii.equalsIgnoreCase(arguments.getString(1), "create")
-                        || view.getAccess().isLocalCluster()
-                        || view.getAccess().identity().isAdministrator());
-            case "pg_has_role" -> Optional.of(view.getAccess().identity().canActFor(arguments.getString(0)));
+            case "has_table_privilege", "has_any_column_privilege" ->
+                checkTablePrivilege(PrivilegeQuestion.parseArguments(view.getAccess(), arguments, 2));
+            case "has_column_privilege" ->
+                checkTablePrivilege(PrivilegeQuestion.parseArguments(view.getAccess(), arguments, 3));
+            case "has_schema_privilege" -> {
+                PrivilegeQuestion question = PrivilegeQuestion.parseArguments(view.getAccess(), arguments, 2);
+                yield findSchema(question.arguments())
+                        .map(schema -> question.hasAnyPrivilege(
+                                (access, privilege) -> access.hasSchemaPrivilege(schema, privilege)));
+            }
+            case "has_database_privilege" -> {
+                PrivilegeQuestion question = PrivilegeQuestion.parseArguments(view.getAccess(), arguments, 2);
+                yield Optional.of(!Ascii.equalsIgnoreCase(question.arguments().getString(1), "create")
+                        || question.access().isLocalCluster()
+                        || question.access().identity().isAdministrator());
+            }
+            case "pg_has_role" -> {
+                PrivilegeQuestion question = PrivilegeQuestion.parseArguments(view.getAccess(), arguments, 2);
+                FunctionArguments role = question.arguments();
+                yield Optional.ofNullable(
+                                role.isString(0)
+                                        ? role.getString(0)
+                                        : rolesByOid.get().get(role.getInt(0)))
+                        .map(question.access().identity()::canActFor);
+            }
+            case "txid_current" -> Optional.of(view.getCatalog().version());
+            case "age" -> Optional.of(Ints.saturatedCast(view.getCatalog().version() - arguments.getLong(0)));
+            case "pg_is_in_recovery" -> Optional.of(false);
+            case "pg_postmaster_start_time" ->
+                Optional.of(TimeUnit.MILLISECONDS.toMicros(
+                        ManagementFactory.getRuntimeMXBean().getStartTime()));
+            // An access list holds only explicit grants, so the default list is empty.
+            case "acldefault" -> Optional.of(List.of());
+            case "pg_indexes_size" -> findRelation(arguments).map(_ -> 0);
             case "pg_tablespace_location" -> Optional.of("");
             case "pg_database_size" ->
                 Optional.of(objects.listRelations()
@@ -217,15 +237,11 @@ public final class CatalogFunctions {
                 : 0;
     }
 
-    private static Stream<Privilege> parsePrivileges(String text) {
-        return Splitter.on(',')
-                .trimResults()
-                .splitToStream(text)
-                .map(name -> Enums.getIfPresent(Privilege.class, Ascii.toUpperCase(name))
-                        .toJavaUtil()
-                        .orElseThrow(() -> new SqlException(
-                                SqlState.INVALID_PARAMETER_VALUE,
-                                "unrecognized privilege type: \"%s\"".formatted(name))));
+    /** Privileges apply to whole tables, so this also answers for a column. */
+    private Optional<Boolean> checkTablePrivilege(PrivilegeQuestion question) {
+        return findRelation(question.arguments())
+                .map(entry -> question.hasAnyPrivilege(
+                        (access, privilege) -> access.hasPrivilege(entry.relation(), privilege)));
     }
 
     private static String formatType(int oid, int modifier) {

@@ -3,6 +3,7 @@ package gangway.coordinator.pgcatalog;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
+import gangway.columnar.ValueDomain;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.ObjectAttributes;
 import gangway.control.catalog.Privilege;
@@ -53,7 +54,8 @@ record CatalogObjects(ScanRequest request) {
         Stream<ColumnEntry> listColumns() {
             return IntStream.range(0, relation.columns().size())
                     .mapToObj(index ->
-                            new ColumnEntry(this, index + 1, relation.columns().get(index)));
+                            new ColumnEntry(this, index + 1, relation.columns().get(index)))
+                    .filter(column -> !relation.isSystemColumn(column.definition()));
         }
     }
 
@@ -107,5 +109,11 @@ record CatalogObjects(ScanRequest request) {
 
     int getSystemTableOid(String name) {
         return Oids.getRelationOid(getCatalog(), new QualifiedName(CatalogView.SYSTEM_SCHEMA, name));
+    }
+
+    /** Returns false if the query discards the rows in which {@code columnName} has {@code value}. */
+    boolean mayMatch(String columnName, Object value) {
+        return !(request.domains().get(columnName) instanceof ValueDomain.AnyOf domain)
+                || domain.members().contains(value);
     }
 }

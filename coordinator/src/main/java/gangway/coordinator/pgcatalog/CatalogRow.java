@@ -12,12 +12,24 @@ import org.jspecify.annotations.Nullable;
 
 /** A row of a system catalog. A column that is not set is NULL or, if it cannot be NULL, false, zero or empty. */
 final class CatalogRow {
-    private final Map<String, @Nullable Object> valuesByColumn = new HashMap<>();
+    private final Map<String, @Nullable Object> valuesByColumn = HashMap.newHashMap(16);
+    private long version;
 
     @CanIgnoreReturnValue
     CatalogRow set(String columnName, @Nullable Object value) {
         valuesByColumn.put(columnName, value);
         return this;
+    }
+
+    /** Every row reports the catalog's version as its {@code xmin}, so that incremental introspection misses no change. */
+    @CanIgnoreReturnValue
+    CatalogRow setVersion(long catalogVersion) {
+        version = catalogVersion;
+        return this;
+    }
+
+    long getVersion() {
+        return version;
     }
 
     Set<String> getColumnNames() {

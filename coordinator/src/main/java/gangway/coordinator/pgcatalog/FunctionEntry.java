@@ -27,7 +27,15 @@ record FunctionEntry(String name, FunctionSignature signature) {
                     .collect(ImmutableMap.toImmutableMap(FunctionEntry::getOid, entry -> entry));
 
     static Stream<CatalogRow> listRows() {
-        return ENTRIES_BY_OID.values().stream().map(FunctionEntry::createRow);
+        // Clients classify a type by the names of its conversion functions, which cannot be called.
+        Stream<CatalogRow> conversions = PostgresTypes.listTypes().stream()
+                .flatMap(type -> PostgresTypes.CONVERSION_SUFFIXES.values().stream()
+                        .map(suffix -> PostgresTypes.getFunctionName(type, suffix)))
+                .distinct()
+                .map(name -> identifyFunction(Oids.getFunctionOid(name), name)
+                        .set("prokind", "f")
+                        .set("prorettype", getTypeOid(Pseudo.ANY)));
+        return Stream.concat(ENTRIES_BY_OID.values().stream().map(FunctionEntry::createRow), conversions);
     }
 
     static Optional<FunctionEntry> findEntry(int oid) {
@@ -67,11 +75,7 @@ record FunctionEntry(String name, FunctionSignature signature) {
             case AGGREGATE -> "a";
             case WINDOW -> "w";
         };
-        return new CatalogRow()
-                .set("oid", getOid())
-                .set("proname", name)
-                .set("pronamespace", Oids.getSchemaOid(CatalogView.SYSTEM_SCHEMA))
-                .set("proowner", Oids.getRoleOid(Authenticator.ADMINISTRATOR_NAME))
+        return identifyFunction(getOid(), name)
                 .set(
                         "provariadic",
                         signature.isVariadic()
@@ -86,7 +90,16 @@ record FunctionEntry(String name, FunctionSignature signature) {
                         "proargtypes",
                         signature.parameters().stream()
                                 .map(FunctionEntry::getTypeOid)
-                                .toList())
+                                .toList());
+    }
+
+    private static CatalogRow identifyFunction(int oid, String name) {
+        return new CatalogRow()
+                .set("oid", oid)
+                .set("proname", name)
+                .set("pronamespace", Oids.getSchemaOid(CatalogView.SYSTEM_SCHEMA))
+                .set("proowner", Oids.getRoleOid(Authenticator.ADMINISTRATOR_NAME))
+                .set("prolang", Oids.INTERNAL_LANGUAGE)
                 .set("prosrc", name);
     }
 

@@ -113,7 +113,10 @@ final class InformationSchemaRows {
     }
 
     private static Stream<RelationEntry> listReadableRelations(CatalogObjects objects) {
-        return objects.listRelations().filter(RelationEntry::isReadable);
+        return objects.listRelations()
+                .filter(entry -> entry.isReadable()
+                        && objects.mayMatch("table_schema", entry.getSchema())
+                        && objects.mayMatch("table_name", entry.getName()));
     }
 
     private static CatalogRow identifyRelation(RelationEntry entry) {

@@ -7,28 +7,46 @@ import com.google.common.hash.Hashing;
 import gangway.control.catalog.Catalog;
 import gangway.plan.catalog.QualifiedName;
 
-/** Object identifiers. Each is a hash of the object's id or name, so all coordinators agree without storing it. */
+/** Object identifiers. Each is derived from the object's id or name, so all coordinators agree without storing it. */
 public final class Oids {
     static final int DATABASE = 5;
     static final int ACCESS_METHOD = 2;
+    static final int INTERNAL_LANGUAGE = 12;
     static final int DEFAULT_COLLATION = 100;
     static final int DEFAULT_TABLESPACE = 1663;
 
     /** Clients take an object with a lower identifier to be built in. */
     private static final int FIRST_USER_OID = 16_384;
 
+    private static final int PAYLOAD_BITS = 27;
+    private static final int MAX_PREFIX_BITS = 15;
+
     private static final ImmutableMap<String, Integer> BUILT_IN_SCHEMAS =
             ImmutableMap.of("pg_catalog", 11, "public", 2200);
 
     private Oids() {}
 
+    /**
+     * Packs both halves of the id, after the bit count of the upper one, because hashes would collide in one of eleven
+     * catalogs of 20,000 tables. Only an id that does not fit is hashed, into a range of its own.
+     */
     public static int getRelationOid(long relationId) {
-        return hashKey("relation " + relationId);
+        long prefix = relationId >>> Integer.SIZE;
+        long counter = Integer.toUnsignedLong((int) relationId);
+        int prefixBits = Long.SIZE - Long.numberOfLeadingZeros(prefix);
+        int counterBits = PAYLOAD_BITS - prefixBits;
+        return prefixBits == 0 || prefixBits > MAX_PREFIX_BITS || counter >> counterBits != 0
+                ? hashKey("relation " + relationId, 1 << PAYLOAD_BITS)
+                : (int) (((long) prefixBits << PAYLOAD_BITS) | (prefix << counterBits) | counter);
+    }
+
+    static int getVirtualTableOid(QualifiedName name) {
+        return hashKey("virtual table " + name, 1 << PAYLOAD_BITS);
     }
 
     static int getRelationOid(Catalog catalog, QualifiedName name) {
         Long relationId = catalog.relationIds().get(name);
-        return relationId == null ? hashKey("virtual table " + name) : getRelationOid(relationId);
+        return relationId == null ? getVirtualTableOid(name) : getRelationOid(relationId);
     }
 
     static int getSchemaOid(String name) {
@@ -49,8 +67,12 @@ public final class Oids {
     }
 
     private static int hashKey(String key) {
+        return hashKey(key, Integer.MAX_VALUE);
+    }
+
+    private static int hashKey(String key, int limit) {
         return FIRST_USER_OID
                 + Math.floorMod(
-                        Hashing.murmur3_32_fixed().hashString(key, UTF_8).asInt(), Integer.MAX_VALUE - FIRST_USER_OID);
+                        Hashing.murmur3_32_fixed().hashString(key, UTF_8).asInt(), limit - FIRST_USER_OID);
     }
 }

@@ -7,13 +7,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
+import com.google.common.collect.PeekingIterator;
 import com.google.common.io.Resources;
 import gangway.columnar.DataType;
+import gangway.columnar.TypeKind;
 import gangway.coordinator.activity.SessionDirectory;
 import gangway.coordinator.local.VirtualTable;
 import gangway.coordinator.state.CatalogView;
 import gangway.plan.catalog.ColumnDefinition;
+import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.Relation;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -67,18 +71,24 @@ public final class PostgresCatalog {
             String schema, String name, List<ColumnDefinition> columns, SessionDirectory sessions) {
         Set<String> columnNames = Set.copyOf(Lists.transform(columns, ColumnDefinition::name));
         VirtualTable<CatalogRow> table = new VirtualTable<>(schema, name, request -> {
-            List<CatalogRow> rows =
-                    readRows(name, new CatalogObjects(request), sessions).toList();
+            PeekingIterator<CatalogRow> rows =
+                    Iterators.peekingIterator(readRows(name, new CatalogObjects(request), sessions)
+                            .map(row -> row.setVersion(request.catalog().version()))
+                            .iterator());
             checkState(
-                    rows.isEmpty() || columnNames.containsAll(rows.getFirst().getColumnNames()),
+                    !rows.hasNext() || columnNames.containsAll(rows.peek().getColumnNames()),
                     "a row of %s has an undeclared column",
                     name);
-            return rows;
+            return (Iterable<CatalogRow>) () -> rows;
         });
         for (ColumnDefinition column : columns) {
             table = table.withColumn(column.name(), column.type(), row -> row.getValue(column));
         }
-        return table;
+        int tableOid = Oids.getVirtualTableOid(new QualifiedName(schema, name));
+        return schema.equals(CatalogView.SYSTEM_SCHEMA)
+                ? table.withColumn("tableoid", DataType.of(TypeKind.OID), _ -> tableOid)
+                        .withColumn("xmin", DataType.BIGINT, CatalogRow::getVersion)
+                : table;
     }
 
     private static Stream<CatalogRow> readRows(String tableName, CatalogObjects objects, SessionDirectory sessions) {
@@ -96,6 +106,11 @@ public final class PostgresCatalog {
             case "pg_type" -> ServerRows.listTypes();
             case "pg_proc" -> FunctionEntry.listRows();
             case "pg_database" -> ServerRows.listDatabases();
+            case "pg_language" -> ServerRows.listLanguages();
+            case "pg_stat_database" -> ServerRows.listDatabaseStatistics();
+            case "pg_stat_user_tables" -> RelationRows.listTableStatistics(objects);
+            case "pg_timezone_names" -> ServerRows.listTimeZones();
+            case "pg_timezone_abbrevs" -> ServerRows.listZoneAbbreviations();
             case "pg_am" -> ServerRows.listAccessMethods();
             case "pg_collation" -> ServerRows.listCollations();
             case "pg_tablespace" -> ServerRows.listTablespaces();

@@ -11,6 +11,9 @@ import java.util.stream.Stream;
 
 /** The properties by which PostgreSQL's protocol and catalogs describe a type. */
 public final class PostgresTypes {
+    static final ImmutableMap<String, String> CONVERSION_SUFFIXES =
+            ImmutableMap.of("typinput", "in", "typoutput", "out", "typreceive", "recv", "typsend", "send");
+
     private static final int NO_MODIFIER = -1;
     private static final int VARIABLE_LENGTH = -1;
     /** PostgreSQL adds the size of a value's length header to the modifier of a variable-length type. */
@@ -19,8 +22,9 @@ public final class PostgresTypes {
     private static final int SCALE_BITS = 16;
 
     private static final ImmutableMap<Integer, DataType> TYPES_BY_OID = Stream.of(TypeKind.values())
-            .filter(kind -> kind != TypeKind.ARRAY)
-            .flatMap(kind -> Stream.of(DataType.of(kind), DataType.ofArray(DataType.of(kind))))
+            .flatMap(kind -> kind == TypeKind.ARRAY
+                    ? Stream.of(DataType.OID_VECTOR)
+                    : Stream.of(DataType.of(kind), DataType.ofArray(DataType.of(kind))))
             .filter(type -> type.getOid() != 0)
             .collect(ImmutableMap.toImmutableMap(DataType::getOid, type -> type));
 
@@ -78,6 +82,9 @@ public final class PostgresTypes {
 
     /** Returns {@code pg_type.typname}. */
     static String getCatalogName(DataType type) {
+        if (type.equals(DataType.OID_VECTOR)) {
+            return type.toString();
+        }
         return type.elementType() == null ? type.kind().getCatalogName() : "_" + getCatalogName(type.elementType());
     }
 
@@ -99,5 +106,16 @@ public final class PostgresTypes {
 
     static int getCollationOid(DataType type) {
         return getCategory(requireNonNullElse(type.elementType(), type)).equals("S") ? Oids.DEFAULT_COLLATION : 0;
+    }
+
+    /** Returns PostgreSQL's name of a type's function with one of the {@link #CONVERSION_SUFFIXES}. */
+    static String getFunctionName(DataType type, String suffix) {
+        return switch (type.kind()) {
+                    case ARRAY -> type.equals(DataType.OID_VECTOR) ? "oidvector" : "array_";
+                    case DATE, TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL, NUMERIC, UUID, JSON, JSONB, VOID ->
+                        getCatalogName(type) + "_";
+                    default -> getCatalogName(type);
+                }
+                + suffix;
     }
 }

@@ -72,22 +72,25 @@ final class RelationRows {
     }
 
     static Stream<CatalogRow> listAttributes(CatalogObjects objects) {
-        return objects.listRelations().flatMap(RelationEntry::listColumns).map(column -> {
-            DataType type = column.definition().type();
-            return new CatalogRow()
-                    .set("attrelid", column.owner().oid())
-                    .set("attname", column.definition().name())
-                    .set("atttypid", type.getOid())
-                    .set("attlen", PostgresTypes.getLength(type))
-                    .set("attnum", column.number())
-                    .set("atttypmod", PostgresTypes.getModifier(type))
-                    .set("attndims", type.elementType() == null ? 0 : 1)
-                    .set("attstorage", "p")
-                    .set("attnotnull", !column.definition().isNullable())
-                    .set("atthasdef", column.definition().defaultSql() != null)
-                    .set("attislocal", true)
-                    .set("attcollation", PostgresTypes.getCollationOid(type));
-        });
+        return objects.listRelations()
+                .filter(entry -> objects.mayMatch("attrelid", (long) entry.oid()))
+                .flatMap(RelationEntry::listColumns)
+                .map(column -> {
+                    DataType type = column.definition().type();
+                    return new CatalogRow()
+                            .set("attrelid", column.owner().oid())
+                            .set("attname", column.definition().name())
+                            .set("atttypid", type.getOid())
+                            .set("attlen", PostgresTypes.getLength(type))
+                            .set("attnum", column.number())
+                            .set("atttypmod", PostgresTypes.getModifier(type))
+                            .set("attndims", type.elementType() == null ? 0 : 1)
+                            .set("attstorage", "p")
+                            .set("attnotnull", !column.definition().isNullable())
+                            .set("atthasdef", column.definition().defaultSql() != null)
+                            .set("attislocal", true)
+                            .set("attcollation", PostgresTypes.getCollationOid(type));
+                });
     }
 
     /** {@code adbin} holds SQL text, which {@code pg_get_expr} returns unchanged. */
@@ -116,6 +119,7 @@ final class RelationRows {
                         .flatMap(entry ->
                                 describeObject(relationClass, entry.oid(), 0, findComment(entry.attributes()))),
                 objects.listRelations()
+                        .filter(entry -> !entry.attributes().comments().isEmpty())
                         .flatMap(RelationEntry::listColumns)
                         .flatMap(column -> describeObject(
                                 relationClass, column.owner().oid(), column.number(), column.findComment())));
@@ -175,6 +179,21 @@ final class RelationRows {
                         .set("rowsecurity", false));
     }
 
+    /** Counters that are not kept are NULL. */
+    static Stream<CatalogRow> listTableStatistics(CatalogObjects objects) {
+        return objects.listRelations()
+                .filter(RelationEntry::isTable)
+                .map(entry -> new CatalogRow()
+                        .set("relid", entry.oid())
+                        .set("schemaname", entry.getSchema())
+                        .set("relname", entry.getName())
+                        .set(
+                                "n_live_tup",
+                                entry.isReadable()
+                                        ? objects.getCatalog().getRowCount(((TableDefinition) entry.relation()).id())
+                                        : null));
+    }
+
     static Stream<CatalogRow> listViews(CatalogObjects objects) {
         return objects.listRelations()
                 .filter(entry -> !entry.isTable())
@@ -187,7 +206,8 @@ final class RelationRows {
 
     private static List<String> formatDistribution(TableDefinition table) {
         String key = table.getDistributionColumnIndexes().stream()
-                .map(index -> table.columns().get(index).name())
+                .map(index ->
+                        Identifiers.quoteIfNeeded(table.columns().get(index).name()))
                 .collect(Collectors.joining(","));
         return switch (table.distribution()) {
             case Distribution.Replicated _ -> List.of("distribution=replicated");
@@ -201,12 +221,14 @@ final class RelationRows {
         List<String> items = DefaultPrivileges.filterGrants(attributes, privileges).entrySet().stream()
                 .map(grant -> "%s=%s/%s"
                         .formatted(
-                                grant.getKey().equals(ObjectAttributes.PUBLIC) ? "" : grant.getKey(),
+                                grant.getKey().equals(ObjectAttributes.PUBLIC)
+                                        ? ""
+                                        : Identifiers.quoteIfNeeded(grant.getKey()),
                                 grant.getValue().stream()
                                         .sorted()
                                         .map(RelationRows::getPrivilegeLetter)
                                         .collect(Collectors.joining()),
-                                attributes.owner()))
+                                Identifiers.quoteIfNeeded(attributes.owner())))
                 .toList();
         return items.isEmpty() ? null : items;
     }

@@ -1,6 +1,8 @@
 package gangway.coordinator.pgcatalog;
 
+import com.google.common.base.Ascii;
 import gangway.columnar.DataType;
+import gangway.columnar.Interval;
 import gangway.columnar.TypeKind;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.User;
@@ -8,7 +10,14 @@ import gangway.coordinator.activity.SessionActivity;
 import gangway.coordinator.security.Authenticator;
 import gangway.coordinator.state.CatalogView;
 import gangway.coordinator.state.Setting;
+import gangway.expression.value.TimeZones;
 import gangway.planner.syntax.SqlText;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZonedDateTime;
+import java.time.format.DateTimeFormatter;
+import java.util.Locale;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** The rows of the {@code pg_catalog} tables about types, roles, sessions and the server itself. */
@@ -24,8 +33,10 @@ final class ServerRows {
     static Stream<CatalogRow> listTypes() {
         return PostgresTypes.listTypes().stream().map(type -> {
             DataType elementType = type.elementType();
-            return new CatalogRow()
-                    .set("oid", type.getOid())
+            CatalogRow row = new CatalogRow();
+            PostgresTypes.CONVERSION_SUFFIXES.forEach((column, suffix) ->
+                    row.set(column, Oids.getFunctionOid(PostgresTypes.getFunctionName(type, suffix))));
+            return row.set("oid", type.getOid())
                     .set("typname", PostgresTypes.getCatalogName(type))
                     .set("typnamespace", SYSTEM_SCHEMA_OID)
                     .set("typowner", ADMINISTRATOR_OID)
@@ -36,10 +47,8 @@ final class ServerRows {
                     .set("typdelim", ",")
                     .set("typelem", elementType == null ? 0 : elementType.getOid())
                     .set("typarray", type.kind().getArrayOid())
-                    .set(
-                            "typinput",
-                            Oids.getFunctionOid(
-                                    elementType == null ? type.kind().getCatalogName() + "in" : "array_in"))
+                    .set("typalign", "i")
+                    .set("typstorage", "p")
                     .set("typtypmod", PostgresTypes.getModifier(type))
                     .set("typcollation", PostgresTypes.getCollationOid(type));
         });
@@ -57,6 +66,45 @@ final class ServerRows {
                 .set("dattablespace", Oids.DEFAULT_TABLESPACE)
                 .set("datcollate", "C")
                 .set("datctype", "C.UTF-8"));
+    }
+
+    /** Counters that are not kept are NULL. */
+    static Stream<CatalogRow> listDatabaseStatistics() {
+        return Stream.of(new CatalogRow().set("datid", Oids.DATABASE).set("datname", CatalogView.DATABASE_NAME));
+    }
+
+    static Stream<CatalogRow> listLanguages() {
+        return Stream.of(new CatalogRow()
+                .set("oid", Oids.INTERNAL_LANGUAGE)
+                .set("lanname", "internal")
+                .set("lanowner", ADMINISTRATOR_OID));
+    }
+
+    static Stream<CatalogRow> listTimeZones() {
+        DateTimeFormatter abbreviation = DateTimeFormatter.ofPattern("zzz", Locale.US);
+        return ZoneId.getAvailableZoneIds().stream()
+                .map(ZoneId::of)
+                .map(zone -> describeZone(abbreviation.format(ZonedDateTime.now(zone)), zone)
+                        .set("name", zone.getId()));
+    }
+
+    static Stream<CatalogRow> listZoneAbbreviations() {
+        return TimeZones.listAbbreviations().stream()
+                .map(name -> describeZone(Ascii.toUpperCase(name), TimeZones.parseZone(name, "UTC")));
+    }
+
+    private static CatalogRow describeZone(String abbreviation, ZoneId zone) {
+        Instant now = Instant.now();
+        return new CatalogRow()
+                .set("abbrev", abbreviation)
+                .set(
+                        "utc_offset",
+                        new Interval(
+                                0,
+                                0,
+                                TimeUnit.SECONDS.toMicros(
+                                        zone.getRules().getOffset(now).getTotalSeconds())))
+                .set("is_dst", zone.getRules().isDaylightSavings(now));
     }
 
     static Stream<CatalogRow> listAccessMethods() {

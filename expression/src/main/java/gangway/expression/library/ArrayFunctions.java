@@ -1,5 +1,6 @@
 package gangway.expression.library;
 
+import com.google.common.collect.Iterables;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.columnar.TypeKind;
@@ -51,6 +52,14 @@ final class ArrayFunctions {
                 row -> row.getLong(1) >= 1 && row.getLong(1) <= row.getArray(0).size()
                         ? row.getArray(0).get(row.getInt(1) - 1)
                         : null);
+        library.define(
+                "vector_subscript(anyarray,int4) anyelement",
+                row -> row.getInt(1) < 0 ? null : Iterables.get(row.getArray(0), row.getInt(1), null));
+        library.define(
+                "vector_subscript(name,int4) char",
+                row -> row.getInt(1) < 0 || row.getInt(1) >= row.getText(0).length()
+                        ? null
+                        : String.valueOf(row.getText(0).charAt(row.getInt(1))));
         library.define("array_slice(anyarray,int8,int8) anyarray", row -> {
             int size = row.getArray(0).size();
             int from = Math.clamp(row.getLong(1), 1, size + 1) - 1;

@@ -80,7 +80,9 @@ final class DateTimeFieldFunctions {
         library.define(
                 "date_trunc(text,timestamptz,text) timestamptz",
                 row -> FieldTruncation.truncateTimestamp(
-                        getField(row), row.getLong(1), TimeZones.parseZone(row.getText(2), row.getSession().timeZone())));
+                        getField(row),
+                        row.getLong(1),
+                        TimeZones.parseZone(row.getText(2), row.getSession().timeZone())));
         library.define(
                 "date_trunc(text,interval) interval",
                 row -> FieldTruncation.truncateInterval(getField(row), row.getInterval(1)));

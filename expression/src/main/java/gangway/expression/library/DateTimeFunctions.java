@@ -176,7 +176,11 @@ final class DateTimeFunctions {
 
     /** Returns the zone that the argument at {@code index} names, or the session's if the call omits it. */
     private static ZoneId getZoneArgument(Row row, int index) {
-        return index < row.getCount() ? row.getCompiled(row.getText(index), name -> TimeZones.parseZone(name, row.getSession().timeZone())) : row.getZone();
+        return index < row.getCount()
+                ? row.getCompiled(
+                        row.getText(index),
+                        name -> TimeZones.parseZone(name, row.getSession().timeZone()))
+                : row.getZone();
     }
 
     private static long getOffsetMicros(Row row) {

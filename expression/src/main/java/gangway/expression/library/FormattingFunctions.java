@@ -98,7 +98,10 @@ final class FormattingFunctions {
     }
 
     private static DateTimeReader readFields(Row row) {
-        return new DateTimeReader(row.getCompiled(row.getText(1), DateTimeTemplate::parse), row.getText(0), row.getSession().timeZone());
+        return new DateTimeReader(
+                row.getCompiled(row.getText(1), DateTimeTemplate::parse),
+                row.getText(0),
+                row.getSession().timeZone());
     }
 
     private static NumberTemplate getNumberTemplate(Row row) {

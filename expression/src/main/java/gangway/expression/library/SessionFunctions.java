@@ -19,21 +19,20 @@ import java.util.List;
 final class SessionFunctions {
     /** Stable functions that {@link gangway.expression.EvaluationContext#callServerFunction} evaluates. */
     private static final ImmutableList<String> CATALOG_FUNCTIONS = ImmutableList.of(
+            "acldefault(char,oid) text[]",
+            "age(int8) int4",
             "col_description(oid,int4) text",
             "current_setting(text,bool?) text",
-            "has_database_privilege(text,text) bool",
-            "has_schema_privilege(oid,text) bool",
-            "has_schema_privilege(text,text) bool",
-            "has_table_privilege(oid,text) bool",
-            "has_table_privilege(text,text) bool",
             "obj_description(oid,name?) text",
             "pg_collation_is_visible(oid) bool",
             "pg_database_size(name) int8",
+            "pg_database_size(oid) int8",
             "pg_encoding_to_char(int4) name",
             "pg_function_is_visible(oid) bool",
             "pg_get_constraintdef(oid,bool?) text",
             "pg_get_expr(text,oid,bool?) text",
             "pg_get_function_arguments(oid) text",
+            "pg_get_function_identity_arguments(oid) text",
             "pg_get_function_result(oid) text",
             "pg_get_indexdef(oid) text",
             "pg_get_indexdef(oid,int4,bool) text",
@@ -45,10 +44,12 @@ final class SessionFunctions {
             "pg_get_userbyid(oid) name",
             "pg_get_viewdef(oid,bool?) text",
             "pg_get_viewdef(text,bool?) text",
-            "pg_has_role(name,text) bool",
+            "pg_indexes_size(oid) int8",
+            "pg_is_in_recovery() bool",
             "pg_is_other_temp_schema(oid) bool",
             "pg_my_temp_schema() oid",
             "pg_partition_ancestors(oid) oid",
+            "pg_postmaster_start_time() timestamptz",
             "pg_relation_is_publishable(oid) bool",
             "pg_relation_size(oid) int8",
             "pg_relation_size(text) int8",
@@ -69,7 +70,18 @@ final class SessionFunctions {
             "to_regclass(text) oid",
             "to_regnamespace(text) oid",
             "to_regrole(text) oid",
-            "to_regtype(text) oid");
+            "to_regtype(text) oid",
+            "txid_current() int8");
+
+    /** Each takes an optional role, and then an object's name or identifier. */
+    private static final ImmutableList<String> PRIVILEGE_FUNCTIONS = ImmutableList.of(
+            "has_any_column_privilege(%s,text) bool",
+            "has_column_privilege(%s,text,text) bool",
+            "has_column_privilege(%s,int4,text) bool",
+            "has_database_privilege(%s,text) bool",
+            "has_schema_privilege(%s,text) bool",
+            "has_table_privilege(%s,text) bool",
+            "pg_has_role(%s,text) bool");
 
     /** Functions with side effects that {@link gangway.expression.EvaluationContext#callServerFunction} evaluates. */
     private static final ImmutableList<String> COMMAND_FUNCTIONS = ImmutableList.of(
@@ -89,6 +101,14 @@ final class SessionFunctions {
         defineClockFunctions(library);
         defineIdentityFunctions(library);
         CATALOG_FUNCTIONS.forEach(declaration -> defineServerFunction(library, declaration, Volatility.STABLE));
+        for (String parameters : List.of("oid", "text", "name,oid", "name,text")) {
+            PRIVILEGE_FUNCTIONS.forEach(
+                    declaration -> defineServerFunction(library, declaration.formatted(parameters), Volatility.STABLE));
+        }
+        defineOptionPart(library, "pg_option_names", "=.*");
+        defineOptionPart(library, "pg_option_values", "^[^=]*=?");
+        // Connection pools call this to reset a session, which cannot hold such a lock.
+        library.define("pg_advisory_unlock_all() void", _ -> "");
         library.define("pg_size_pretty(int8) text", row -> formatSize(row.getLong(0)));
         library.defineAlias("pg_table_size", "pg_relation_size");
         library.defineAlias("pg_total_relation_size", "pg_relation_size");
@@ -194,5 +214,15 @@ final class SessionFunctions {
             row.getContext().sleep((long) (seconds * 1e9));
         }
         return "";
+    }
+
+    /** Defines one column of {@code pg_options_to_table}, which splits each {@code name=value}. */
+    private static void defineOptionPart(FunctionLibrary library, String name, String removedPattern) {
+        library.define(
+                        name + "(text[]) text",
+                        row -> row.getArray(0).stream()
+                                .map(option -> String.valueOf(option).replaceFirst(removedPattern, ""))
+                                .iterator())
+                .markSetReturning();
     }
 }

@@ -1,9 +1,8 @@
 package gangway.expression.template;
 
-import static java.util.Objects.requireNonNullElse;
-import org.jspecify.annotations.Nullable;
 import static gangway.expression.value.DateTimes.MICROS_PER_MINUTE;
 import static gangway.expression.value.DateTimes.MICROS_PER_SECOND;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
@@ -16,7 +15,6 @@ import gangway.expression.value.TimeZones;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
@@ -24,6 +22,7 @@ import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** {@code to_date} and {@code to_timestamp}: reads the fields of one text by a template. */
 public final class DateTimeReader {
@@ -53,7 +52,9 @@ public final class DateTimeReader {
         OFFSET_MINUTE
     }
 
-    private final String text; private final String zoneSetting; private @Nullable ZoneId namedZone;
+    private final String text;
+    private final String zoneSetting;
+    private @Nullable ZoneId namedZone;
     private final Map<Slot, Long> values = new EnumMap<>(Slot.class);
     private int position;
     private boolean isExact;
@@ -61,7 +62,8 @@ public final class DateTimeReader {
     private boolean usesIsoCalendar;
     private boolean usesGregorianCalendar;
 
-    public DateTimeReader(DateTimeTemplate template, String text, String zoneSetting) { this.zoneSetting = zoneSetting;
+    public DateTimeReader(DateTimeTemplate template, String text, String zoneSetting) {
+        this.zoneSetting = zoneSetting;
         this.text = text;
         List<DateTimeTemplate.Item> items = template.items;
         // White space that was skipped around a field stands in for the literals that follow it.
@@ -233,9 +235,8 @@ public final class DateTimeReader {
 
     private void readZone(String keyword) {
         Matcher letters = LETTERS.matcher(text).region(position, text.length());
-        if (keyword.equals("TZ")
-                && letters.lookingAt()
-                && TimeZones.findZone(letters.group(), zoneSetting).orElse(null) instanceof ZoneId zone) { namedZone = zone;
+        if (keyword.equals("TZ") && letters.lookingAt()) {
+            namedZone = TimeZones.findZone(letters.group(), zoneSetting).orElseThrow(() -> createValueError(keyword));
             position = letters.end();
             return;
         }

@@ -41,8 +41,9 @@ public final class DateTimeTemplate {
                 Item field = items.removeLast();
                 items.add(new Item(field.token(), field.keyword(), field.isUnpadded(), token));
             } else if (!isPrefix) {
-                boolean isUnpadded = prefix.equals("FM") || (prefix.equals("TM") && (keyword.equals("MONTH") || keyword.equals("DAY")));
- items.add(new Item(token, keyword.equals("TH") ? "" : keyword, isUnpadded, null));
+                boolean isUnpadded = prefix.equals("FM")
+                        || (prefix.equals("TM") && (keyword.equals("MONTH") || keyword.equals("DAY")));
+                items.add(new Item(token, keyword.equals("TH") ? "" : keyword, isUnpadded, null));
             }
             prefix = keyword;
         }

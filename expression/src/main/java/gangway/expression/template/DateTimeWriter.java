@@ -27,7 +27,7 @@ public final class DateTimeWriter {
             }
             long number = getNumber(keyword, digitCount, fields);
             boolean isFraction = keyword.equals("MS") || keyword.equals("US") || keyword.startsWith("FF");
- int width = (item.isUnpadded() && !isFraction) || keyword.startsWith("SSSS") ? 0 : digitCount;
+            int width = (item.isUnpadded() && !isFraction) || keyword.startsWith("SSSS") ? 0 : digitCount;
             // The sign of an interval's days or fraction counts toward the width.
             boolean includesSign =
                     number < 0 && (keyword.startsWith("D") || keyword.equals("MS") || keyword.equals("US"));

@@ -2,6 +2,7 @@ package gangway.expression.text;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Joiner;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -62,6 +63,9 @@ final class ArrayCodec extends TextCodec {
 
     @Override
     public String formatValue(Object value) {
+        if (type.equals(DataType.OID_VECTOR)) {
+            return Joiner.on(' ').join((List<?>) value);
+        }
         StringJoiner literal = new StringJoiner(",", "{", "}");
         for (Object element : (List<?>) value) {
             literal.add(element == null ? "NULL" : quoteElement(elementCodec.formatValue(element)));

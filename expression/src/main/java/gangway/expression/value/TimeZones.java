@@ -1,12 +1,9 @@
 package gangway.expression.value;
 
-import java.time.zone.ZoneRulesProvider;
-import com.google.common.base.Splitter;
-import java.util.Map;
-import java.util.Set;
 import static gangway.expression.value.DateTimes.MICROS_PER_SECOND;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import gangway.columnar.SqlException;
@@ -17,8 +14,11 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.zone.ZoneOffsetTransition;
 import java.time.zone.ZoneRules;
+import java.time.zone.ZoneRulesProvider;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -32,14 +32,17 @@ public final class TimeZones {
             "Antarctica|Astrakhan|Casablanca|Colombo|El_Aaiun|Gaza|Hebron|Minsk|Saratov|Ulyanovsk|Yakutat"
                     + "| (BRT|ICT|MYT|PHT|SGT)");
 
-    private static final Map<String, String> ZONES_BY_ABBREVIATION = Splitter.onPattern("\\s").withKeyValueSeparator('=').split("""
+    private static final Map<String, String> ZONES_BY_ABBREVIATION =
+            Splitter.onPattern("\\s").withKeyValueSeparator('=').split("""
             hst=-10 akst=-09 pst=-08 akdt=-08 pdt=-07 mst=-07 mdt=-06 cst=-06 cdt=-05 est=-05 edt=-04 ast=-04
             nst=-03:30 adt=-03 brt=-03 ndt=-02:30 utc=Z ut=Z gmt=Z z=Z zulu=Z wet=Z cet=+01 met=+01 mez=+01 bst=+01
             wat=+01 cest=+02 mest=+02 mesz=+02 eet=+02 sast=+02 ist=+02 eest=+03 msk=Moscow/Standard eat=+03 idt=+03
             pkt=+05 ict=+07 hkt=+08 sgt=Asia/Singapore awst=+08 pht=+08 myt=+08 jst=+09 kst=+09 acst=+09:30 aest=+10
             acdt=+10:30 aedt=+11 nzst=+12 nzdt=+13""");
 
-    static { ZoneRulesProvider.registerProvider(new MoscowStandardTime()); }
+    static {
+        ZoneRulesProvider.registerProvider(new MoscowStandardTime());
+    }
 
     private static final int MAX_OFFSET_SECONDS = 18 * 3600;
 
@@ -89,7 +92,9 @@ public final class TimeZones {
         Instant instant = Instant.ofEpochSecond(Math.floorDiv(utcTimestamp, MICROS_PER_SECOND));
         String abbreviation = DateTimeFormatter.ofPattern("zzz", Locale.US).format(instant.atZone(zone));
         ZoneOffset offset = zone.getRules().getOffset(instant);
-        boolean hasOffset = findAbbreviation(Ascii.toLowerCase(abbreviation), zoneName).map(meaning -> meaning.getRules().getOffset(instant)).equals(Optional.of(offset));
+        boolean hasOffset = findAbbreviation(Ascii.toLowerCase(abbreviation), zoneName)
+                .map(meaning -> meaning.getRules().getOffset(instant))
+                .equals(Optional.of(offset));
         if (!hasOffset
                 || ZONES_WITHOUT_ABBREVIATION
                         .matcher(zoneName + " " + abbreviation)
@@ -101,7 +106,8 @@ public final class TimeZones {
     }
 
     /** Resolves the zone of {@code AT TIME ZONE}: an abbreviation, a region, or a POSIX offset, positive to the west. */
-    public static ZoneId parseZone(String value, String sessionZone) { return findZone(value, sessionZone)
+    public static ZoneId parseZone(String value, String sessionZone) {
+        return findZone(value, sessionZone)
                 .orElseThrow(
                         () -> ValueErrors.createInvalidParameter("time zone \"%s\" not recognized".formatted(value)));
     }
@@ -164,18 +170,29 @@ public final class TimeZones {
     }
 
     /** Returns the lower-case abbreviations of PostgreSQL's default set that are supported. */
-    public static Set<String> listAbbreviations() { return ZONES_BY_ABBREVIATION.keySet(); }
+    public static Set<String> listAbbreviations() {
+        return ZONES_BY_ABBREVIATION.keySet();
+    }
 
     /** As in PostgreSQL, the session's own zone takes precedence over the default set, in which IST is Israel. */
     private static Optional<ZoneId> findAbbreviation(String name, String sessionZone) {
         String localMeaning = switch (Ascii.toLowerCase(sessionZone)) {
             case "america/havana", "cuba" -> Map.of("cst", "-05", "cdt", "-04").get(name);
-            case "asia/shanghai", "asia/chongqing", "asia/chungking", "asia/harbin", "asia/macao", "asia/macau", "asia/taipei", "prc", "roc" -> Map.of("cst", "+08", "cdt", "+09").get(name);
+            case "asia/shanghai",
+                    "asia/chongqing",
+                    "asia/chungking",
+                    "asia/harbin",
+                    "asia/macao",
+                    "asia/macau",
+                    "asia/taipei",
+                    "prc",
+                    "roc" -> Map.of("cst", "+08", "cdt", "+09").get(name);
             case "asia/kolkata", "asia/calcutta" -> Map.of("ist", "+05:30").get(name);
             case "asia/manila" -> Map.of("pst", "+08", "pdt", "+09").get(name);
             case "europe/dublin", "eire" -> Map.of("ist", "+01").get(name);
             default -> null;
         };
-        return Optional.ofNullable(localMeaning == null ? ZONES_BY_ABBREVIATION.get(name) : localMeaning).map(ZoneId::of);
+        return Optional.ofNullable(localMeaning == null ? ZONES_BY_ABBREVIATION.get(name) : localMeaning)
+                .map(ZoneId::of);
     }
 }

@@ -18,4 +18,10 @@ public sealed interface Relation permits TableDefinition, ViewDefinition, Virtua
     default int findColumnIndex(String columnName) {
         return Iterables.indexOf(columns(), column -> column.name().equals(columnName));
     }
+
+    /** Returns whether {@code column} is one that PostgreSQL adds to each table, and that only {@code pg_catalog} has here. */
+    default boolean isSystemColumn(ColumnDefinition column) {
+        return this instanceof VirtualTableDefinition
+                && (column.name().equals("tableoid") || column.name().equals("xmin"));
+    }
 }

@@ -304,8 +304,11 @@ final class ExpressionAnalyzer {
     private Expression resolveSubscript(Subscript subscript) {
         Expression container = analyzeExpression(subscript.array());
         if (container.type().kind() != TypeKind.JSONB) {
+            boolean isZeroBased =
+                    container.type().kind() == TypeKind.NAME || container.type().equals(DataType.OID_VECTOR);
             return FunctionRegistry.resolveFunction(
-                    "array_subscript", List.of(container, analyzeIndex(subscript.index())));
+                    isZeroBased ? "vector_subscript" : "array_subscript",
+                    List.of(container, analyzeIndex(subscript.index())));
         }
         Expression key =
                 TypeCoercion.coerce(analyzeExpression(subscript.index()), DataType.TEXT, CoercionContext.ASSIGNMENT);

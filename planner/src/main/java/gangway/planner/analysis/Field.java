@@ -7,8 +7,12 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
-/** A named column of a table or query. */
-record Field(String name, Expression value) {
+/** A named column of a table or query. {@code *} omits one that {@code isHidden}. */
+record Field(String name, Expression value, boolean isHidden) {
+    Field(String name, Expression value) {
+        this(name, value, false);
+    }
+
     static List<Expression> getValues(List<Field> fields) {
         return fields.stream().map(Field::value).toList();
     }

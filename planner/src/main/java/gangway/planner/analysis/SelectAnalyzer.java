@@ -128,7 +128,9 @@ final class SelectAnalyzer {
         List<Field> fields = new ArrayList<>();
         for (QueryBody.SelectItem item : select.items()) {
             if (item.expression() instanceof Star star) {
-                fields.addAll(AnalysisContext.locateErrors(star.position(), () -> expandStar(star)));
+                AnalysisContext.locateErrors(star.position(), () -> expandStar(star)).stream()
+                        .filter(field -> !field.isHidden())
+                        .forEach(fields::add);
             } else {
                 Expression value = isStatementResult
                         ? new CastAnalyzer(expressions).analyzeForOutput(item.expression())

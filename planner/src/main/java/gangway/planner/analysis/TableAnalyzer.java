@@ -137,7 +137,7 @@ final class TableAnalyzer {
         for (ColumnDefinition definition : definitions) {
             ColumnReference column = context.allocator.createColumn(definition.type());
             columns.add(column);
-            fields.add(new Field(definition.name(), column));
+            fields.add(new Field(definition.name(), column, relation.isSystemColumn(definition)));
             if (relation instanceof TableDefinition table) {
                 context.storedColumns.put(
                         column, new OutputColumn(definition.name(), definition.type(), table.id(), definition.id()));

@@ -42,6 +42,8 @@ final class TableFunctionAnalyzer {
     /** These have two result columns, each of which is a function of its own. */
     private static final Pattern JSON_MEMBERS = Pattern.compile("(?<type>jsonb?)_each(?<suffix>_text|)");
 
+    private static final String OPTIONS_FUNCTION = "pg_options_to_table";
+
     private static final Pattern JSON_RECORDS = Pattern.compile("(?<type>jsonb?)_to_record(?<set>set|)");
 
     private final AnalysisContext context;
@@ -72,7 +74,10 @@ final class TableFunctionAnalyzer {
                 function.alias() != null && resultCount == 1 ? function.alias().name() : name;
         List<String> columnNames = JSON_MEMBERS.matcher(name).matches()
                 ? List.of("key", "value")
-                : Collections.nCopies(resultCount, JSON_ELEMENTS.matcher(name).matches() ? "value" : columnName);
+                : name.equals(OPTIONS_FUNCTION)
+                        ? List.of("option_name", "option_value")
+                        : Collections.nCopies(
+                                resultCount, JSON_ELEMENTS.matcher(name).matches() ? "value" : columnName);
         List<Field> fields = IntStream.range(0, values.size())
                 .mapToObj(index -> new Field(
                         index < resultCount ? columnNames.get(index) : "ordinality", columns.apply(values.get(index))))
@@ -130,7 +135,7 @@ final class TableFunctionAnalyzer {
                 ? List.of(
                         members.replaceFirst("${type}_object_keys"),
                         members.replaceFirst("${type}_object_values${suffix}"))
-                : List.of(name);
+                : name.equals(OPTIONS_FUNCTION) ? List.of("pg_option_names", "pg_option_values") : List.of(name);
         if (!FunctionRegistry.findKind(names.getFirst()).equals(Optional.of(FunctionKind.SET_RETURNING))) {
             Expression value = Literals.resolveUnknown(expressions.analyzeExpression(function.call()));
             return function.hasOrdinality() ? List.of(value, new Constant(1L, DataType.BIGINT)) : List.of(value);
