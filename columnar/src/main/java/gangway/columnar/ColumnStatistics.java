@@ -1,5 +1,12 @@
 package gangway.columnar;
 
+import com.google.common.base.Joiner;
+import com.google.common.base.Splitter;
+import com.google.common.collect.Lists;
+import java.util.Collections;
+import java.util.HexFormat;
+import java.util.List;
+
 /**
  * A mergeable summary of a column, for cost estimates only. {@link StatisticsCollector} builds it.
  *
@@ -38,6 +45,41 @@ public record ColumnStatistics(
                 Math.max(maximum, other.maximum),
                 registers,
                 frequentValues.merge(other.frequentValues));
+    }
+
+    /** Returns the statistics of {@code factor} times as many rows with the same values. */
+    public ColumnStatistics scaleCounts(double factor) {
+        return factor <= 0
+                ? EMPTY
+                : new ColumnStatistics(
+                        Math.round(nullCount * factor),
+                        Math.round(valueBytes * factor),
+                        minimum,
+                        maximum,
+                        distinctSketch,
+                        frequentValues.scaleCounts(factor));
+    }
+
+    /** Returns the components, separated by spaces, for {@link #parseText}. */
+    public String formatText() {
+        List<Object> fields = Lists.newArrayList(
+                nullCount, valueBytes, minimum, maximum, HexFormat.of().formatHex(distinctSketch));
+        frequentValues.entries().forEach(entry -> Collections.addAll(fields, entry.hash(), entry.rowCount()));
+        return Joiner.on(' ').join(fields);
+    }
+
+    public static ColumnStatistics parseText(String text) {
+        List<String> fields = Splitter.on(' ').splitToList(text);
+        return new ColumnStatistics(
+                Long.parseLong(fields.get(0)),
+                Long.parseLong(fields.get(1)),
+                Double.parseDouble(fields.get(2)),
+                Double.parseDouble(fields.get(3)),
+                HexFormat.of().parseHex(fields.get(4)),
+                new FrequentValues(Lists.partition(fields.subList(5, fields.size()), 2).stream()
+                        .map(pair -> new FrequentValues.Entry(
+                                Long.parseLong(pair.getFirst()), Long.parseLong(pair.getLast())))
+                        .toList()));
     }
 
     public double estimateDistinctCount() {

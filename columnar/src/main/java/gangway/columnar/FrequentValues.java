@@ -28,6 +28,12 @@ public record FrequentValues(List<Entry> entries) {
                 rowCounts.entrySet().stream().map(entry -> new Entry(entry.getKey(), entry.getValue())));
     }
 
+    FrequentValues scaleCounts(double factor) {
+        return new FrequentValues(entries.stream()
+                .map(entry -> new Entry(entry.hash, Math.round(entry.rowCount * factor)))
+                .toList());
+    }
+
     private static FrequentValues selectMostFrequent(Stream<Entry> candidates) {
         return new FrequentValues(candidates
                 .sorted(Comparator.comparingLong(Entry::rowCount).reversed().thenComparingLong(Entry::hash))

@@ -48,7 +48,9 @@ public enum AggregateFunction {
     /** Takes (the {@code WITHIN GROUP} value of any type, the fraction as double precision). */
     PERCENTILE_DISC(State.NONE),
     /** Takes the {@code WITHIN GROUP} value. */
-    MODE(State.NONE);
+    MODE(State.NONE),
+    /** Returns {@code ColumnStatistics} as text. {@code ANALYZE} uses it. */
+    GANGWAY_STATISTICS(State.RESULT);
 
     /** What a function keeps of the rows that it has seen, so that the work on a group can be divided. */
     public enum State {
@@ -82,6 +84,6 @@ public enum AggregateFunction {
 
     /** Returns whether a row whose first argument is NULL has no effect. */
     public boolean ignoresNulls() {
-        return this != ARRAY_AGG;
+        return this != ARRAY_AGG && this != GANGWAY_STATISTICS;
     }
 }

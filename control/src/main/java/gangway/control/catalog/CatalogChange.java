@@ -70,6 +70,10 @@ public sealed interface CatalogChange {
      */
     record RequireUnchanged(long tableId, int schemaVersion, long catalogVersion) implements StorageChange {}
 
+    /** Replaces the statistics by those of {@code rowCount} rows, keyed by column id. */
+    record SetStatistics(long tableId, long rowCount, Map<Integer, ColumnStatistics> statistics)
+            implements StorageChange {}
+
     record TruncateTable(long tableId) implements StorageChange {}
 
     /** Moves a shard of all tables of a group to {@code workerIndexes}. Its other replicas stay until these are complete. */

@@ -7,7 +7,6 @@ import gangway.columnar.SqlState;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 
 /** Applies the changes of writes and replicas. Those that the leader proposes never fail; they may be obsolete. */
 final class StorageEditor {
@@ -30,6 +29,12 @@ final class StorageEditor {
                             "could not serialize access due to a concurrent write to table "
                                     + table.definition().name());
                 }
+            }
+            case CatalogChange.SetStatistics analysis -> {
+                Table table = draft.requireTable(analysis.tableId());
+                draft.putTable(table.withData(
+                        table.writes(),
+                        TableStatistics.scaleStatistics(analysis.statistics(), analysis.rowCount(), table.writes().getRowCount()), table.dataVersion()));
             }
             case CatalogChange.TruncateTable(long tableId) -> {
                 Table table = draft.requireTable(tableId);
@@ -93,10 +98,7 @@ final class StorageEditor {
             }
             updateMissingFiles(table, write, file, placement, missingWorkers);
         }
-        Map<Integer, ColumnStatistics> statistics = new TreeMap<>(table.statistics());
-        if (!write.isCompaction()) {
-            write.statistics().forEach((columnId, added) -> statistics.merge(columnId, added, ColumnStatistics::merge));
-        }
+        Map<Integer, ColumnStatistics> statistics = TableStatistics.applyWrite(table, write);
         draft.putTable(table.withData(
                 table.writes().addWrite(write.writeId(), draft.version, write.shards(), write.isCompaction()),
                 statistics,

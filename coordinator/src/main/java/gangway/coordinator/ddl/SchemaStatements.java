@@ -56,8 +56,10 @@ public final class SchemaStatements {
             case SchemaStatement.Truncate truncate -> truncateTables(truncate);
             case SchemaStatement.Comment comment -> setComment(comment);
             case SchemaStatement.Maintain maintain -> {
-                // Every write gathers statistics, and compaction runs in the background.
                 maintain.tables().forEach(session.getCatalogView()::requireRelation);
+                if (maintain.options().contains("analyze")) {
+                    new TableAnalysis(session, queries).analyzeTables(maintain.tables());
+                }
                 yield maintain.commandTag();
             }
         };

@@ -58,9 +58,13 @@ public record AccessControl(Identity identity, Catalog catalog, boolean isLocalC
         }
     }
 
+    public boolean isOwner(Relation relation) {
+        return !(relation instanceof VirtualTableDefinition)
+                && identity.canActFor(getAttributes(relation).owner());
+    }
+
     public void requireOwner(Relation relation) {
-        if (relation instanceof VirtualTableDefinition
-                || !identity.canActFor(getAttributes(relation).owner())) {
+        if (!isOwner(relation)) {
             throw createError("must be owner of " + describeRelation(relation));
         }
     }

@@ -33,6 +33,8 @@ public final class Accumulators {
             case ARRAY_AGG -> new ArrayAccumulator(type);
             case PERCENTILE_CONT -> new PercentileAccumulator(type, true);
             case PERCENTILE_DISC -> new PercentileAccumulator(type, false);
+            case GANGWAY_STATISTICS ->
+                new StatisticsAccumulator(call.argumentTypes().getFirst());
             case MODE -> new ModeAccumulator(type);
             default -> createStatistic(call);
         };

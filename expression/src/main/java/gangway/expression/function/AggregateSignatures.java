@@ -81,6 +81,7 @@ final class AggregateSignatures {
                     REGR_SXX,
                     REGR_SXY,
                     REGR_SYY -> parseOverloads("(float8,float8) float8");
+            case GANGWAY_STATISTICS -> parseOverloads("(anyelement) text");
             case STRING_AGG -> parseOverloads("(text,text) text");
             case ARRAY_AGG -> parseOverloads("(anyelement) anyarray");
             case PERCENTILE_CONT -> parseOverloads("(float8,float8) float8", "(interval,float8) interval");

@@ -108,6 +108,7 @@ public final class SortKeyComparisons {
             arguments = call.isDistinct() ? convertValues(arguments) : arguments;
         } else if (function != AggregateFunction.ANY_VALUE
                 && function != AggregateFunction.ARRAY_AGG
+                && function != AggregateFunction.GANGWAY_STATISTICS
                 && requiresKeys(arguments)) {
             if (SortKeys.isJsonb(call.type())) {
                 throw SqlException.createUnsupported("the minimum, maximum, mode or percentile of jsonb values");

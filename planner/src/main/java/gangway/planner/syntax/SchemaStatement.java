@@ -1,6 +1,7 @@
 package gangway.planner.syntax;
 
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A statement that defines schemas, tables or views. */
@@ -51,8 +52,8 @@ public sealed interface SchemaStatement extends Statement {
             @Nullable String columnName,
             @Nullable String text) implements SchemaStatement {}
 
-    /** {@code ANALYZE} or {@code VACUUM}, as {@code commandTag} says. */
-    record Maintain(String commandTag, List<QualifiedName> tables) implements SchemaStatement {}
+    /** {@code ANALYZE} or {@code VACUUM}, as {@code commandTag} says. The options include {@code analyze} and {@code full}. */
+    record Maintain(String commandTag, Set<String> options, List<QualifiedName> tables) implements SchemaStatement {}
 
     enum ObjectKind {
         TABLE,

@@ -3,6 +3,7 @@ package gangway.planner.syntax;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import gangway.planner.syntax.SchemaStatement.Alter;
 import gangway.planner.syntax.SchemaStatement.Comment;
 import gangway.planner.syntax.SchemaStatement.Constraint;
@@ -17,8 +18,10 @@ import gangway.planner.syntax.SchemaStatement.ObjectKind;
 import gangway.planner.syntax.SchemaStatement.TableLayout;
 import gangway.planner.syntax.SchemaStatement.Truncate;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Parses the statements of {@link SchemaStatement}. */
@@ -262,12 +265,16 @@ final class SchemaStatementParser {
     }
 
     private Maintain parseMaintain(String commandTag) {
+        Set<String> options = Sets.newHashSet(Ascii.toLowerCase(commandTag));
         if (tokens.isAt("(")) {
-            tokens.parseOptions();
+            tokens.parseOptions().stream()
+                    .filter(option -> Collections.disjoint(option.values(), Set.of("false", "off", "0")))
+                    .forEach(option -> options.add(option.name()));
         }
-        List.of("full", "freeze", "verbose", "analyze").forEach(tokens::accept);
+        Stream.of("full", "freeze", "verbose", "analyze").filter(tokens::accept).forEach(options::add);
         return new Maintain(
                 commandTag,
+                Set.copyOf(options),
                 tokens.isAtStatementEnd()
                         ? List.of()
                         : tokens.parseList(() -> {
