@@ -90,6 +90,10 @@ public enum TypeKind {
         return arrayOid;
     }
 
+    public boolean hasDate() {
+        return this == DATE || this == TIMESTAMP || this == TIMESTAMPTZ;
+    }
+
     public Representation getRepresentation() {
         return representation;
     }

@@ -3,6 +3,7 @@ package gangway.storage;
 import gangway.columnar.Batch;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,7 +13,7 @@ import java.util.function.Consumer;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * Encodes rows, in the order given, and deletions into the bytes of one segment. The caller appends those bytes to a
+ * Encodes rows and deletions into the bytes of one segment. The caller appends those bytes to a
  * {@link PendingSegment} on each replica. Not thread-safe.
  */
 public final class SegmentEncoder {
@@ -21,6 +22,7 @@ public final class SegmentEncoder {
 
     private final SegmentId id;
     private final List<StoredColumn> columns;
+    private final RowOrder rowOrder;
     private final ExtentWriter writer;
     private final List<SegmentFooter.RowGroupEntry> rowGroups = new ArrayList<>();
     private final Map<Long, RoaringBitmap> deletionsByWriteId = new TreeMap<>();
@@ -33,7 +35,8 @@ public final class SegmentEncoder {
      *
      * @param output receives the segment's bytes in order, in arrays of at most 256 KiB that it may keep
      */
-    public SegmentEncoder(SegmentId id, List<StoredColumn> columns, Consumer<byte[]> output) {
+    public SegmentEncoder(SegmentId id, List<StoredColumn> columns, RowOrder rowOrder, Consumer<byte[]> output) {
+        this.rowOrder = rowOrder;
         this.id = id;
         this.columns = columns;
         writer = new ExtentWriter(output);
@@ -105,9 +108,16 @@ public final class SegmentEncoder {
 
     private void writeRowGroup() {
         ChunkEncoder chunkEncoder = new ChunkEncoder(writer);
+        int[] order = rowOrder.orderRows(new Batch(
+                bufferedRowCount, builders.stream().map(VectorBuilder::build).toArray(Vector[]::new)));
         Map<Integer, Extent> chunks = new TreeMap<>();
         for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
-            chunks.put(columns.get(columnIndex).columnId(), chunkEncoder.writeChunk(builders.get(columnIndex)));
+            VectorBuilder values = builders.get(columnIndex);
+            if (order != null) {
+                values = new VectorBuilder(values.getType());
+                values.appendSelected(builders.get(columnIndex).build(), order, 0, bufferedRowCount);
+            }
+            chunks.put(columns.get(columnIndex).columnId(), chunkEncoder.writeChunk(values));
         }
         rowGroups.add(new SegmentFooter.RowGroupEntry(bufferedRowCount, chunks));
         builders.forEach(VectorBuilder::clear);

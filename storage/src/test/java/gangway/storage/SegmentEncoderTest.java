@@ -11,8 +11,8 @@ final class SegmentEncoderTest {
     /** A writer without memory flushes until its encoders retain nothing. */
     @Test
     void retainsNothingAfterFlush() {
-        SegmentEncoder encoder =
-                new SegmentEncoder(new SegmentId(1, 0, 1), List.of(new StoredColumn(1, DataType.TEXT)), _ -> {});
+        SegmentEncoder encoder = new SegmentEncoder(
+                new SegmentId(1, 0, 1), List.of(new StoredColumn(1, DataType.TEXT)), _ -> null, _ -> {});
         encoder.appendRows(Batch.fromRows(List.of(DataType.TEXT), List.of(List.of("pallet"))), new int[] {0}, 0, 1);
         assertThat(encoder.getRetainedBytes()).isPositive();
 

@@ -447,7 +447,7 @@ class SegmentStoreTest {
             throws IOException {
         SegmentId id = new SegmentId(TABLE_ID, SHARD, writeId);
         List<byte[]> pieces = new ArrayList<>();
-        SegmentEncoder encoder = new SegmentEncoder(id, columns, pieces::add);
+        SegmentEncoder encoder = new SegmentEncoder(id, columns, _ -> null, pieces::add);
         encoder.appendRows(batch, IntStream.range(0, batch.rowCount()).toArray(), 0, batch.rowCount());
         for (int rowIndex : deletedRowIndexes) {
             encoder.deleteRow(1, rowIndex);

@@ -160,9 +160,8 @@ final class FieldConverter {
         }
         String normalized = convention == null ? text : convention.normalizeText(text);
         TypeKind kind = target.type().kind();
-        boolean isDate = kind == TypeKind.DATE || kind == TypeKind.TIMESTAMP || kind == TypeKind.TIMESTAMPTZ;
         if (normalized == null
-                && !(isDate ? OTHER_ISO_DATE : ColumnProfile.NON_FINITE)
+                && !(kind.hasDate() ? OTHER_ISO_DATE : ColumnProfile.NON_FINITE)
                         .matcher(text)
                         .matches()) {
             throw ValueErrors.createInvalidText(kind, text);

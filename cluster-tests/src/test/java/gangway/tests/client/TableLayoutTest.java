@@ -24,6 +24,32 @@ class TableLayoutTest extends ClientTestBase {
         client.assertError("42P01", "ANALYZE missing");
     }
 
+    @Test
+    void storesRowsInTheOrderOfClusterBy() throws SQLException {
+        client.execute(
+                "CREATE TABLE lanes (id int, lane int, day date) WITH (shards = 1) CLUSTER BY (date_trunc('year', day), lane)",
+                "INSERT INTO lanes SELECT i, i % 1000, date '2024-01-01' + i / 200 FROM generate_series(1, 100000) i",
+                "INSERT INTO lanes VALUES (0, NULL, 'infinity'), (0, 1, NULL), (0, 2, '5000000-01-01')");
+
+        client.assertRows("SELECT count(*), sum(id) FROM lanes WHERE lane = 7", "100|4950700");
+        assertThat(countScannedRows("SELECT * FROM lanes WHERE lane = 7")).isLessThan(7000);
+
+        String optionsSql = "SELECT reloptions[2] FROM pg_class WHERE relname = 'lanes'";
+        client.execute("ALTER TABLE lanes RENAME lane TO route", "ALTER TABLE lanes ALTER route TYPE text");
+        client.assertRows(optionsSql, "cluster_by=date_trunc('year',day),route");
+        client.execute("ALTER TABLE lanes DROP day");
+        client.assertRows(optionsSql, "cluster_by=route");
+        client.execute("ALTER TABLE lanes CLUSTER BY (id)");
+        client.assertRows(optionsSql, "cluster_by=id");
+        client.assertError("42703", "ALTER TABLE lanes CLUSTER BY (day)");
+        client.assertError("42804", "ALTER TABLE lanes CLUSTER BY (date_trunc('day', id))");
+        client.assertError("0A000", "CREATE TABLE copied AS TABLE lanes CLUSTER BY (id + 1)");
+    }
+
+    private long countScannedRows(String sql) throws SQLException {
+        return findLastNumber("EXPLAIN ANALYZE " + sql, "scanned=([1-9]\\d*)");
+    }
+
     private long estimateRowCount(String sql) throws SQLException {
         return findLastNumber("EXPLAIN " + sql, "rows=(\\d+)");
     }

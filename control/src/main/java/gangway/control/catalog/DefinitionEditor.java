@@ -76,8 +76,7 @@ final class DefinitionEditor {
                 alterView(view.definition().applyRename(oldName, movedName));
             } else {
                 TableDefinition old = draft.requireTable(id).definition();
-                alterTable(new TableDefinition(
-                        id, movedName, old.columns(), old.distribution(), old.schemaVersion() + 1, old.nextColumnId()));
+                alterTable(old.applyRename(movedName));
             }
         });
         draft.schemas.remove(name);

@@ -34,7 +34,11 @@ final class StorageEditor {
                 Table table = draft.requireTable(analysis.tableId());
                 draft.putTable(table.withData(
                         table.writes(),
-                        TableStatistics.scaleStatistics(analysis.statistics(), analysis.rowCount(), table.writes().getRowCount()), table.dataVersion()));
+                        TableStatistics.scaleStatistics(
+                                analysis.statistics(),
+                                analysis.rowCount(),
+                                table.writes().getRowCount()),
+                        table.dataVersion()));
             }
             case CatalogChange.TruncateTable(long tableId) -> {
                 Table table = draft.requireTable(tableId);

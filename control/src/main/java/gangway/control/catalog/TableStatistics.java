@@ -20,12 +20,13 @@ final class TableStatistics {
             return rowCount < MIN_REPRESENTATIVE_FRACTION * table.writes().getRowCount()
                             || write.statistics().isEmpty()
                     ? table.statistics()
-                    : scaleStatistics(write.statistics(), rowCount, table.writes().getRowCount());
+                    : scaleStatistics(
+                            write.statistics(), rowCount, table.writes().getRowCount());
         }
         long deletedRowCount =
                 write.shards().stream().mapToLong(ShardWrite::deletedRowCount).sum();
-        Map<Integer, ColumnStatistics> statistics =
-                scaleStatistics(table.statistics(), table.writes().getRowCount(), table.writes().getRowCount() - deletedRowCount);
+        Map<Integer, ColumnStatistics> statistics = scaleStatistics(
+                table.statistics(), table.writes().getRowCount(), table.writes().getRowCount() - deletedRowCount);
         write.statistics().forEach((columnId, added) -> statistics.merge(columnId, added, ColumnStatistics::merge));
         return statistics;
     }

@@ -92,7 +92,13 @@ final class ManifestImporter {
 
     private void importTable(TableDefinition saved, QualifiedName name, ObjectAttributes attributes) {
         TableDefinition definition = new TableDefinition(
-                idAllocator.getAsLong(), name, saved.columns(), saved.distribution(), 0, saved.nextColumnId());
+                idAllocator.getAsLong(),
+                name,
+                saved.columns(),
+                saved.distribution(),
+                0,
+                saved.nextColumnId(),
+                saved.clusterKeys());
         transaction.addChange(transaction.getCatalog().planTableCreation(definition, attributes.owner()));
         importRelationAttributes(definition.id(), attributes);
     }

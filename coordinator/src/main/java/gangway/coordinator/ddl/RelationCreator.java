@@ -203,6 +203,9 @@ public final class RelationCreator {
                 name,
                 List.copyOf(columns),
                 TableDefinitions.createDistribution(layout, columns, view.getCatalog()));
+        if (!layout.clusterItems().isEmpty()) {
+            table = table.applyLayout(columns, ClusterKeys.resolveKeys(table, layout.clusterItems()));
+        }
         transaction.addChange(transaction.getCatalog().planTableCreation(table, owner));
         grantDefaultPrivileges(name, table.id());
         if (layout.dropsOnCommit()) {

@@ -31,6 +31,7 @@ import gangway.planner.analysis.Analyzer;
 import gangway.planner.analysis.StoredTexts;
 import gangway.planner.analysis.TypeNames;
 import gangway.planner.syntax.AlterAction;
+import gangway.planner.syntax.SchemaStatement.ClusterItem;
 import gangway.planner.syntax.SqlText;
 import java.util.ArrayList;
 import java.util.List;
@@ -105,6 +106,11 @@ final class RelationEditor {
                 transaction.addChange(new CatalogChange.AlterRelationAttributes(
                         view.getRelationId(relation), new AttributeChange.SetOwner(owner)));
             }
+            case AlterAction.ClusterBy(List<ClusterItem> items) -> {
+                TableDefinition table = requireTable(relation);
+                transaction.addChange(new CatalogChange.AlterTable(
+                        table.applyLayout(table.columns(), ClusterKeys.resolveKeys(table, items))));
+            }
             case AlterAction.AddColumn add -> addColumn(requireTable(relation), add);
             case AlterAction.DropColumn drop -> dropColumn(requireTable(relation), drop);
             case AlterAction.RenameColumn(String columnName, String newName) ->
@@ -137,13 +143,7 @@ final class RelationEditor {
             transaction.addChange(new CatalogChange.AlterView(old.applyRename(old.name(), newName)));
         } else {
             TableDefinition old = requireTable(relation);
-            transaction.addChange(new CatalogChange.AlterTable(new TableDefinition(
-                    old.id(),
-                    newName,
-                    old.columns(),
-                    old.distribution(),
-                    old.schemaVersion() + 1,
-                    old.nextColumnId())));
+            transaction.addChange(new CatalogChange.AlterTable(old.applyRename(newName)));
         }
     }
 
@@ -279,14 +279,7 @@ final class RelationEditor {
 
     private TableDefinition setColumns(TableDefinition table, List<ColumnDefinition> columns) {
         TableDefinitions.checkColumns(columns);
-        int nextColumnId = columns.stream().mapToInt(column -> column.id() + 1).reduce(table.nextColumnId(), Math::max);
-        TableDefinition newTable = new TableDefinition(
-                table.id(),
-                table.name(),
-                List.copyOf(columns),
-                table.distribution(),
-                table.schemaVersion() + 1,
-                nextColumnId);
+        TableDefinition newTable = table.applyLayout(columns, ClusterKeys.carryKeys(table, columns));
         transaction.addChange(new CatalogChange.AlterTable(newTable));
         return newTable;
     }

@@ -12,6 +12,7 @@ import gangway.coordinator.security.DefaultPrivileges;
 import gangway.plan.catalog.Distribution;
 import gangway.plan.catalog.TableDefinition;
 import gangway.plan.catalog.ViewDefinition;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -68,7 +69,7 @@ final class RelationRows {
                         .set("relacl", formatAccessList(entry.attributes(), TABLE_PRIVILEGES))
                         .set(
                                 "reloptions",
-                                entry.relation() instanceof TableDefinition table ? formatDistribution(table) : null));
+                                entry.relation() instanceof TableDefinition table ? formatOptions(table) : null));
     }
 
     static Stream<CatalogRow> listAttributes(CatalogObjects objects) {
@@ -202,6 +203,23 @@ final class RelationRows {
                         .set("viewname", entry.getName())
                         .set("viewowner", entry.attributes().owner())
                         .set("definition", entry.findViewSql(objects.request())));
+    }
+
+    private static List<String> formatOptions(TableDefinition table) {
+        List<String> options = new ArrayList<>(formatDistribution(table));
+        if (!table.clusterKeys().isEmpty()) {
+            options.add(table.clusterKeys().stream()
+                    .map(key -> {
+                        String name = table.columns()
+                                .get(table.getColumnIndex(key.columnId()))
+                                .name();
+                        return key.truncationUnit() == null
+                                ? name
+                                : "date_trunc('%s',%s)".formatted(key.truncationUnit(), name);
+                    })
+                    .collect(Collectors.joining(",", "cluster_by=", "")));
+        }
+        return options;
     }
 
     private static List<String> formatDistribution(TableDefinition table) {

@@ -22,7 +22,7 @@ import java.util.List;
  * and then sorts each run of ties by the next key. Text is taken seven bytes at a time, from the first byte in
  * which the ties differ.
  */
-final class BatchSorter {
+public final class BatchSorter {
     /** The memory that sorting needs for each row, beside the batch. */
     static final int BYTES_PER_ROW = 2 * (Long.BYTES + Integer.BYTES);
 
@@ -64,7 +64,7 @@ final class BatchSorter {
     }
 
     /** Sorts the first {@code count} elements of {@code rows}, which are row indexes of {@code batch}. */
-    static void sortRows(
+    public static void sortRows(
             List<DataType> types, List<SortKey> keys, Batch batch, int[] rows, int count, Runnable checkpoint) {
         new BatchSorter(types, keys, batch, rows, count, checkpoint).sortByKey(0, 0, count);
     }

@@ -36,7 +36,7 @@ public final class FieldTruncation {
         throw field.createUnsupported(TypeKind.INTERVAL);
     }
 
-    private static long truncateDate(DateTimeField field, long date) {
+    public static long truncateDate(DateTimeField field, long date) {
         int yearCount = field.getMonthCount() / 12;
         return switch (field) {
             case DAY -> date;

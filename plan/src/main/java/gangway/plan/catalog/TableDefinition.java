@@ -11,6 +11,7 @@ import java.util.List;
  * @param id is never reused
  * @param schemaVersion increases with each change of the definition
  * @param nextColumnId the id of the next column to be added
+ * @param clusterKeys the order of stored rows; empty for the default order
  */
 public record TableDefinition(
         long id,
@@ -18,11 +19,29 @@ public record TableDefinition(
         List<ColumnDefinition> columns,
         Distribution distribution,
         int schemaVersion,
-        int nextColumnId)
+        int nextColumnId,
+        List<ClusterKey> clusterKeys)
         implements Relation {
     /** Creates the first version of a table whose column ids are their indexes. */
     public TableDefinition(long id, QualifiedName name, List<ColumnDefinition> columns, Distribution distribution) {
-        this(id, name, columns, distribution, 0, columns.size());
+        this(id, name, columns, distribution, 0, columns.size(), List.of());
+    }
+
+    /** Returns the next version, which has {@code newName}. */
+    public TableDefinition applyRename(QualifiedName newName) {
+        return new TableDefinition(id, newName, columns, distribution, schemaVersion + 1, nextColumnId, clusterKeys);
+    }
+
+    /** Returns the next version, which has {@code newColumns} and {@code newClusterKeys}. */
+    public TableDefinition applyLayout(List<ColumnDefinition> newColumns, List<ClusterKey> newClusterKeys) {
+        int newNextColumnId =
+                newColumns.stream().mapToInt(column -> column.id() + 1).reduce(nextColumnId, Math::max);
+        return new TableDefinition(
+                id, name, List.copyOf(newColumns), distribution, schemaVersion + 1, newNextColumnId, newClusterKeys);
+    }
+
+    public int getColumnIndex(int columnId) {
+        return Iterables.indexOf(columns, column -> column.id() == columnId);
     }
 
     public int getShardCount() {
@@ -38,9 +57,7 @@ public record TableDefinition(
         if (!(distribution instanceof Distribution.Hashed hashed)) {
             return List.of();
         }
-        return hashed.columnIds().stream()
-                .map(columnId -> Iterables.indexOf(columns, column -> column.id() == columnId))
-                .toList();
+        return hashed.columnIds().stream().map(this::getColumnIndex).toList();
     }
 
     /** Throws 23502 if a {@code NOT NULL} column has a NULL in {@code rows}, which starts with this table's columns. */

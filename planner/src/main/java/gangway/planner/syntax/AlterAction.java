@@ -1,5 +1,6 @@
 package gangway.planner.syntax;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One change of an {@code ALTER} statement. */
@@ -23,6 +24,9 @@ public sealed interface AlterAction {
     record SetDefault(String columnName, @Nullable String defaultText) implements AlterAction {}
 
     record SetNotNull(String columnName, boolean isNotNull) implements AlterAction {}
+
+    /** {@code CLUSTER BY} or, without items, {@code SET WITHOUT CLUSTER}. */
+    record ClusterBy(List<SchemaStatement.ClusterItem> items) implements AlterAction {}
 
     record AddConstraint(SchemaStatement.Constraint constraint) implements AlterAction {}
 }

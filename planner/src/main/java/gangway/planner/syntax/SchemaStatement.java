@@ -85,9 +85,16 @@ public sealed interface SchemaStatement extends Statement {
         CHECK
     }
 
-    /** The {@code WITH (...)}, {@code ON COMMIT} and {@code DISTRIBUTED} clauses. Each is optional. */
+    /** The {@code WITH (...)}, {@code ON COMMIT}, {@code DISTRIBUTED} and {@code CLUSTER BY} clauses. Each is optional. */
     record TableLayout(
-            List<Option> options, boolean dropsOnCommit, List<String> distributionColumns, boolean isReplicated) {
-        static final TableLayout DEFAULT = new TableLayout(List.of(), false, List.of(), false);
+            List<Option> options,
+            boolean dropsOnCommit,
+            List<String> distributionColumns,
+            boolean isReplicated,
+            List<ClusterItem> clusterItems) {
+        static final TableLayout DEFAULT = new TableLayout(List.of(), false, List.of(), false, List.of());
     }
+
+    /** A column, or {@code date_trunc(truncationUnit, column)}. */
+    record ClusterItem(String columnName, @Nullable String truncationUnit) {}
 }

@@ -139,13 +139,7 @@ final class SchemaStatementParser {
             NestedStatement query = parseDefiningQuery();
             boolean withData = tokens.accept("with", "data") || !tokens.accept("with", "no", "data");
             return new CreateTableAs(
-                    name,
-                    isTemporary,
-                    ifNotExists,
-                    columnNames,
-                    tokens.isAt("distributed") ? parseDistribution(layout.options(), layout.dropsOnCommit()) : layout,
-                    query,
-                    withData);
+                    name, isTemporary, ifNotExists, columnNames, parseRowPlacement(layout), query, withData);
         }
         List<SchemaStatement.ColumnSource> columns = new ArrayList<>();
         List<Constraint> constraints = new ArrayList<>();
@@ -171,16 +165,22 @@ final class SchemaStatementParser {
         boolean dropsOnCommit =
                 !tokens.accept("on", "commit", "preserve", "rows") && tokens.accept("on", "commit", "drop");
         tokens.rejectFeature("on", "commit", "delete", "rows");
-        return parseDistribution(options, dropsOnCommit);
+        return parseRowPlacement(new TableLayout(options, dropsOnCommit, List.of(), false, List.of()));
     }
 
-    private TableLayout parseDistribution(List<Option> options, boolean dropsOnCommit) {
-        String method = tokens.accept("distributed") ? tokens.expectAny("by", "replicated", "randomly") : "randomly";
+    /** Adds the optional {@code DISTRIBUTED} and {@code CLUSTER BY} clauses to {@code layout}. */
+    private TableLayout parseRowPlacement(TableLayout layout) {
+        String method = tokens.accept("distributed") ? tokens.expectAny("by", "replicated", "randomly") : "";
         return new TableLayout(
-                options,
-                dropsOnCommit,
-                method.equals("by") ? tokens.parseColumnNames() : List.of(),
-                method.equals("replicated"));
+                layout.options(),
+                layout.dropsOnCommit(),
+                switch (method) {
+                    case "by" -> tokens.parseColumnNames();
+                    case "" -> layout.distributionColumns();
+                    default -> List.of();
+                },
+                method.isEmpty() ? layout.isReplicated() : method.equals("replicated"),
+                tokens.accept("cluster", "by") ? elements.parseClusterItems() : layout.clusterItems());
     }
 
     private CreateIndex parseCreateIndex(boolean isUnique) {

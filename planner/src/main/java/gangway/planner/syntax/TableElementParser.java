@@ -10,6 +10,7 @@ import gangway.planner.syntax.AlterAction.SetDefault;
 import gangway.planner.syntax.AlterAction.SetNotNull;
 import gangway.planner.syntax.AlterAction.SetOwner;
 import gangway.planner.syntax.AlterAction.SetSchema;
+import gangway.planner.syntax.SchemaStatement.ClusterItem;
 import gangway.planner.syntax.SchemaStatement.ColumnSpecification;
 import gangway.planner.syntax.SchemaStatement.Constraint;
 import gangway.planner.syntax.SchemaStatement.ConstraintKind;
@@ -135,7 +136,30 @@ final class TableElementParser {
         return !tokens.accept("restrict") && tokens.accept("cascade");
     }
 
+    List<ClusterItem> parseClusterItems() {
+        return tokens.parseParenthesizedList(() -> {
+            String unit = null;
+            if (tokens.accept("date_trunc", "(")) {
+                unit = tokens.parseString();
+                tokens.expect(",");
+            }
+            if (!(expressions.parseExpression() instanceof SqlExpression.ColumnName column)) {
+                throw tokens.createUnsupported("a CLUSTER BY key other than a column or date_trunc of a column");
+            }
+            if (unit != null) {
+                tokens.expect(")");
+            }
+            return new ClusterItem(column.parts().getLast(), unit);
+        });
+    }
+
     private AlterAction parseChange() {
+        if (tokens.accept("cluster", "by")) {
+            return new AlterAction.ClusterBy(parseClusterItems());
+        }
+        if (tokens.accept("set", "without", "cluster")) {
+            return new AlterAction.ClusterBy(List.of());
+        }
         if (tokens.accept("rename", "to")) {
             return new Rename(tokens.parseIdentifier());
         }

@@ -85,9 +85,11 @@ final class TokenCursor {
         return Arrays.asList(alternatives).contains(peek().getSyntax());
     }
 
-    /** Returns whether a {@code DISTRIBUTED} clause is next, whose first word could otherwise be read as an alias. */
+    /** Returns whether a {@code DISTRIBUTED} or {@code CLUSTER BY} clause is next, whose first word could otherwise be read as an alias. */
     boolean isAtDistribution() {
-        return isAt("distributed") && Set.of("by", "replicated", "randomly").contains(peek(1).getSyntax());
+        return isAt("cluster", "by")
+                || (isAt("distributed")
+                        && Set.of("by", "replicated", "randomly").contains(peek(1).getSyntax()));
     }
 
     boolean isAtStatementEnd() {

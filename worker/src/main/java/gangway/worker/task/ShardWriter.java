@@ -2,6 +2,7 @@ package gangway.worker.task;
 
 import gangway.rpc.query.TaskReport;
 import gangway.storage.PendingSegment;
+import gangway.storage.RowOrder;
 import gangway.storage.SegmentEncoder;
 import gangway.storage.SegmentId;
 import gangway.storage.SegmentStore;
@@ -21,14 +22,14 @@ final class ShardWriter implements AutoCloseable {
     private long byteCount;
     private boolean ownsFile = true;
 
-    ShardWriter(SegmentStore store, SegmentId id, List<StoredColumn> columns) {
+    ShardWriter(SegmentStore store, SegmentId id, List<StoredColumn> columns, RowOrder rowOrder) {
         this.id = id;
         try {
             file = store.createSegment(id);
         } catch (IOException exception) {
             throw new UnwritableSegmentException(id, exception);
         }
-        encoder = new SegmentEncoder(id, columns, this::appendBytes);
+        encoder = new SegmentEncoder(id, columns, rowOrder, this::appendBytes);
     }
 
     SegmentId getId() {

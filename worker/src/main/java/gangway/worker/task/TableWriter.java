@@ -31,7 +31,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * The sink of a {@code TableWrite}. It encodes one segment for each shard that receives rows, in their arrival order,
+ * The sink of a {@code TableWrite}. It encodes one segment for each shard that receives rows,
  * and makes the segments durable on the shards' replicas. Confined to one driver.
  */
 final class TableWriter implements BatchSink, AutoCloseable {
@@ -40,6 +40,7 @@ final class TableWriter implements BatchSink, AutoCloseable {
     private final TaskServices services;
     private final List<ColumnDefinition> columns;
     private final List<StoredColumn> storedColumns;
+    private final RowClustering clustering;
     private final List<StatisticsCollector> statistics;
     private final Map<Integer, ShardWriter> writersByShard = new TreeMap<>();
     private final BatchBuilder insertedRows;
@@ -49,7 +50,8 @@ final class TableWriter implements BatchSink, AutoCloseable {
     private long reservedBytes;
     private long updatedRowCount;
 
-    TableWriter(PlanNode.TableWrite node, QueryContext query, TaskServices services) {
+    TableWriter(PlanNode.TableWrite node, QueryContext query, TaskServices services, Runnable checkpoint) {
+        clustering = new RowClustering(node.table(), checkpoint);
         this.node = node;
         this.query = query;
         this.services = services;
@@ -215,7 +217,8 @@ final class TableWriter implements BatchSink, AutoCloseable {
                 _ -> new ShardWriter(
                         services.store(),
                         new SegmentId(node.table().id(), shard, query.getGrant().grantIndex()),
-                        storedColumns));
+                        storedColumns,
+                        clustering));
     }
 
     private static long[] getLongs(Batch batch, int columnIndex) {

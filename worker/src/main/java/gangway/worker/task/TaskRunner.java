@@ -56,7 +56,7 @@ public final class TaskRunner implements TaskContext {
                 propagateEarlyEnd(root);
             }
             if (root instanceof PlanNode.TableWrite node) {
-                try (TableWriter writer = new TableWriter(node, query, services)) {
+                try (TableWriter writer = new TableWriter(node, query, services, driver::checkpoint)) {
                     if (assignment.isCompaction()) {
                         assignment.scans().forEach(writer::openScannedShards);
                     }
