@@ -36,6 +36,7 @@
   </modules>
 
   <properties>
+    <test.heap>3g</test.heap>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-(test-)?sources/.* -Xep:ArrayRecordComponent:OFF -XepOpt:NullAway:OnlyNullMarked=true -XepOpt:NullAway:JSpecifyMode=true</errorprone.options>
@@ -159,7 +160,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>-Xmx3g --enable-native-access=ALL-UNNAMED --add-modules=jdk.incubator.vector</argLine>
+          <argLine>-Xmx${test.heap} --enable-native-access=ALL-UNNAMED --add-modules=jdk.incubator.vector</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <systemPropertyVariables>
             <gangway.home>${maven.multiModuleProjectDirectory}</gangway.home>

@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** One manager and its coordinators, connected without delay or loss.  */
 final class ControlFixture {
@@ -42,6 +43,7 @@ final class ControlFixture {
     final List<WorkerMessage> workerMessages = new ArrayList<>();
     final Map<String, StorageWorker> storageWorkers = new LinkedHashMap<>();
     int entryCount;
+    Predicate<CoordinatorMessage> isDropped = _ -> false;
 
     private final Map<String, Coordinator> coordinators = new LinkedHashMap<>();
     private long nowMillis;
@@ -126,7 +128,7 @@ final class ControlFixture {
                 }
                 case CoordinatorMessage message -> {
                     Coordinator coordinator = coordinators.get(address);
-                    if (coordinator.canReceive) {
+                    if (coordinator.canReceive && !isDropped.test(message)) {
                         coordinator.performEffects(
                                 coordinator.controller.onMessage(MANAGER_ADDRESS, message, nowMillis));
                     }

@@ -9,6 +9,7 @@ import com.google.common.primitives.Longs;
 import gangway.control.catalog.Assignment;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.CatalogChunk;
 import gangway.control.catalog.FileId;
 import gangway.control.catalog.PlacementGroup;
 import gangway.control.catalog.Replica;
@@ -18,6 +19,7 @@ import gangway.control.catalog.ShardWrite;
 import gangway.control.catalog.TeamOptions;
 import gangway.control.catalog.Worker;
 import gangway.control.coordinator.CoordinatorEffect;
+import gangway.control.protocol.CoordinatorMessage;
 import gangway.control.protocol.StorageManifest;
 import gangway.plan.catalog.Distribution;
 import gangway.plan.catalog.QualifiedName;
@@ -33,6 +35,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the managers' and the workers' sides of repair and file deletion against each other. */
 final class StorageProtocolTest {
@@ -121,6 +125,53 @@ final class StorageProtocolTest {
         coordinator.releaseTicket(readTicketId);
         fixture.advanceTime(2_000);
         assertDisksMatchCatalog();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void keepsFilesOfASnapshotUntilItsReleaseOrTheEndOfItsLease(boolean isReleased) {
+        createTables(2);
+        Set<FileId> pinnedFiles = Set.copyOf(getWorker(0).files);
+        long requestId = coordinator.controller.allocateId();
+        coordinator.performEffects(coordinator.controller.pinSnapshot(requestId));
+        for (int count = 0; count < 4; count++) {
+            writeTable(1 + count % 2, /* isCompaction= */ true);
+        }
+        fixture.manager.restoreSnapshot(fixture.manager.createSnapshot());
+        fixture.advanceTime(12_000);
+        assertThat(Sets.difference(getWorker(0).files, listFilesByWorker(true).get(getWorker(0))))
+                .isEqualTo(pinnedFiles);
+
+        coordinator.setConnected(isReleased);
+        coordinator.performEffects(coordinator.controller.releaseSnapshot(requestId));
+        fixture.advanceTime(10_000);
+        assertDisksMatchCatalog();
+    }
+
+    @Test
+    void loadsCatalogInChunksWhileItChanges() {
+        createTables(2 * LARGE_TABLE_COUNT);
+        assertThat(CatalogChunk.splitCatalog(getCatalog())).hasSizeGreaterThan(1);
+        fixture.isDropped = message -> message instanceof CoordinatorMessage.CatalogReply reply && reply.isLast();
+        ControlFixture.Coordinator late = fixture.startCoordinator("late");
+        late.submitQuery(ControlFixture.createRequest("a", null, false, false), 1);
+        writeTable(1, /* isCompaction= */ false);
+        // The manager discards the version that it was sending, so the download starts again with a newer one.
+        late.setConnected(false);
+        fixture.advanceTime(8_000);
+        writeTable(1, /* isCompaction= */ false);
+        late.setConnected(true);
+        fixture.advanceTime(2_000);
+        writeTable(1, /* isCompaction= */ false);
+        assertThat(late.listEffects(CoordinatorEffect.CatalogUpdated.class)).isEmpty();
+
+        fixture.isDropped = _ -> false;
+        fixture.advanceTime(2_000);
+        Catalog loaded = late.getLast(CoordinatorEffect.TicketGranted.class).catalog();
+        assertThat(loaded.version()).isEqualTo(getCatalog().version());
+        assertThat(loaded.tables()).hasSize(2 * LARGE_TABLE_COUNT);
+        assertThat(loaded.relationIds()).isEqualTo(getCatalog().relationIds());
+        assertThat(loaded.getShardRowCount(1, 0)).isEqualTo(4);
     }
 
     @Test

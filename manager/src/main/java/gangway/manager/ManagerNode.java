@@ -25,6 +25,7 @@ public final class ManagerNode implements AutoCloseable {
     private final long startNanos = System.nanoTime();
     private final Thread timerThread =
             Thread.ofPlatform().name("timer").daemon().unstarted(this::runTimer);
+    private final LockMonitor lockMonitor = new LockMonitor();
     private final NodeConfig config;
     private final ManagerGroup group;
     private final RpcEndpoint endpoint;
@@ -97,7 +98,9 @@ public final class ManagerNode implements AutoCloseable {
             return;
         }
         try {
+            long stepStartNanos = System.nanoTime();
             event.accept(replica);
+            lockMonitor.recordHold(stepStartNanos, System.nanoTime());
         } catch (RuntimeException exception) {
             closeReplica();
             if (Throwables.getRootCause(exception) instanceof IOException cause) {

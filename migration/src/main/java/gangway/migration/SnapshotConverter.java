@@ -19,6 +19,7 @@ final class SnapshotConverter {
                 TicketConverter.convertScheduler(released),
                 TicketConverter.convertTickets(released),
                 List.of(),
+                List.of(),
                 List.of());
     }
 }

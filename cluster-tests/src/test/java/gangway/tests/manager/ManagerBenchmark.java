@@ -192,11 +192,15 @@ final class ManagerBenchmark {
         });
     }
 
-    /** Draws a width of month-end close: 4 workers for 70%, a tenth of them for 18%, and otherwise all. */
     private static ResourceVector generateVector() {
+        return generateVector(WORKER_COUNT);
+    }
+
+    /** Draws a width of month-end close: 4 workers for 70%, a tenth of them for 18%, and otherwise all. */
+    static ResourceVector generateVector(int workerCount) {
         ThreadLocalRandom random = ThreadLocalRandom.current();
         int percentile = random.nextInt(100);
-        int width = percentile < 70 ? 4 : percentile < 88 ? WORKER_COUNT / 10 : WORKER_COUNT;
-        return new ResourceVector(List.of(new Run(random.nextInt(WORKER_COUNT - width + 1), width, 2)));
+        int width = percentile < 70 ? 4 : percentile < 88 ? workerCount / 10 : workerCount;
+        return new ResourceVector(List.of(new Run(random.nextInt(workerCount - width + 1), width, 2)));
     }
 }

@@ -1,6 +1,7 @@
 package gangway.tests.manager;
 
 import gangway.columnar.SqlException;
+import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.coordinator.CoordinatorController;
 import gangway.control.coordinator.CoordinatorEffect;
@@ -20,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongFunction;
 
 /** Hosts the production {@link CoordinatorController}, and releases each grant as soon as it arrives. */
 final class SyntheticCoordinator {
@@ -44,26 +46,46 @@ final class SyntheticCoordinator {
         endpoint.start();
     }
 
-    synchronized Query submitQuery(String team, ResourceVector vector) {
+    Query submitQuery(String team, ResourceVector vector) {
+        return submitTicket(team, vector, /* isWrite= */ false);
+    }
+
+    /** Opens a write intent, and commits the changes that {@code createChanges} returns for its write id. */
+    CompletableFuture<?> commitWrite(String team, LongFunction<List<CatalogChange>> createChanges) {
+        return submitTicket(team, ResourceVector.of(new int[0]), /* isWrite= */ true)
+                .grant()
+                .thenComposeAsync(
+                        grant -> startCommit(createChanges.apply(grant.grantIndex()), List.of(grant.grantIndex())));
+    }
+
+    private synchronized Query submitTicket(String team, ResourceVector vector, boolean isWrite) {
         long queryId = controller.allocateId();
         Query query = new Query(new CompletableFuture<>(), new CompletableFuture<>());
         queries.put(queryId, query);
-        var request = QueryRequest.createSessionless(team, team, "", null, SQL, false);
+        var request =
+                QueryRequest.createSessionless(team, team, "", null, SQL, false).withWrite(isWrite);
         performEffects(controller.submitQuery(queryId, request, vector));
         return query;
     }
 
     void commitChanges(CatalogChange... changes) {
+        startCommit(List.of(changes), List.of()).join();
+    }
+
+    synchronized CompletableFuture<Void> startCommit(List<CatalogChange> changes, List<Long> writeIds) {
         var result = new CompletableFuture<CoordinatorEffect.RequestCompleted>();
-        synchronized (this) {
-            long requestId = controller.allocateId();
-            requests.put(requestId, result);
-            performEffects(controller.commitTransaction(requestId, List.of(changes), List.of()));
-        }
-        var error = result.orTimeout(1, TimeUnit.MINUTES).join().error();
-        if (error != null) {
-            throw new SqlException(error);
-        }
+        long requestId = controller.allocateId();
+        requests.put(requestId, result);
+        performEffects(controller.commitTransaction(requestId, changes, writeIds));
+        return result.orTimeout(1, TimeUnit.MINUTES).thenAccept(completed -> {
+            if (completed.error() != null) {
+                throw new SqlException(completed.error());
+            }
+        });
+    }
+
+    synchronized Catalog getCatalog() {
+        return controller.getCatalog();
     }
 
     synchronized int countWorkers() {

@@ -51,10 +51,22 @@ final class SyntheticNodes implements AutoCloseable {
         }
     }
 
-    /** Starts a coordinator, and waits until it knows all workers. */
-    SyntheticCoordinator addCoordinator() throws IOException {
+    /** Starts a worker that has its own connections, and takes part in repairs and comparisons of files. */
+    SyntheticWorker startStorageWorker(String name) throws IOException {
+        SyntheticWorker worker = new SyntheticWorker(bindEndpoint(), name, THREAD_CAPACITY, managers);
+        var _ = timer.scheduleAtFixedRate(worker::onTick, 0, Timeouts.TICK_INTERVAL_MILLIS, MILLISECONDS);
+        return worker;
+    }
+
+    SyntheticCoordinator startCoordinator() throws IOException {
         SyntheticCoordinator coordinator = new SyntheticCoordinator(bindEndpoint(), managers);
         var _ = timer.scheduleAtFixedRate(coordinator::onTick, 0, Timeouts.TICK_INTERVAL_MILLIS, MILLISECONDS);
+        return coordinator;
+    }
+
+    /** Starts a coordinator, and waits until it knows all workers. */
+    SyntheticCoordinator addCoordinator() throws IOException {
+        SyntheticCoordinator coordinator = startCoordinator();
         waitUntilAsserted(() -> assertThat(coordinator.countWorkers()).isEqualTo(workerCount));
         return coordinator;
     }

@@ -92,6 +92,22 @@ public record Catalog(
         return InitialPlacement.planCreation(this, definition, owner);
     }
 
+    /** Returns the relations of this version with the teams, users and workers of {@code current}. */
+    public Catalog withMembership(Catalog current) {
+        return new Catalog(
+                version,
+                schemas,
+                relationIds,
+                tables,
+                groups,
+                views,
+                current.teams,
+                current.users,
+                current.workers,
+                current.liveWorkers,
+                tableChanges);
+    }
+
     public Worker getWorker(int workerIndex) {
         return workers.get(workerIndex);
     }

@@ -1,6 +1,7 @@
 package gangway.control.coordinator;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import gangway.columnar.SqlError;
 import gangway.control.catalog.Catalog;
@@ -45,6 +46,12 @@ public final class CoordinatorController {
 
     private final List<Grant> longRunningGrants = new ArrayList<>();
     private Catalog catalog = Catalog.INITIAL;
+    /** The catalog version as of the latest event. A download may have loaded a newer one. */
+    private long eventCatalogVersion;
+    /** The registration under which the catalog was loaded. */
+    private int catalogCoordinatorId;
+
+    private @Nullable CatalogDownload download;
     private final AtomicLong lastId = new AtomicLong();
     private long lastObjectNumber;
     private long nextWorkerHeartbeatAtMillis = Long.MIN_VALUE;
@@ -163,6 +170,20 @@ public final class CoordinatorController {
         return drainEffects();
     }
 
+    /**
+     * Keeps the files of the current catalog version until {@link #releaseSnapshot} or {@code SnapshotsLost}. {@code
+     * RequestCompleted} follows, when the replica is exactly that version.
+     */
+    public List<CoordinatorEffect> pinSnapshot(long requestId) {
+        requests.sendRequest(requestId, new Command.PinSnapshot(requestId));
+        return drainEffects();
+    }
+
+    public List<CoordinatorEffect> releaseSnapshot(long requestId) {
+        channel.sendCommand(new Command.ReleaseSnapshot(requestId));
+        return drainEffects();
+    }
+
     /** Reads the replicated state linearizably. {@code ReadCompleted} follows. */
     public List<CoordinatorEffect> readState(long requestId, ReadRequest request) {
         requests.startRead(requestId, request);
@@ -173,6 +194,7 @@ public final class CoordinatorController {
         switch (message) {
             case CoordinatorMessage.EventBatch batch -> onEventBatch(sender, batch, nowMillis);
             case CoordinatorMessage.RenewalReply(String name) -> channel.onRenewalReply(sender, name, nowMillis);
+            case CoordinatorMessage.CatalogReply reply -> onCatalogReply(reply, nowMillis);
             case CoordinatorMessage.ReadReply reply -> requests.onReadReply(reply);
         }
         return drainEffects();
@@ -182,6 +204,9 @@ public final class CoordinatorController {
         channel.onTick(nowMillis);
         queries.onTick(nowMillis);
         requests.onTick(nowMillis);
+        if (download != null) {
+            download.onTick(nowMillis);
+        }
         if (nowMillis >= nextWorkerHeartbeatAtMillis) {
             nextWorkerHeartbeatAtMillis = nowMillis + Timeouts.HEARTBEAT_INTERVAL_MILLIS;
             sendWorkerHeartbeats();
@@ -194,6 +219,8 @@ public final class CoordinatorController {
             return;
         }
         if (batch.coordinatorId() > getCoordinatorId() && getCoordinatorId() != 0) {
+            download = null;
+            effects.add(new CoordinatorEffect.SnapshotsLost());
             channel.resetChannel();
             queries.onChannelReset();
             requests.onChannelReset();
@@ -203,18 +230,43 @@ public final class CoordinatorController {
         }
     }
 
+    private void onCatalogReply(CoordinatorMessage.CatalogReply reply, long nowMillis) {
+        Catalog loaded = download == null ? null : download.receiveChunk(reply, nowMillis);
+        if (loaded != null) {
+            List<Event> events = requireNonNull(download).deferredEvents;
+            download = null;
+            catalogCoordinatorId = getCoordinatorId();
+            updateCatalog(loaded);
+            events.forEach(event -> onEvent(event, nowMillis));
+        }
+    }
+
     private void onEvent(Event event, long nowMillis) {
+        if (event instanceof Event.LeaseStarted started
+                && (catalogCoordinatorId != getCoordinatorId() || catalog.version() < started.catalogVersion())) {
+            download = new CatalogDownload(channel, bootId, started.catalogVersion(), nowMillis);
+        }
+        if (download != null) {
+            download.deferredEvents.add(event);
+            return;
+        }
         switch (event) {
             case Event.LeaseStarted started -> {
-                updateCatalog(started.catalog());
+                eventCatalogVersion = started.catalogVersion();
+                channel.releaseCommands();
                 queries.onLeaseStarted(started.returnedTicketIds());
                 requests.onLeaseStarted();
             }
             case Event.LeaseExpired() -> {
+                effects.add(new CoordinatorEffect.SnapshotsLost());
                 queries.onLeaseExpired();
                 requests.onLeaseExpired();
             }
-            case Event.CatalogChanged changed -> updateCatalog(catalog.applyChanges(changed.changes()));
+            case Event.CatalogChanged changed -> {
+                if (++eventCatalogVersion > catalog.version()) {
+                    updateCatalog(catalog.applyChanges(changed.changes()));
+                }
+            }
             case Event.TicketAccepted(long queryId, long ticketId) -> queries.onAccepted(queryId, ticketId);
             case Event.TicketJoined(long queryId, long ticketId) -> queries.onJoined(queryId, ticketId);
             case Event.TicketRefused(long queryId, SqlError error) -> queries.onRefused(queryId, error);

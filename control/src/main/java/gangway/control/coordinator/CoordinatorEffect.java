@@ -20,6 +20,9 @@ public sealed interface CoordinatorEffect {
     /** The catalog replica has changed. The first one means that the coordinator is registered. */
     record CatalogUpdated(Catalog catalog) implements CoordinatorEffect {}
 
+    /** The lease has ended, and with it every snapshot pin that was requested so far. */
+    record SnapshotsLost() implements CoordinatorEffect {}
+
     /** The worker has died or restarted, so attempts that still wait for it will not complete. */
     record WorkerLost(int workerIndex) implements CoordinatorEffect {}
 

@@ -1,5 +1,7 @@
 package gangway.control.coordinator;
 
+import static java.util.Objects.requireNonNull;
+
 import gangway.control.protocol.Command;
 import gangway.control.protocol.CommandBatch;
 import gangway.control.protocol.CoordinatorIdentity;
@@ -29,6 +31,9 @@ final class ManagerChannel {
     private final Map<String, Contact> contactsByAddress = new TreeMap<>();
     private final Deque<Command> unacknowledgedCommands = new ArrayDeque<>();
 
+    /** The commands that wait for {@link #releaseCommands}, or null while commands are sent at once. */
+    private @Nullable List<Command> withheldCommands = new ArrayList<>();
+
     private long clusterId;
     private int coordinatorId;
     private @Nullable String leaderAddress;
@@ -49,7 +54,22 @@ final class ManagerChannel {
         return coordinatorId;
     }
 
+    /** Withholds commands until the catalog is loaded, so that no grant or pin is older than the loaded version. */
+    void withholdCommands() {
+        withheldCommands = new ArrayList<>();
+    }
+
+    void releaseCommands() {
+        List<Command> commands = requireNonNull(withheldCommands);
+        withheldCommands = null;
+        commands.forEach(this::sendCommand);
+    }
+
     void sendCommand(Command command) {
+        if (withheldCommands != null) {
+            withheldCommands.add(command);
+            return;
+        }
         unacknowledgedCommands.add(command);
         sendBatch(appliedCommandNumber + unacknowledgedCommands.size(), List.of(command));
     }
@@ -63,6 +83,7 @@ final class ManagerChannel {
     /** Discards the channel's contents, because the managers have discarded their end. */
     void resetChannel() {
         unacknowledgedCommands.clear();
+        withholdCommands();
         appliedCommandNumber = 0;
         receivedEventNumber = 0;
         // Forced recovery may continue from a lower term.

@@ -174,6 +174,7 @@ final class QueryTracker {
     /** Ends the queries that can't return, and starts a new lease. */
     void onLeaseExpired() {
         channel.sendCommand(new Command.ResumeLease());
+        channel.withholdCommands();
         for (Query query : List.copyOf(queriesById.values())) {
             if (query.submission != null) {
                 // Its answer would have preceded this event, so it follows the expiry in the log and is ignored.

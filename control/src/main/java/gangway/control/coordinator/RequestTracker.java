@@ -83,6 +83,9 @@ final class RequestTracker {
             if (command instanceof Command.CommitTransaction commit) {
                 pendingCommands.remove(commit.requestId());
                 effects.accept(new CoordinatorEffect.RequestCompleted(commit.requestId(), OUTCOME_UNKNOWN));
+            } else if (command instanceof Command.PinSnapshot(long requestId)) {
+                pendingCommands.remove(requestId);
+                effects.accept(new CoordinatorEffect.RequestCompleted(requestId, Command.PinSnapshot.LEASE_EXPIRED));
             } else {
                 channel.sendCommand(command);
             }

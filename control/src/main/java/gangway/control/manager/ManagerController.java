@@ -33,6 +33,7 @@ public final class ManagerController {
     private final ManagerContext context;
     private final CoordinatorMonitor coordinatorMonitor;
     private final WorkerMonitor workerMonitor;
+    private final CatalogServer catalogServer;
 
     /** Cluster time minus local time. Followers track it too, so cluster time continues through an election. */
     private long clusterTimeOffsetMillis = Long.MIN_VALUE;
@@ -49,6 +50,7 @@ public final class ManagerController {
         context = new ManagerContext(warnings);
         coordinatorMonitor = new CoordinatorMonitor(context);
         workerMonitor = new WorkerMonitor(context, backgroundExecutor);
+        catalogServer = new CatalogServer(context);
         renewalReply = new CoordinatorMessage.RenewalReply(name);
     }
 
@@ -86,6 +88,7 @@ public final class ManagerController {
                     context.messages.add(new OutboundMessage.ToCoordinator(sender, reply));
                 }
             }
+            case ManagerMessage.CatalogRequest request -> catalogServer.onRequest(sender, request, timeMillis);
             case ManagerMessage.Heartbeat heartbeat -> workerMonitor.onHeartbeat(heartbeat, timeMillis);
             case ManagerMessage.StorageReport report -> workerMonitor.onStorageReport(report);
         }
@@ -102,6 +105,7 @@ public final class ManagerController {
             long timeMillis = context.silenceClock.getTimeMillis(nowMillis);
             coordinatorMonitor.checkLeases(timeMillis);
             workerMonitor.checkWorkers(timeMillis);
+            catalogServer.removeIdleTransfers(timeMillis);
         }
         isTimerEntryDue = context.isLeader()
                 && (!context.proposals.isEmpty()

@@ -48,7 +48,8 @@ final class ManifestBuilder {
         writes = new WriteStatus(
                 state.listOpenWriteIds(), state.listAbortedWriteIds(request.stateIndex()), state.listLostWrites());
         pins = request.needsPins()
-                ? new FilePins(state.listLiveGrants(workerIndex), List.of(), context.replicatedStateIndex)
+                ? new FilePins(
+                        state.listLiveGrants(workerIndex), state.listSnapshotIndexes(), context.replicatedStateIndex)
                 : null;
     }
 

@@ -1,6 +1,7 @@
 package gangway.control.protocol;
 
 import gangway.columnar.SqlError;
+import gangway.columnar.SqlState;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.ticket.QueryRequest;
 import gangway.control.ticket.RequestRecord;
@@ -42,6 +43,14 @@ public sealed interface Command {
 
     /** Changes nothing. Its reply follows the events of every command that was committed before it. */
     record Barrier(long requestId) implements Command {}
+
+    /** Keeps the files of the current catalog version until their release, or the end of the lease. */
+    record PinSnapshot(long requestId) implements Command {
+        public static final SqlError LEASE_EXPIRED = new SqlError(
+                SqlState.SERIALIZATION_FAILURE, "the snapshot was lost because the coordinator's lease expired");
+    }
+
+    record ReleaseSnapshot(long requestId) implements Command {}
 
     /** Starts a new lease after an expiry, and takes back the queued tickets of the coordinator's connections. */
     record ResumeLease() implements Command {}

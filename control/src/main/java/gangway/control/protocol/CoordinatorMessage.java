@@ -1,5 +1,6 @@
 package gangway.control.protocol;
 
+import gangway.control.catalog.CatalogChunk;
 import java.util.List;
 
 /** A message from a manager to a coordinator. */
@@ -21,6 +22,10 @@ public sealed interface CoordinatorMessage {
 
     /** Every manager's reply to a renewal. */
     record RenewalReply(String managerName) implements CoordinatorMessage {}
+
+    record CatalogReply(
+            long bootId, int coordinatorId, long version, int chunkIndex, boolean isLast, CatalogChunk chunk)
+            implements CoordinatorMessage {}
 
     record ReadReply(long bootId, long requestId, ReadResult result) implements CoordinatorMessage {}
 }

@@ -1,7 +1,6 @@
 package gangway.control.protocol;
 
 import gangway.columnar.SqlError;
-import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.ticket.Grant;
 import gangway.control.ticket.QueryRequest;
@@ -11,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A committed fact for one coordinator. Each is delivered exactly once, in the log's order. */
 public sealed interface Event {
-    /** A lease has started. {@link CatalogChanged} events continue from {@code catalog}. */
-    record LeaseStarted(Catalog catalog, List<Long> returnedTicketIds) implements Event {}
+    /** A lease has started. {@link CatalogChanged} events continue from {@code catalogVersion}. */
+    record LeaseStarted(long catalogVersion, List<Long> returnedTicketIds) implements Event {}
 
     /** The coordinator has lost all of its grants, write intents and tickets. */
     record LeaseExpired() implements Event {}

@@ -9,6 +9,7 @@ public sealed interface ManagerMessage
         permits CommandBatch,
                 ManagerMessage.Renewal,
                 ManagerMessage.Read,
+                ManagerMessage.CatalogRequest,
                 ManagerMessage.Heartbeat,
                 ManagerMessage.StorageReport {
 
@@ -27,6 +28,12 @@ public sealed interface ManagerMessage
 
     /** A read, which a manager answers only if its state has reached {@code minStateIndex}. */
     record Read(long bootId, long requestId, long minStateIndex, ReadRequest request) implements ManagerMessage {}
+
+    /**
+     * Requests a chunk of the catalog's {@code version}. If the manager is not sending that version to the coordinator, it
+     * replies with the first chunk of a version that is at least as new.
+     */
+    record CatalogRequest(long bootId, int coordinatorId, long version, int chunkIndex) implements ManagerMessage {}
 
     /**
      * Registers a worker or shows that it is alive.

@@ -17,7 +17,8 @@ public record ClusterSnapshot(
         AdmissionScheduler.Snapshot scheduler,
         TicketRegistry.Snapshot tickets,
         List<DeferredReply> deferredReplies,
-        List<LostWrites> lostWrites) {
+        List<LostWrites> lostWrites,
+        List<SnapshotPins.Pin> pins) {
     private static final long SKIPPED_INDEX_COUNT = 1_000_000_000_000L;
     private static final int SKIPPED_COORDINATOR_COUNT = 1_000_000;
 
@@ -41,6 +42,7 @@ public record ClusterSnapshot(
                         tickets.usageByTeam(),
                         tickets.requests()),
                 deferredReplies,
-                Stream.concat(lostWrites.stream(), Stream.of(lost)).toList());
+                Stream.concat(lostWrites.stream(), Stream.of(lost)).toList(),
+                pins);
     }
 }

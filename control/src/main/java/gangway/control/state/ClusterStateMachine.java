@@ -1,5 +1,6 @@
 package gangway.control.state;
 
+import com.google.common.collect.Lists;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -48,6 +49,7 @@ public final class ClusterStateMachine {
                     Map.of(),
                     RequestRegistry.Snapshot.EMPTY),
             List.of(),
+            List.of(),
             List.of());
 
     /** While a deadline is pending, cluster time is logged this often, so that a restart loses little of it. */
@@ -58,6 +60,7 @@ public final class ClusterStateMachine {
     private final Map<String, Worker> workersByName = new HashMap<>();
     private final CoordinatorRegistry coordinators;
     private final TicketRegistry tickets;
+    private final SnapshotPins pins;
     private final List<DeferredReply> deferredReplies;
 
     private final List<LostWrites> lostWrites;
@@ -74,6 +77,7 @@ public final class ClusterStateMachine {
         context.clusterTimeMillis = snapshot.clusterTimeMillis();
         catalog = snapshot.catalog();
         lostWrites = snapshot.lostWrites();
+        pins = new SnapshotPins(snapshot.pins());
         deferredReplies = new ArrayList<>(snapshot.deferredReplies());
         coordinators = new CoordinatorRegistry(snapshot.coordinators());
         scheduler.setTeams(catalog.teams());
@@ -162,6 +166,10 @@ public final class ClusterStateMachine {
         return tickets.abortedWrites.listWriteIdsAfter(stateIndex);
     }
 
+    public List<Long> listSnapshotIndexes() {
+        return Lists.transform(pins.listPins(), SnapshotPins.Pin::stateIndex);
+    }
+
     public ReadResult readState(ReadRequest request) {
         return new StateReader(catalog, scheduler, tickets, coordinators).readState(request);
     }
@@ -180,7 +188,8 @@ public final class ClusterStateMachine {
                 scheduler.createSnapshot(),
                 tickets.createSnapshot(),
                 List.copyOf(deferredReplies),
-                lostWrites);
+                lostWrites,
+                pins.listPins());
     }
 
     /**
@@ -228,6 +237,8 @@ public final class ClusterStateMachine {
             case Command.CommitTransaction commit -> commitTransaction(coordinatorId, commit);
             case Command.AbortWrites(List<Long> writeIds, SqlError error) -> tickets.closeWrites(writeIds, error);
             case Command.Barrier(long requestId) -> sendReply(coordinatorId, requestId, null);
+            case Command.PinSnapshot(long requestId) -> pinSnapshot(coordinator, requestId);
+            case Command.ReleaseSnapshot(long requestId) -> pins.removePin(coordinatorId, requestId);
             case Command.ResumeLease() -> startLease(coordinator);
         }
     }
@@ -254,6 +265,15 @@ public final class ClusterStateMachine {
         coordinator.expireLease(context.clusterTimeMillis);
         coordinators.sendEvent(coordinator.getCoordinatorId(), new Event.LeaseExpired());
         tickets.revokeLease(coordinator.getCoordinatorId());
+        pins.removePins(coordinator.getCoordinatorId());
+    }
+
+    private void pinSnapshot(CoordinatorRecord coordinator, long requestId) {
+        int coordinatorId = coordinator.getCoordinatorId();
+        if (coordinator.hasLease()) {
+            pins.addPin(new SnapshotPins.Pin(coordinatorId, requestId, context.stateIndex, catalog.version()));
+        }
+        sendReply(coordinatorId, requestId, coordinator.hasLease() ? null : Command.PinSnapshot.LEASE_EXPIRED);
     }
 
     private void registerWorker(WorkerIdentity identity) {

@@ -225,7 +225,8 @@ public final class TicketRegistry {
                 ticket.clientCoordinatorId = 0;
             }
         }
-        coordinators.sendEvent(coordinator.getCoordinatorId(), new Event.LeaseStarted(catalog, returnedTicketIds));
+        coordinators.sendEvent(
+                coordinator.getCoordinatorId(), new Event.LeaseStarted(catalog.version(), returnedTicketIds));
         assignOrphans();
     }
 

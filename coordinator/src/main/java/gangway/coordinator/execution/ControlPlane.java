@@ -65,6 +65,7 @@ public final class ControlPlane {
     private final Consumer<List<CatalogChange>> onCommitted;
     private final Map<Long, CompletableFuture<Catalog>> pendingRequests = new HashMap<>();
     private final Map<Long, CompletableFuture<ReadResult>> pendingReads = new HashMap<>();
+    private final Map<Long, SnapshotPin> pinsByRequestId = new HashMap<>();
     private final CompletableFuture<Integer> registration = new CompletableFuture<>();
     private volatile Catalog catalog = Catalog.INITIAL;
 
@@ -118,6 +119,18 @@ public final class ControlPlane {
                 });
     }
 
+    /** Starts to pin the latest catalog version. The caller closes the pin, even if it never gets its catalog. */
+    public SnapshotPin pinSnapshot() {
+        long requestId = controller.allocateId();
+        SnapshotPin pin = new SnapshotPin(this, requestId);
+        enqueueStep(_ -> {
+            pinsByRequestId.put(requestId, pin);
+            pendingRequests.put(requestId, pin.catalog);
+            return controller.pinSnapshot(requestId);
+        });
+        return pin;
+    }
+
     /** Rolls back writes. Their tickets end with {@code error}. */
     public void abortWrites(List<Long> writeIds, SqlError error) {
         if (!writeIds.isEmpty()) {
@@ -143,6 +156,10 @@ public final class ControlPlane {
 
     public List<ManagerStatus> listManagers() {
         return callController(() -> controller.listManagers(NodeTimer.readClockMillis()));
+    }
+
+    void releaseSnapshot(long requestId) {
+        enqueueStep(_ -> pinsByRequestId.remove(requestId) == null ? List.of() : controller.releaseSnapshot(requestId));
     }
 
     long allocateQueryId() {
@@ -213,12 +230,17 @@ public final class ControlPlane {
                 int coordinatorId = controller.getCoordinatorId();
                 completions.add(() -> registration.complete(coordinatorId));
             }
+            case CoordinatorEffect.SnapshotsLost() -> {
+                pinsByRequestId.values().forEach(SnapshotPin::markEnded);
+                pinsByRequestId.clear();
+            }
             case CoordinatorEffect.RequestCompleted completed -> {
                 CompletableFuture<Catalog> future = requireNonNull(pendingRequests.remove(completed.requestId()));
                 SqlError error = completed.error();
+                Catalog catalogAtRequest = catalog;
                 completions.add(
                         error == null
-                                ? () -> future.complete(catalog)
+                                ? () -> future.complete(catalogAtRequest)
                                 : () -> future.completeExceptionally(new SqlException(error)));
             }
             case CoordinatorEffect.ReadCompleted(long requestId, ReadResult result) -> {

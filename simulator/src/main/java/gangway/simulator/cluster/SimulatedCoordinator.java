@@ -159,6 +159,7 @@ final class SimulatedCoordinator extends SimulatedNode {
             case CoordinatorEffect.SendToManager send -> sendMessage(send.address(), send.message());
             case CoordinatorEffect.SendToWorker send -> sendMessage(send.address(), send.message());
             case CoordinatorEffect.CatalogUpdated _, CoordinatorEffect.TicketQueued _ -> {}
+            case CoordinatorEffect.SnapshotsLost() -> {}
             case CoordinatorEffect.WorkerLost(int workerIndex) ->
                 attemptsByGrantIndex.values().stream()
                         .filter(attempt -> attempt.unconfirmedWorkers.containsValue(workerIndex))

@@ -1,0 +1,118 @@
+package gangway.control.catalog;
+
+import static java.util.Objects.requireNonNull;
+
+import gangway.plan.catalog.QualifiedName;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A part of one version of the catalog, small enough for one message.
+ *
+ * @param base in the first chunk, the catalog without the maps that the chunks divide; otherwise null
+ */
+public record CatalogChunk(
+        @Nullable Catalog base,
+        Map<String, ObjectAttributes> schemas,
+        Map<QualifiedName, Long> relationIds,
+        Map<Long, Table> tables,
+        Map<Long, PlacementGroup> groups,
+        Map<Long, View> views,
+        Map<String, User> users) {
+    private static final long TARGET_BYTES = 1 << 20;
+    private static final long ENTRY_BYTES = 64;
+    private static final long STATISTICS_BYTES = 384;
+
+    private CatalogChunk(@Nullable Catalog base) {
+        this(
+                base,
+                new LinkedHashMap<>(),
+                new LinkedHashMap<>(),
+                new LinkedHashMap<>(),
+                new LinkedHashMap<>(),
+                new LinkedHashMap<>(),
+                new LinkedHashMap<>());
+    }
+
+    public static List<CatalogChunk> splitCatalog(Catalog catalog) {
+        Catalog base = new Catalog(
+                catalog.version(),
+                Map.of(),
+                Map.of(),
+                Map.of(),
+                Map.of(),
+                Map.of(),
+                catalog.teams(),
+                Map.of(),
+                catalog.workers(),
+                catalog.liveWorkers(),
+                catalog.tableChanges());
+        ChunkList list = new ChunkList(base);
+        list.addEntries(catalog.schemas(), CatalogChunk::schemas, _ -> 0);
+        list.addEntries(catalog.relationIds(), CatalogChunk::relationIds, _ -> 0);
+        list.addEntries(catalog.tables(), CatalogChunk::tables, CatalogChunk::estimateBytes);
+        list.addEntries(
+                catalog.groups(),
+                CatalogChunk::groups,
+                group -> ENTRY_BYTES * group.shards().size());
+        list.addEntries(
+                catalog.views(),
+                CatalogChunk::views,
+                view -> view.definition().querySql().length()
+                        + ENTRY_BYTES * view.definition().columns().size());
+        list.addEntries(catalog.users(), CatalogChunk::users, _ -> 2 * ENTRY_BYTES);
+        return list.chunks;
+    }
+
+    /** Returns the catalog of the chunks up to this one. {@code earlier} is that of the previous ones, if there are any. */
+    public Catalog extendCatalog(@Nullable Catalog earlier) {
+        Catalog catalog = base != null ? base : requireNonNull(earlier);
+        return new Catalog(
+                catalog.version(),
+                PersistentMaps.toOrderedMap(catalog.schemas()).plusAll(schemas),
+                PersistentMaps.toSortedMap(catalog.relationIds()).plusAll(relationIds),
+                PersistentMaps.toSortedMap(catalog.tables()).plusAll(tables),
+                PersistentMaps.toSortedMap(catalog.groups()).plusAll(groups),
+                PersistentMaps.toOrderedMap(catalog.views()).plusAll(views),
+                catalog.teams(),
+                PersistentMaps.toOrderedMap(catalog.users()).plusAll(users),
+                catalog.workers(),
+                catalog.liveWorkers(),
+                catalog.tableChanges());
+    }
+
+    private static long estimateBytes(Table table) {
+        long byteCount = ENTRY_BYTES * table.definition().columns().size()
+                + STATISTICS_BYTES * table.statistics().size();
+        for (Write write : table.writes().getContents().writes()) {
+            byteCount += ENTRY_BYTES + write.counts().length;
+        }
+        return byteCount;
+    }
+
+    private static final class ChunkList {
+        final List<CatalogChunk> chunks = new ArrayList<>();
+        private long lastChunkBytes;
+
+        ChunkList(Catalog base) {
+            chunks.add(new CatalogChunk(base));
+        }
+
+        <K, V> void addEntries(
+                Map<K, V> entries, Function<CatalogChunk, Map<K, V>> getTarget, ToLongFunction<V> estimateBytes) {
+            entries.forEach((key, value) -> {
+                if (lastChunkBytes >= TARGET_BYTES) {
+                    chunks.add(new CatalogChunk(null));
+                    lastChunkBytes = 0;
+                }
+                getTarget.apply(chunks.getLast()).put(key, value);
+                lastChunkBytes += ENTRY_BYTES + estimateBytes.applyAsLong(value);
+            });
+        }
+    }
+}

@@ -1,0 +1,37 @@
+package gangway.control.state;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The catalog versions that coordinators keep readable under their leases. A pin holds no threads. */
+public final class SnapshotPins {
+    /** The replicated fields of one pin. */
+    public record Pin(int coordinatorId, long requestId, long stateIndex, long catalogVersion) {}
+
+    private record PinId(int coordinatorId, long requestId) {}
+
+    /** Oldest first. */
+    private final Map<PinId, Pin> pins = new LinkedHashMap<>();
+
+    SnapshotPins(List<Pin> snapshot) {
+        snapshot.forEach(this::addPin);
+    }
+
+    void addPin(Pin pin) {
+        pins.put(new PinId(pin.coordinatorId(), pin.requestId()), pin);
+    }
+
+    void removePin(int coordinatorId, long requestId) {
+        pins.remove(new PinId(coordinatorId, requestId));
+    }
+
+    void removePins(int coordinatorId) {
+        pins.keySet().removeIf(id -> id.coordinatorId() == coordinatorId);
+    }
+
+    /** Returns the pins, oldest first. */
+    List<Pin> listPins() {
+        return List.copyOf(pins.values());
+    }
+}

@@ -1,0 +1,42 @@
+package gangway.coordinator.execution;
+
+import gangway.columnar.SqlException;
+import gangway.control.catalog.Catalog;
+import gangway.control.protocol.Command;
+import java.util.concurrent.CompletableFuture;
+
+/** Keeps the files of one catalog version on the workers, until it is closed or the coordinator's lease ends. Thread-safe. */
+public final class SnapshotPin implements AutoCloseable {
+    final CompletableFuture<Catalog> catalog = new CompletableFuture<>();
+
+    private final ControlPlane controlPlane;
+    private final long requestId;
+    private volatile boolean isHeld = true;
+
+    SnapshotPin(ControlPlane controlPlane, long requestId) {
+        this.controlPlane = controlPlane;
+        this.requestId = requestId;
+    }
+
+    /** Completes with the pinned version, which includes every commit that preceded the pin's creation. */
+    public CompletableFuture<Catalog> getCatalog() {
+        return catalog.copy();
+    }
+
+    /** Throws 40001 if the pin is known to have ended. Before that is known, a read of a deleted file fails. */
+    public void checkHeld() {
+        if (!isHeld) {
+            throw new SqlException(Command.PinSnapshot.LEASE_EXPIRED);
+        }
+    }
+
+    void markEnded() {
+        isHeld = false;
+    }
+
+    @Override
+    public void close() {
+        markEnded();
+        controlPlane.releaseSnapshot(requestId);
+    }
+}
