@@ -19,6 +19,7 @@ import gangway.engine.vector.BatchGatherer;
 import gangway.plan.node.PlanNode;
 import gangway.plan.node.PlanNodes;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
@@ -37,6 +38,10 @@ final class RecursiveUnion {
     private final List<PlanNode> invariants = new ArrayList<>();
     private final IdentityHashMap<PlanNode, PartitionedRows> rowsByInvariant = new IdentityHashMap<>();
     private final IdentityHashMap<PlanNode, HashJoin> builtJoins = new IdentityHashMap<>();
+
+    /** The results that each iteration materializes anew. */
+    private final Set<Integer> iterationResultIds = new HashSet<>();
+
     private PartitionedRows workTable;
 
     RecursiveUnion(PlanNode.Recursion node, TaskResources resources) {
@@ -114,9 +119,14 @@ final class RecursiveUnion {
         Set<Integer> ids = parent instanceof PlanNode.Recursion recursion
                 ? Sets.union(outerIds, Set.of(recursion.id()))
                 : outerIds;
+        if (parent instanceof PlanNode.Materialize materialize) {
+            iterationResultIds.add(materialize.resultId());
+        }
         for (PlanNode input : PlanNodes.getInputs(parent)) {
             if (PlanNodes.findNodes(input, PlanNode.WorkTable.class).stream()
-                    .anyMatch(table -> ids.contains(table.recursionId()))) {
+                            .anyMatch(table -> ids.contains(table.recursionId()))
+                    || PlanNodes.findNodes(input, PlanNode.MaterializedScan.class).stream()
+                            .anyMatch(scan -> iterationResultIds.contains(scan.resultId()))) {
                 collectInvariants(input, ids);
             } else if (rowsByInvariant.putIfAbsent(input, createRows(input.getOutputTypes())) == null) {
                 invariants.add(input);

@@ -21,6 +21,7 @@ import gangway.engine.operator.LimitOperator;
 import gangway.engine.operator.OutputOperator;
 import gangway.engine.operator.ProjectOperator;
 import gangway.engine.operator.ProjectSetOperator;
+import gangway.engine.partition.Partition;
 import gangway.engine.partition.PartitionedRows;
 import gangway.engine.pipeline.OperatorFactory;
 import gangway.engine.pipeline.OperatorMeter;
@@ -41,6 +42,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -51,6 +53,7 @@ import org.jspecify.annotations.Nullable;
 final class StepPlanner {
     private final TaskContext context;
     private final TaskResources resources;
+    private final MaterializedResults materializedResults;
     private final TaskMeters meters;
     private final List<Step> steps = new ArrayList<>();
 
@@ -63,20 +66,28 @@ final class StepPlanner {
     private StepPlanner(
             TaskContext context,
             TaskResources resources,
+            MaterializedResults materializedResults,
             TaskMeters meters,
             OperatorMeter meter,
             @Nullable RecursiveUnion recursion) {
         this.context = context;
         this.resources = resources;
+        this.materializedResults = materializedResults;
         this.meters = meters;
         this.meter = meter;
         this.recursion = recursion;
     }
 
     static List<Step> planSteps(
-            PlanNode root, Partitioning output, TaskContext context, TaskResources resources, TaskMeters meters) {
+            PlanNode root,
+            Partitioning output,
+            TaskContext context,
+            TaskResources resources,
+            MaterializedResults materializedResults,
+            TaskMeters meters) {
         List<DataType> types = (root instanceof PlanNode.TableWrite write ? write.input() : root).getOutputTypes();
-        StepPlanner planner = new StepPlanner(context, resources, meters, meters.getRootMeter(), null);
+        StepPlanner planner =
+                new StepPlanner(context, resources, materializedResults, meters, meters.getRootMeter(), null);
         planner.addNode(root, List.of(), driver -> new OutputOperator(types, output, driver));
         return planner.steps;
     }
@@ -131,6 +142,8 @@ final class StepPlanner {
             case PlanNode.Join join -> addJoin(join, filters, consumer);
             case PlanNode.Aggregate aggregate -> addAggregate(aggregate, filters, consumer);
             case PlanNode.UnionAll union -> union.inputs().forEach(input -> addNode(input, filters, consumer));
+            case PlanNode.Materialize materialize -> addMaterialize(materialize, filters, consumer);
+            case PlanNode.MaterializedScan scan -> addMaterializedScan(scan, consumer);
             case PlanNode.Recursion union -> addRecursion(union, consumer);
             case PlanNode.WorkTable _ -> addStoredRows(requireNonNull(recursion).getWorkTable(), consumer);
             case PlanNode.Window window -> {
@@ -280,10 +293,30 @@ final class StepPlanner {
             addNode(input, List.of(), _ -> union.getInvariantRows(input).createWriter());
         }
         addStep(Step.createSerial(driver -> union.emitRows(consumer, driver, (term, collector) -> {
-            StepPlanner planner = new StepPlanner(context, resources, meters, meters.getMeter(node, meter), union);
+            StepPlanner planner = new StepPlanner(
+                    context, resources, materializedResults, meters, meters.getMeter(node, meter), union);
             planner.addNode(term, List.of(), collector);
             return planner.steps;
         })));
+    }
+
+    private void addMaterialize(PlanNode.Materialize node, List<RuntimeFilter> filters, OperatorFactory consumer) {
+        int resultId = node.resultId();
+        addStep(Step.createSerial(_ -> materializedResults.createResult(node, context)));
+        addNode(
+                node.rows(),
+                List.of(),
+                _ -> materializedResults.getRows(resultId).createWriter());
+        addStep(Step.createSerial(_ -> materializedResults.getRows(resultId).finishWriting()));
+        addNode(node.body(), filters, consumer);
+    }
+
+    private void addMaterializedScan(PlanNode.MaterializedScan scan, OperatorFactory consumer) {
+        addStep(_ -> {
+            Partition rows = materializedResults.getRows(scan.resultId()).getPartition(0);
+            AtomicInteger nextBatchIndex = new AtomicInteger();
+            return driver -> Pipeline.runPipeline(rows.openReader(driver, nextBatchIndex), consumer, driver);
+        });
     }
 
     private void addStoredRows(PartitionedRows rows, OperatorFactory consumer) {

@@ -31,11 +31,13 @@ public final class TaskExecution implements AutoCloseable {
      * Prepares the task without calling {@code context}.
      *
      * @param root a tree without parameters. For a {@code TableWrite}, the sink receives the node's input rows.
+     * @param materializedResults shared by all tasks of the query on this worker
      */
-    public TaskExecution(PlanNode root, Partitioning output, TaskContext context) {
+    public TaskExecution(
+            PlanNode root, Partitioning output, TaskContext context, MaterializedResults materializedResults) {
         resources = new TaskResources(context);
         meters = new TaskMeters(root);
-        steps = new StepSequence(StepPlanner.planSteps(root, output, context, resources, meters));
+        steps = new StepSequence(StepPlanner.planSteps(root, output, context, resources, materializedResults, meters));
     }
 
     /**

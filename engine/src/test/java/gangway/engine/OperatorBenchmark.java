@@ -18,6 +18,7 @@ import gangway.plan.node.PlanNode;
 import gangway.plan.node.SortKey;
 import gangway.plan.node.WindowCall;
 import gangway.plan.node.WindowFrame;
+import gangway.plan.node.WindowFrame.Mode;
 import java.lang.management.ManagementFactory;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -141,7 +142,8 @@ final class OperatorBenchmark extends TestHost {
         long bestNanos = Long.MAX_VALUE;
         for (int runIndex = 0; runIndex < RUN_COUNT; runIndex++) {
             long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-            try (TaskExecution task = new TaskExecution(plan, new Partitioning.Result(), this)) {
+            try (TaskExecution task =
+                    new TaskExecution(plan, new Partitioning.Result(), this, new MaterializedResults())) {
                 task.runDriver(new TestDriver(), (_, _) -> {});
             }
             bestNanos = Math.min(bestNanos, ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos);

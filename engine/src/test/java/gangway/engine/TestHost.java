@@ -149,7 +149,8 @@ class TestHost implements TaskContext {
                 output.computeIfAbsent(worker, _ -> new ArrayList<>()).addAll(rows);
             }
         };
-        try (TaskExecution task = new TaskExecution(root, partitioning, this);
+        try (MaterializedResults results = new MaterializedResults();
+                TaskExecution task = new TaskExecution(root, partitioning, this, results);
                 ExecutorService executor = Executors.newFixedThreadPool(mode.driverCount)) {
             List<Future<?>> drivers = new ArrayList<>();
             for (int index = 0; index < mode.driverCount; index++) {

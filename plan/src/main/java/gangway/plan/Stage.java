@@ -10,6 +10,9 @@ import java.util.List;
  * phases have exited. A stage's phase is never later than its consumer's. An exchange inside a phase uses credits. One
  * that crosses phases must never block its producer, so it is buffered.
  *
+ * <p>A stage that {@linkplain #isMaterialized is materialized} has no streams. Any number of stages read its rows, on the same
+ * workers and in later phases. The first of them counts as its consumer.
+ *
  * @param streamGroups the streams that leave the stage; each of {@code workers} is a producer in exactly one group
  * @param consumerStageId the stage whose {@code ExchangeSource} reads this one, or {@link #COORDINATOR}
  * @param workers at least one, in ascending order
@@ -31,5 +34,10 @@ public record Stage(
     /** Returns the partitioning of the first stream group. Those of the others differ only in their worker map. */
     public Partitioning getOutput() {
         return streamGroups.getFirst().partitioning();
+    }
+
+    /** Returns whether the stage stores its rows on its own workers instead of sending them. */
+    public boolean isMaterialized() {
+        return streamGroups.getFirst().consumers().length == 0;
     }
 }

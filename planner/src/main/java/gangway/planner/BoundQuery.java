@@ -54,12 +54,14 @@ public final class BoundQuery {
      * {@code INSERT} writes nothing: it yields complete rows of the target table, for {@link Planner#planInsert}.
      */
     public @Nullable LocalPlan findLocalPlan() {
-        PlanNode root = plan.stages().getLast().root();
+        if (!plan.scans().isEmpty()) {
+            return null;
+        }
+        PlanNode root = plan.mergeStages();
         // The work of a recursion cannot be estimated.
-        boolean isLocal = plan.scans().isEmpty()
-                && (containsNode(root, VirtualScan.class)
-                        || !(containsNode(root, Recursion.class)
-                                || (plan.getTotalWork() > MAX_LOCAL_WORK && containsNode(root, ProjectSet.class))));
+        boolean isLocal = containsNode(root, VirtualScan.class)
+                || !(containsNode(root, Recursion.class)
+                        || (plan.getTotalWork() > MAX_LOCAL_WORK && containsNode(root, ProjectSet.class)));
         return isLocal ? new LocalPlan(root) : null;
     }
 

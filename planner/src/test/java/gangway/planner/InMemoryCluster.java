@@ -11,6 +11,7 @@ import com.google.common.primitives.Ints;
 import gangway.columnar.Batch;
 import gangway.columnar.ValueDomain;
 import gangway.columnar.Values;
+import gangway.engine.MaterializedResults;
 import gangway.engine.TaskExecution;
 import gangway.engine.context.BatchSource;
 import gangway.engine.context.DriverContext;
@@ -31,7 +32,9 @@ import gangway.plan.node.ScanColumn;
 import gangway.planner.scan.ShardPruner;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 
@@ -53,13 +56,18 @@ final class InMemoryCluster {
 
     List<List<@Nullable Object>> executePlan(DistributedPlan plan) {
         ListMultimap<Inbox, List<@Nullable Object>> inboxes = ArrayListMultimap.create();
+        Map<Integer, MaterializedResults> resultsByWorker = new HashMap<>();
         for (Task task : plan.tasks()) {
             Stage stage = plan.stages().get(task.stageId());
             StreamGroup group = stage.streamGroups().stream()
                     .filter(candidate -> Ints.contains(candidate.producers(), task.worker()))
                     .collect(MoreCollectors.onlyElement());
             TaskHost host = new TaskHost(task, inboxes);
-            try (TaskExecution execution = new TaskExecution(stage.root(), group.partitioning(), host)) {
+            try (TaskExecution execution = new TaskExecution(
+                    stage.root(),
+                    group.partitioning(),
+                    host,
+                    resultsByWorker.computeIfAbsent(task.worker(), _ -> new MaterializedResults()))) {
                 execution.runDriver(host, (worker, batch) -> {
                     int[] receivers = worker == Partitioning.NO_WORKER ? group.consumers() : new int[] {worker};
                     assertThat(group.consumers()).isSorted().contains(receivers);

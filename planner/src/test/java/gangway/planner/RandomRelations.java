@@ -28,6 +28,7 @@ final class RandomRelations {
                             "SELECT x.b AS a, x.a AS b, <aggregate> AS c FROM <source> x GROUP BY <grouping>",
                             "SELECT <aggregate> AS a, <aggregate> AS b, <aggregate> AS c FROM <source> x",
                             "SELECT DISTINCT * FROM <source> x",
+                            "WITH w AS (SELECT * FROM <source> x WHERE random() < 2) SELECT <joined> AS a, <joined> AS b, <joined> AS c FROM w x <join> (<reader>) y ON <condition>",
                             "SELECT a, b, (SELECT max(y.c) FROM <source> y WHERE y.<column> = x.<column>) AS c FROM <source> x WHERE <filter>",
                             "SELECT * FROM <source> x <setOperator> SELECT <column>, b, c FROM <source> y",
                             "SELECT a, b, <window> AS c FROM <source> x",
@@ -37,6 +38,14 @@ final class RandomRelations {
                     IntStream.range(0, TABLE_COUNT)
                             .mapToObj(index -> "t" + index)
                             .toList()),
+            Map.entry(
+                    "reader",
+                    List.of(
+                            "SELECT * FROM w",
+                            "SELECT * FROM w x WHERE <subquery>",
+                            "SELECT * FROM w UNION ALL SELECT * FROM <table>",
+                            "SELECT <joined> AS a, x.b, y.c FROM w x <join> <table> y ON <condition>",
+                            "SELECT <value> AS a, <aggregate> AS b, <aggregate> AS c FROM w x GROUP BY 1")),
             Map.entry("column", List.of("a", "a", "b", "c")),
             Map.entry("constant", List.of("0", "1", "2", "3", "4")),
             Map.entry(

@@ -36,7 +36,9 @@ final class StreamRelay {
      * worker uses one route for all of its streams with a peer.
      */
     void addTinyExchanges(long grantIndex, List<Stage> stages) {
-        List<Stage> producers = stages.subList(0, stages.size() - 1);
+        List<Stage> producers = stages.subList(0, stages.size() - 1).stream()
+                .filter(stage -> !stage.isMaterialized())
+                .toList();
         if (!producers.stream().allMatch(producer -> isTiny(producer, stages.get(producer.consumerStageId())))) {
             return;
         }

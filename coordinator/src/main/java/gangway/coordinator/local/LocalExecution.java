@@ -6,6 +6,7 @@ import gangway.columnar.Batch;
 import gangway.columnar.BatchBuilder;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.engine.MaterializedResults;
 import gangway.engine.TaskExecution;
 import gangway.engine.context.BatchSource;
 import gangway.engine.context.DriverContext;
@@ -46,7 +47,8 @@ public final class LocalExecution implements TaskContext, DriverContext, Quota {
     public static Batch runPlan(LocalPlan plan, ScanRequest request, EvaluationContext context) {
         LocalExecution execution = new LocalExecution(plan.root(), request, context);
         BatchBuilder result = new BatchBuilder(plan.getOutputTypes());
-        try (TaskExecution task = new TaskExecution(plan.root(), new Partitioning.Result(), execution)) {
+        try (MaterializedResults results = new MaterializedResults();
+                TaskExecution task = new TaskExecution(plan.root(), new Partitioning.Result(), execution, results)) {
             task.runDriver(execution, (_, batch) -> {
                 long previousBytes = result.getRetainedBytes();
                 result.appendBatch(batch);

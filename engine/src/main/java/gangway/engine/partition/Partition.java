@@ -5,8 +5,8 @@ import gangway.engine.context.BatchReader;
 import gangway.engine.memory.SpillFile;
 import gangway.engine.pipeline.Driver;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** The rows of one hash partition, in memory and on disk. Confined to one driver once the writers have finished. */
 public final class Partition {
@@ -23,15 +23,20 @@ public final class Partition {
 
     /** Returns a reader of all rows, which passes a checkpoint for each batch. May be called repeatedly. */
     public BatchReader openReader(Driver driver) {
-        Iterator<SpillFile.Block> remainingBlocks = blocks.iterator();
-        Iterator<byte[]> remainingPages = pages.iterator();
+        return openReader(driver, new AtomicInteger());
+    }
+
+    /** Returns a reader that divides the batches with all other readers of {@code nextBatchIndex}, on any drivers. */
+    public BatchReader openReader(Driver driver, AtomicInteger nextBatchIndex) {
         BatchDecoder decoder = new BatchDecoder();
         return () -> {
             driver.checkpoint();
-            if (remainingBlocks.hasNext()) {
-                return remainingBlocks.next().readBatch(decoder);
+            int batchIndex = nextBatchIndex.getAndIncrement();
+            if (batchIndex < blocks.size()) {
+                return blocks.get(batchIndex).readBatch(decoder);
             }
-            return remainingPages.hasNext() ? decoder.decodeBatch(remainingPages.next()) : null;
+            int pageIndex = batchIndex - blocks.size();
+            return pageIndex < pages.size() ? decoder.decodeBatch(pages.get(pageIndex)) : null;
         };
     }
 

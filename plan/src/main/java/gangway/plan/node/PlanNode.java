@@ -193,6 +193,25 @@ public sealed interface PlanNode {
         }
     }
 
+    /**
+     * Stores all of {@code rows} on the task's worker until the query ends, and then emits the rows of {@code body}. Storing
+     * never waits for a reader.
+     */
+    record Materialize(int resultId, PlanNode rows, PlanNode body) implements PlanNode {
+        @Override
+        public List<DataType> getOutputTypes() {
+            return body.getOutputTypes();
+        }
+    }
+
+    /** Emits the rows that a {@link Materialize} has stored on this worker: an enclosing one, or one of an earlier phase. */
+    record MaterializedScan(int resultId, List<DataType> types) implements PlanNode {
+        @Override
+        public List<DataType> getOutputTypes() {
+            return types;
+        }
+    }
+
     /** Sorts each partition by {@code orderBy}, and appends one column for each call. */
     record Window(PlanNode input, List<Integer> partitionColumns, List<SortKey> orderBy, List<WindowCall> calls)
             implements Unary {

@@ -11,6 +11,8 @@ import gangway.plan.node.PlanNode.Expand;
 import gangway.plan.node.PlanNode.Filter;
 import gangway.plan.node.PlanNode.Join;
 import gangway.plan.node.PlanNode.Limit;
+import gangway.plan.node.PlanNode.Materialize;
+import gangway.plan.node.PlanNode.MaterializedScan;
 import gangway.plan.node.PlanNode.Project;
 import gangway.plan.node.PlanNode.ProjectSet;
 import gangway.plan.node.PlanNode.Recursion;
@@ -36,7 +38,14 @@ public final class PlanNodes {
     /** Returns the direct inputs. Those of a join are the probe side, then the build side. */
     public static List<PlanNode> getInputs(PlanNode node) {
         return switch (node) {
-            case TableScan _, VirtualScan _, ValuesList _, ExchangeSource _, ClientInput _, WorkTable _ -> List.of();
+            case TableScan _,
+                    VirtualScan _,
+                    ValuesList _,
+                    ExchangeSource _,
+                    ClientInput _,
+                    WorkTable _,
+                    MaterializedScan _ -> List.of();
+            case Materialize materialize -> List.of(materialize.rows(), materialize.body());
             case Recursion recursion -> List.of(recursion.initial(), recursion.step());
             case Unary unary -> List.of(unary.input());
             case Join join -> List.of(join.probe(), join.build());
@@ -54,7 +63,15 @@ public final class PlanNodes {
     /** Applies {@code mapper} to each direct input, in the order of {@link #getInputs}. */
     public static PlanNode mapInputs(PlanNode parent, UnaryOperator<PlanNode> mapper) {
         return switch (parent) {
-            case TableScan _, VirtualScan _, ValuesList _, ExchangeSource _, ClientInput _, WorkTable _ -> parent;
+            case TableScan _,
+                    VirtualScan _,
+                    ValuesList _,
+                    ExchangeSource _,
+                    ClientInput _,
+                    WorkTable _,
+                    MaterializedScan _ -> parent;
+            case Materialize node ->
+                new Materialize(node.resultId(), mapper.apply(node.rows()), mapper.apply(node.body()));
             case Recursion node ->
                 new Recursion(node.id(), mapper.apply(node.initial()), mapper.apply(node.step()), node.isDistinct());
             case Unary node -> withInput(node, mapper.apply(node.input()));
@@ -75,6 +92,7 @@ public final class PlanNodes {
         return switch (parent) {
             case TableScan _, VirtualScan _, ExchangeSource _, ClientInput _, UnionAll _, WorkTable _ -> parent;
             case Aggregate _, Sort _, TopN _, Limit _, AssignShard _, TableWrite _, Recursion _ -> parent;
+            case Materialize _, MaterializedScan _ -> parent;
             case ValuesList node ->
                 new ValuesList(node.types(), mapElements(node.rows(), row -> mapElements(row, mapper)));
             case Filter node -> new Filter(node.input(), mapper.apply(node.condition()));

@@ -4,7 +4,7 @@ import gangway.columnar.DataType;
 import gangway.expression.Expression;
 import gangway.expression.Expression.ColumnReference;
 
-/** Assigns the column ids of one statement. */
+/** Assigns the ids of the columns and shared queries of one statement. */
 public final class ColumnAllocator {
     private int nextId;
 
@@ -18,5 +18,9 @@ public final class ColumnAllocator {
 
     public Definition<AggregateComputation> defineAggregate(AggregateComputation value) {
         return new Definition<>(createColumn(value.type()), value);
+    }
+
+    public int createSharedId() {
+        return nextId++;
     }
 }

@@ -3,7 +3,6 @@ package gangway.planner.algebra;
 import static gangway.planner.algebra.QueryNodes.concatenate;
 
 import com.google.common.collect.Maps;
-import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.expression.ComparisonOperator;
 import gangway.expression.Expression;
@@ -23,12 +22,14 @@ import gangway.planner.algebra.QueryNode.Mark;
 import gangway.planner.algebra.QueryNode.Recursion;
 import gangway.planner.algebra.QueryNode.Rows;
 import gangway.planner.algebra.QueryNode.Scan;
+import gangway.planner.algebra.QueryNode.Shared;
 import gangway.planner.algebra.QueryNode.Sort;
 import gangway.planner.algebra.QueryNode.Union;
 import gangway.planner.algebra.QueryNode.Window;
 import gangway.planner.algebra.QueryNode.WorkTable;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -76,6 +77,8 @@ final class Decorrelator {
 
     private final BitSet outerIds;
     private final List<ColumnReference> outerColumns;
+    private final Map<Integer, Integer> rewrittenSharedIds = new HashMap<>();
+    private final Map<Integer, QueryNode> sharedByPlaceholderId = new HashMap<>();
     private QueryNode outer;
 
     Decorrelator(ColumnAllocator allocator, QueryNode outer, QueryNode query) {
@@ -88,7 +91,7 @@ final class Decorrelator {
                 .toList();
         // The query can tell equal values such as '1 month' and '30 days' apart, so a domain must keep both.
         List<Definition<Expression>> texts = usedColumns.stream()
-                .filter(column -> hasDistinguishableEquals(column.type()))
+                .filter(column -> Repeatability.hasDistinguishableEquals(column.type()))
                 .map(column -> allocator.defineColumn(FunctionRegistry.resolveFunction("output_text", List.of(column))))
                 .toList();
         texts.forEach(text -> ids.set(text.column().index()));
@@ -97,27 +100,55 @@ final class Decorrelator {
         this.outerColumns = concatenate(usedColumns, Definition.getColumns(texts));
     }
 
-    private static boolean hasDistinguishableEquals(DataType type) {
-        return switch (type.kind()) {
-            case REAL, DOUBLE, INTERVAL, JSONB -> true;
-            case NUMERIC, CHAR -> type.precision() == DataType.UNSPECIFIED;
-            case ARRAY -> hasDistinguishableEquals(type.requireElementType());
-            default -> false;
-        };
-    }
-
-    /** Returns the outer query to join with. Call it after rewriting, which may have made it repeatable. */
+    /** Returns the outer query to join with. Call it after rewriting, which may have made it shared. */
     QueryNode getOuter() {
         return outer;
     }
 
-    Result rewriteNode(QueryNode node) {
+    Result rewriteQuery(QueryNode query) {
+        Result result = rewriteNode(decorrelateSharedQueries(query));
+        return result.withNode(replacePlaceholders(result.node()));
+    }
+
+    /** Rewrites an aggregate without keys. The result lacks the row for an empty input. */
+    Result rewriteGlobalAggregate(Aggregate aggregate) {
+        Result result = rewriteGroups((Aggregate) decorrelateSharedQueries(aggregate));
+        return result.withNode(replacePlaceholders(result.node()));
+    }
+
+    /**
+     * Makes each correlated shared query compute its rows for all outer values, from which its references then select. This
+     * comes first, because the other rewrites would treat its references differently.
+     */
+    private QueryNode decorrelateSharedQueries(QueryNode original) {
+        QueryNode node = QueryNodes.mapNode(original, this::decorrelateSharedQueries, UnaryOperator.identity());
+        if (!(node instanceof Shared(int id, QueryNode query)) || !isCorrelated(query)) {
+            return node;
+        }
+        Result bound = bindOuterColumns(rewriteNode(query));
+        int rewrittenId = rewrittenSharedIds.computeIfAbsent(id, _ -> allocator.createSharedId());
+        // The domain inside defines the outer columns again, so a leaf hides it from the search for correlated
+        // references.
+        WorkTable placeholder =
+                new WorkTable(-1 - allocator.createSharedId(), QueryNodes.getOutputColumns(bound.node()));
+        sharedByPlaceholderId.put(placeholder.recursionId(), new Shared(rewrittenId, bound.node()));
+        return QueryNodes.addFilter(placeholder, bound.predicates());
+    }
+
+    private QueryNode replacePlaceholders(QueryNode node) {
+        QueryNode replaced =
+                node instanceof WorkTable table ? sharedByPlaceholderId.getOrDefault(table.recursionId(), node) : node;
+        return QueryNodes.mapNode(replaced, this::replacePlaceholders, UnaryOperator.identity());
+    }
+
+    private Result rewriteNode(QueryNode node) {
         if (!isCorrelated(node)) {
             return new Result(node, List.of(), Map.of());
         }
         rejectVolatile(node);
         return switch (node) {
-            case Scan _, WorkTable _ -> throw new IllegalStateException("a scan has no correlated references");
+            case Scan _, WorkTable _, Shared _ ->
+                throw new IllegalStateException("a scan or shared query is correlated");
             case Rows _ -> evaluateForDomain(node);
             case Aggregate aggregate -> aggregate.keys().isEmpty() ? evaluateForDomain(node) : rewriteGroups(aggregate);
             case Filter filter -> addCondition(rewriteNode(filter.input()), filter.condition());
@@ -147,14 +178,14 @@ final class Decorrelator {
             }
             case Union union -> rewriteUnion(union);
             case Recursion recursion -> {
-                Result terms = rewriteUnion((Union) correlateWorkTables(recursion.terms(), recursion.id()));
+                Result terms = rewriteUnion(
+                        (Union) decorrelateSharedQueries(correlateWorkTables(recursion.terms(), recursion.id())));
                 yield terms.withNode(new Recursion(recursion.id(), (Union) terms.node(), recursion.isDistinct()));
             }
         };
     }
 
-    /** Rewrites an aggregate. If it has no keys, the result lacks the row for an empty input. */
-    Result rewriteGroups(Aggregate aggregate) {
+    private Result rewriteGroups(Aggregate aggregate) {
         rejectVolatile(aggregate);
         Result input = rewritePartitionedInput(aggregate);
         Map<Expression, ColumnReference> addedKeys = new LinkedHashMap<>();
@@ -305,11 +336,15 @@ final class Decorrelator {
     }
 
     private Result createDomain() {
-        outer = RepeatableQueries.breakTies(outer, outerColumns);
+        QueryNode source = DomainSources.findSource(outer, outerIds);
+        if (!Repeatability.isRepeatable(source)) {
+            outer = new Shared(allocator.createSharedId(), outer);
+            source = outer;
+        }
         Map<ColumnReference, ColumnReference> bindings = createBindings();
         List<Definition<Expression>> keys =
                 Definition.fromMap(new LinkedHashMap<Expression, ColumnReference>(bindings));
-        return Result.ofBound(new Aggregate(DomainSources.findSource(outer, outerIds), keys, List.of()), bindings);
+        return Result.ofBound(new Aggregate(source, keys, List.of()), bindings);
     }
 
     private Map<ColumnReference, ColumnReference> createBindings() {

@@ -47,7 +47,7 @@ public final class DependentJoins {
 
     QueryNode createMark(Mark mark) {
         Decorrelator decorrelator = new Decorrelator(allocator, mark.left(), mark.right());
-        Decorrelator.Result right = decorrelator.rewriteNode(mark.right());
+        Decorrelator.Result right = decorrelator.rewriteQuery(mark.right());
         return new Mark(
                 decorrelator.getOuter(),
                 right.node(),
@@ -74,7 +74,7 @@ public final class DependentJoins {
             when aggregate.keys().isEmpty() ->
                 joinGroups(aggregate, groups -> {
                     Decorrelator decorrelator = new Decorrelator(allocator, left, groups);
-                    Decorrelator.Result result = decorrelator.rewriteGroups(groups);
+                    Decorrelator.Result result = decorrelator.rewriteGlobalAggregate(groups);
                     return new Join(
                             Join.Kind.LEFT, decorrelator.getOuter(), result.node(), result.combineWith(Constant.TRUE));
                 });
@@ -107,7 +107,7 @@ public final class DependentJoins {
 
     private QueryNode decorrelateJoin(Join.Kind kind, QueryNode left, QueryNode right, Expression condition) {
         Decorrelator decorrelator = new Decorrelator(allocator, left, right);
-        Decorrelator.Result result = decorrelator.rewriteNode(right);
+        Decorrelator.Result result = decorrelator.rewriteQuery(right);
         return new Join(kind, decorrelator.getOuter(), result.node(), result.combineWith(condition));
     }
 

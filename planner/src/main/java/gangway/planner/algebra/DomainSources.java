@@ -1,6 +1,5 @@
 package gangway.planner.algebra;
 
-import gangway.columnar.SqlException;
 import gangway.expression.Expressions;
 import gangway.expression.function.FunctionRegistry;
 import gangway.planner.algebra.QueryNode.Aggregate;
@@ -13,6 +12,7 @@ import gangway.planner.algebra.QueryNode.Mark;
 import gangway.planner.algebra.QueryNode.Recursion;
 import gangway.planner.algebra.QueryNode.Rows;
 import gangway.planner.algebra.QueryNode.Scan;
+import gangway.planner.algebra.QueryNode.Shared;
 import gangway.planner.algebra.QueryNode.Sort;
 import gangway.planner.algebra.QueryNode.Union;
 import gangway.planner.algebra.QueryNode.Window;
@@ -28,11 +28,7 @@ final class DomainSources {
     private DomainSources() {}
 
     static QueryNode findSource(QueryNode outer, BitSet columnIds) {
-        QueryNode source = reduceNode(outer, columnIds);
-        if (QueryNodes.isVolatile(source)) {
-            throw SqlException.createUnsupported("this form of correlation with the result of a volatile function");
-        }
-        return source;
+        return reduceNode(outer, columnIds);
     }
 
     private static QueryNode reduceNode(QueryNode node, BitSet ids) {
@@ -63,7 +59,7 @@ final class DomainSources {
                 QueryNodes.getDefinedColumns(node).stream().anyMatch(column -> ids.get(column.index()))
                         ? node
                         : reduceNode(QueryNodes.getInputs(node).getFirst(), ids);
-            case Scan _, Rows _, Aggregate _, Union _, Recursion _, WorkTable _ -> node;
+            case Scan _, Rows _, Aggregate _, Union _, Recursion _, WorkTable _, Shared _ -> node;
         };
     }
 

@@ -90,6 +90,12 @@ public sealed interface QueryNode {
     /** The rows of the previous iteration of the enclosing {@link Recursion} with the id {@code recursionId}. */
     record WorkTable(int recursionId, List<ColumnReference> columns) implements QueryNode {}
 
+    /**
+     * One reference to a query that is evaluated once. All nodes with the same {@code id} emit the same rows: their queries are
+     * copies of each other, whose output columns correspond by position.
+     */
+    record Shared(int id, QueryNode query) implements QueryNode {}
+
     /** {@code UNION ALL}. {@code rows} has, for each input, the values of {@code columns}. */
     record Union(List<QueryNode> inputs, List<ColumnReference> columns, List<List<Expression>> rows)
             implements QueryNode {}

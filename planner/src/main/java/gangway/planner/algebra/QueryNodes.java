@@ -17,6 +17,7 @@ import gangway.planner.algebra.QueryNode.Mark;
 import gangway.planner.algebra.QueryNode.Recursion;
 import gangway.planner.algebra.QueryNode.Rows;
 import gangway.planner.algebra.QueryNode.Scan;
+import gangway.planner.algebra.QueryNode.Shared;
 import gangway.planner.algebra.QueryNode.Sort;
 import gangway.planner.algebra.QueryNode.Union;
 import gangway.planner.algebra.QueryNode.Window;
@@ -55,6 +56,7 @@ public final class QueryNodes {
             case QueryNode.Unary unary -> List.of(unary.input());
             case Join join -> List.of(join.left(), join.right());
             case Mark mark -> List.of(mark.left(), mark.right());
+            case Shared shared -> List.of(shared.query());
             case Union union -> union.inputs();
             case Recursion recursion -> recursion.terms().inputs();
         };
@@ -88,7 +90,7 @@ public final class QueryNodes {
     /** Returns the output columns that do not come from an input. */
     public static List<ColumnReference> getDefinedColumns(QueryNode node) {
         return switch (node) {
-            case Filter _, Sort _, Join _ -> List.of();
+            case Filter _, Sort _, Join _, Shared _ -> List.of();
             case Scan scan -> scan.columns();
             case Rows rows -> rows.columns();
             case Extend extend -> Definition.getColumns(extend.definitions());
@@ -146,6 +148,7 @@ public final class QueryNodes {
                         mapper.apply(mark.condition()),
                         mapOptional(mark.membershipTest(), mapper),
                         mark.mark());
+            case Shared shared -> new Shared(shared.id(), inputs.apply(shared.query()));
             case Union union ->
                 new Union(union.inputs().stream().map(inputs).toList(), union.columns(), mapRows(union.rows(), mapper));
             case Recursion recursion ->

@@ -32,7 +32,7 @@ public final class RankFilters {
         return new Filter(numberRows(input, partitionBy, orderBy, rank), createFirstRowTest(rank));
     }
 
-    static QueryNode numberRows(
+    public static QueryNode numberRows(
             QueryNode input, List<Expression> partitionBy, List<OrderKey> orderBy, ColumnReference rowNumber) {
         return new Window(input, partitionBy, orderBy, defineRank(rowNumber, WindowFunction.ROW_NUMBER));
     }

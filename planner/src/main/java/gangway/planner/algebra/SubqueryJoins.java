@@ -1,7 +1,7 @@
 package gangway.planner.algebra;
 
+import com.google.common.collect.Lists;
 import gangway.columnar.DataType;
-import gangway.columnar.SqlException;
 import gangway.expression.AggregateFunction;
 import gangway.expression.ComparisonOperator;
 import gangway.expression.Expression;
@@ -25,6 +25,7 @@ import gangway.planner.algebra.Subquery.SingleRow;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Chooses the join that evaluates each kind of subquery. */
 public final class SubqueryJoins {
@@ -106,16 +107,32 @@ public final class SubqueryJoins {
                     ? joins.createMark(new Mark(outer, query, Constant.TRUE, test, result))
                     : joins.joinLateral(outer, compareWithExtremes(query, comparison, result));
         }
-        if (QueryNodes.isVolatile(new Filter(query, test))) {
-            throw SqlException.createUnsupported("a volatile function in this form of ANY or ALL");
+        if (!Repeatability.isRepeatable(query) && DependentJoins.isDependent(outer, query)) {
+            return joins.joinLateral(outer, aggregateDisjunction(query, test, result));
         }
         ColumnReference hasTrue = allocator.createColumn(DataType.BOOLEAN);
         ColumnReference hasUnknown = allocator.createColumn(DataType.BOOLEAN);
-        QueryNode repeatable = RepeatableQueries.breakTies(query, List.of(test));
+        QueryNode repeatable = Repeatability.makeRepeatable(allocator, query);
         QueryNode marked = joins.createMark(new Mark(outer, repeatable, test, null, hasTrue));
         marked = joins.createMark(new Mark(marked, repeatable, new IsNull(test), null, hasUnknown));
+        return defineDisjunction(marked, result, hasTrue, hasUnknown);
+    }
+
+    /** Computes the disjunction of {@code test} in one pass over {@code query}. */
+    private QueryNode aggregateDisjunction(QueryNode query, Expression test, ColumnReference result) {
+        List<Definition<AggregateComputation>> flags = Stream.of(test, new IsNull(test))
+                .map(value -> allocator.defineAggregate(
+                        AggregateComputation.of(AggregateFunction.BOOL_OR, DataType.BOOLEAN, value)))
+                .toList();
+        List<Expression> values =
+                Lists.transform(flags, flag -> new Coalesce(List.of(flag.column(), Constant.FALSE), DataType.BOOLEAN));
+        return defineDisjunction(new Aggregate(query, List.of(), flags), result, values.getFirst(), values.getLast());
+    }
+
+    private static QueryNode defineDisjunction(
+            QueryNode input, ColumnReference result, Expression hasTrue, Expression hasUnknown) {
         return new Extend(
-                marked,
+                input,
                 List.of(new Definition<>(result, new Or(List.of(hasTrue, new And(List.of(hasUnknown, UNKNOWN)))))));
     }
 

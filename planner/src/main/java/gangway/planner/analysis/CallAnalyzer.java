@@ -119,6 +119,7 @@ final class CallAnalyzer {
             case "coalesce" -> {
                 checkArgumentCount(name, !arguments.isEmpty());
                 Expression result = SpecialForms.createCoalesce(arguments);
+                SubqueryGuards.guardSubqueries(context, result);
                 scope.calls().rejectCalls(result, "COALESCE", FunctionKind.SET_RETURNING);
                 yield result;
             }

@@ -2,11 +2,9 @@ package gangway.planner.analysis;
 
 import static java.util.Objects.requireNonNull;
 
-import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.planner.algebra.QueryNode;
-import gangway.planner.algebra.QueryNodes;
-import gangway.planner.algebra.RepeatableQueries;
+import gangway.planner.algebra.Repeatability;
 import gangway.planner.syntax.Query.CommonTable;
 import gangway.planner.syntax.QueryBody;
 import gangway.planner.syntax.SqlText;
@@ -17,7 +15,10 @@ import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Expands the {@code WITH} items of one statement. Each reference gets its own copy of the item's query. */
+/**
+ * Expands the {@code WITH} items of one statement. Each reference gets its own copy of the item's query. Copies that could give
+ * different rows are {@linkplain QueryNode.Shared shared}.
+ */
 final class CommonTables {
     /** What is known about one item while its clause is being analyzed. */
     private static final class Usage {
@@ -25,8 +26,9 @@ final class CommonTables {
         Scope clauseScope;
 
         int referenceCount;
-        boolean dependsOnTies;
-        boolean mustBreakTies;
+        int sharedId;
+        boolean isRepeatable;
+        boolean isShared;
     }
 
     private final IdentityHashMap<CommonTable, Usage> usages = new IdentityHashMap<>();
@@ -58,13 +60,14 @@ final class CommonTables {
         for (CommonTable table : tables) {
             getUsage(table).clauseScope = scope;
             getUsage(table).referenceCount = 0;
+            getUsage(table).sharedId = context.allocator.createSharedId();
         }
         T result = analysis.apply(scope);
         boolean mustRepeat = false;
         for (CommonTable table : tables) {
             Usage usage = getUsage(table);
-            if (usage.referenceCount > 1 && usage.dependsOnTies && !usage.mustBreakTies) {
-                usage.mustBreakTies = true;
+            if (usage.referenceCount > 1 && !usage.isRepeatable && !usage.isShared) {
+                usage.isShared = true;
                 mustRepeat = true;
             }
         }
@@ -101,14 +104,10 @@ final class CommonTables {
                 .analyzeTypedQuery(
                         table.query(), requireNonNull(table.isRecursive() ? usage.clauseScope : owner.parent()));
         recursions.remove(body);
-        if (++usage.referenceCount > 1 && QueryNodes.isVolatile(result.node())) {
-            throw SqlException.createUnsupported(
-                    "a second reference to WITH query \"" + name + "\", which calls a volatile function,");
-        }
-        QueryNode repeatable = RepeatableQueries.breakTies(result.node(), Field.getValues(result.fields()));
-        usage.dependsOnTies = !repeatable.equals(result.node());
+        usage.referenceCount++;
+        usage.isRepeatable = Repeatability.isRepeatable(result.node());
         return new QueryResult(
-                usage.mustBreakTies ? repeatable : result.node(),
+                usage.isShared ? new QueryNode.Shared(usage.sharedId, result.node()) : result.node(),
                 Field.renameFields(result.fields(), table.columnNames(), name),
                 result.ordering());
     }

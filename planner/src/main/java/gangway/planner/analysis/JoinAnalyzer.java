@@ -3,6 +3,7 @@ package gangway.planner.analysis;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.expression.ComparisonOperator;
 import gangway.expression.Expression;
 import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expression.Constant;
@@ -11,12 +12,15 @@ import gangway.expression.function.CoercionContext;
 import gangway.expression.function.FunctionRegistry;
 import gangway.expression.function.SpecialForms;
 import gangway.expression.function.TypeCoercion;
+import gangway.planner.algebra.ColumnAllocator;
+import gangway.planner.algebra.Definition;
 import gangway.planner.algebra.DependentJoins;
 import gangway.planner.algebra.QueryNode;
 import gangway.planner.algebra.QueryNode.Join;
 import gangway.planner.algebra.QueryNode.Union;
 import gangway.planner.algebra.QueryNodes;
-import gangway.planner.algebra.RepeatableQueries;
+import gangway.planner.algebra.RankFilters;
+import gangway.planner.algebra.Repeatability;
 import gangway.planner.analysis.FromAnalyzer.Source;
 import gangway.planner.syntax.FromItem.JoinKind;
 import gangway.planner.syntax.FromItem.JoinedTable;
@@ -139,24 +143,41 @@ final class JoinAnalyzer {
 
     /** Computes a full join as a left join, followed by the right rows without a match. */
     private QueryNode splitFullJoin(QueryNode leftInput, QueryNode rightInput, Expression condition) {
-        if (QueryNodes.isVolatile(
-                new Join(Join.Kind.FULL, leftInput, addFilter(rightInput, condition), Constant.TRUE))) {
-            throw SqlException.createUnsupported("a volatile function in a FULL JOIN whose subquery uses both inputs");
-        }
-        QueryNode left = RepeatableQueries.breakTies(leftInput, QueryNodes.getOutputColumns(leftInput));
-        QueryNode right = RepeatableQueries.breakTies(rightInput, QueryNodes.getOutputColumns(rightInput));
+        QueryNode left = Repeatability.makeRepeatable(context.allocator, leftInput);
+        QueryNode right = Repeatability.makeRepeatable(context.allocator, rightInput);
+        boolean isConditionRepeatable = Repeatability.isRepeatable(addFilter(right, condition));
         List<ColumnReference> columns =
                 QueryNodes.concatenate(QueryNodes.getOutputColumns(left), QueryNodes.getOutputColumns(right));
         BitSet leftIds = QueryNodes.getOutputIds(left);
         List<Expression> paddedRow = columns.stream()
                 .<Expression>map(column -> leftIds.get(column.index()) ? new Constant(null, column.type()) : column)
                 .toList();
-        return new Union(
-                List.of(
+        List<QueryNode> parts = isConditionRepeatable
+                ? List.of(
                         context.joins.createJoin(Join.Kind.LEFT, left, addFilter(right, condition), Constant.TRUE),
-                        context.joins.createJoin(Join.Kind.ANTI, right, addFilter(left, condition), Constant.TRUE)),
-                columns,
-                List.of(List.copyOf(columns), paddedRow));
+                        context.joins.createJoin(Join.Kind.ANTI, right, addFilter(left, condition), Constant.TRUE))
+                : splitByRowNumbers(leftInput, rightInput, condition);
+        return new Union(parts, columns, List.of(List.copyOf(columns), paddedRow));
+    }
+
+    /** Returns the two parts of {@link #splitFullJoin}, with one evaluation of {@code condition} for each pair of rows. */
+    private List<QueryNode> splitByRowNumbers(QueryNode left, QueryNode right, Expression condition) {
+        ColumnAllocator allocator = context.allocator;
+        ColumnReference rowNumber = allocator.createColumn(DataType.BIGINT);
+        QueryNode numbered =
+                Repeatability.makeRepeatable(allocator, RankFilters.numberRows(right, List.of(), List.of(), rowNumber));
+        QueryNode joined = Repeatability.makeRepeatable(
+                allocator,
+                context.joins.createJoin(Join.Kind.LEFT, left, addFilter(numbered, condition), Constant.TRUE));
+        Definition<Expression> matchedNumber = allocator.defineColumn(rowNumber);
+        QueryNode matches = new QueryNode.Aggregate(joined, List.of(matchedNumber), List.of());
+        return List.of(
+                joined,
+                new Join(
+                        Join.Kind.ANTI,
+                        numbered,
+                        matches,
+                        new Expression.Comparison(ComparisonOperator.EQUAL, rowNumber, matchedNumber.column())));
     }
 
     private QueryNode attachSubqueries(QueryNode input, BitSet columnIds) {

@@ -19,6 +19,8 @@ import gangway.plan.node.PlanNode.Expand;
 import gangway.plan.node.PlanNode.Filter;
 import gangway.plan.node.PlanNode.Join;
 import gangway.plan.node.PlanNode.Limit;
+import gangway.plan.node.PlanNode.Materialize;
+import gangway.plan.node.PlanNode.MaterializedScan;
 import gangway.plan.node.PlanNode.Project;
 import gangway.plan.node.PlanNode.ProjectSet;
 import gangway.plan.node.PlanNode.Recursion;
@@ -125,6 +127,12 @@ final class NodeFormatter {
                 new Description(
                         recursion.isDistinct() ? "Recursive union" : "Recursive union all",
                         names.subList(0, names.size() / 2));
+            case Materialize materialize ->
+                new Description(
+                        "Materialize result " + materialize.resultId(),
+                        names.subList(materialize.rows().getOutputTypes().size(), names.size()));
+            case MaterializedScan scan ->
+                describeSource("Scan result " + scan.resultId(), scan.types().size());
             case WorkTable table -> describeSource("Work table", table.types().size());
             case UnionAll union ->
                 new Description(

@@ -89,6 +89,9 @@ public final class PlanFormatter {
     }
 
     private static String formatOutput(Stage stage, List<String> columnNames) {
+        if (stage.isMaterialized()) {
+            return "materialize";
+        }
         String destination = " to stage " + stage.consumerStageId()
                 + (stage.streamGroups().size() == 1
                         ? ""

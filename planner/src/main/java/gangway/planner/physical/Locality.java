@@ -75,6 +75,11 @@ record Locality(Kind kind, int scheme, List<Set<Expression>> keys, int taskCount
         return hasFreeWidth() && other.isPartitioned() ? other.withKeys(keys) : this;
     }
 
+    /** Returns this partitioning with a scheme that only the readers of the materialized result {@code resultId} have. */
+    Locality withMaterializedScheme(int resultId) {
+        return new Locality(kind, Integer.MIN_VALUE + resultId, keys, taskCount);
+    }
+
     Locality withKeys(List<Set<Expression>> newKeys) {
         return new Locality(kind, scheme, newKeys, taskCount);
     }

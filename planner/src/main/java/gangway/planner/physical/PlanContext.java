@@ -33,6 +33,7 @@ final class PlanContext {
     private final DataLayout layout;
     private final List<ColumnEstimate> estimatesByColumn = new ArrayList<>();
     private final Selectivity selectivity = new Selectivity(estimatesByColumn::get);
+    private final SharedQueryPlanner sharedQueries = new SharedQueryPlanner();
     private final List<BoundScan> scans = new ArrayList<>();
     private final Map<Expression, Integer> columnIdsOfModifiedRows = new HashMap<>();
     private final List<StageTemplate> stages = new ArrayList<>();
@@ -45,6 +46,10 @@ final class PlanContext {
 
     EvaluationContext getEvaluationContext() {
         return bindings.context();
+    }
+
+    SharedQueryPlanner getSharedQueries() {
+        return sharedQueries;
     }
 
     long getRowCount(TableDefinition table) {

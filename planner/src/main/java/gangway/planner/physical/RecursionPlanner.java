@@ -3,6 +3,7 @@ package gangway.planner.physical;
 import gangway.plan.node.PlanNode;
 import gangway.planner.cost.Costs;
 import gangway.planner.relational.RecursionRel;
+import gangway.planner.relational.SharedRel;
 import gangway.planner.relational.TypeBridge;
 import gangway.planner.relational.WorkTableRel;
 import java.util.BitSet;
@@ -42,6 +43,8 @@ final class RecursionPlanner {
         rel.getInputs().forEach(input -> ids.or(findEnclosingRecursions(input)));
         if (rel instanceof WorkTableRel table) {
             ids.set(table.getRecursionId());
+        } else if (rel instanceof SharedRel shared) {
+            ids.or(findEnclosingRecursions(shared.getQuery()));
         } else if (rel instanceof RecursionRel recursion) {
             ids.clear(recursion.getRecursionId());
         }

@@ -18,6 +18,7 @@ import gangway.planner.relational.MarkJoin;
 import gangway.planner.relational.ProjectSetRel;
 import gangway.planner.relational.RecursionRel;
 import gangway.planner.relational.RexBridge;
+import gangway.planner.relational.SharedRel;
 import gangway.planner.relational.TypeBridge;
 import gangway.planner.relational.WindowRel;
 import gangway.planner.relational.WorkTableRel;
@@ -99,9 +100,14 @@ final class RelPlanner {
                 PlannedRel.ofAllFields(RecursionPlanner.planRecursion(
                         recursion,
                         planAllFields(recursion.getLeft()),
-                        new RelPlanner(context, sources, /* isRecursiveTerm= */ true)
-                                .planAllFields(recursion.getRight())));
+                        context.getSharedQueries()
+                                .addIterationResults(
+                                        recursion.getRecursionId(),
+                                        new RelPlanner(context, sources, /* isRecursiveTerm= */ true)
+                                                .planAllFields(recursion.getRight()))));
             case WorkTableRel table -> PlannedRel.ofAllFields(RecursionPlanner.planWorkTable(context, table));
+            case SharedRel shared ->
+                PlannedRel.ofAllFields(context.getSharedQueries().planReference(shared, this));
             case ExpandRel expand -> planExpand(expand);
             case ProjectSetRel projectSet ->
                 PlannedRel.ofAllFields(

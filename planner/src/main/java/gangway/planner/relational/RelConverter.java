@@ -1,8 +1,10 @@
 package gangway.planner.relational;
 
 import static gangway.planner.algebra.QueryNodes.concatenate;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Lists;
 import gangway.expression.Expression;
 import gangway.expression.Expression.Call;
 import gangway.expression.Expression.ColumnReference;
@@ -31,7 +33,11 @@ import gangway.planner.algebra.QueryNodes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -55,11 +61,59 @@ public final class RelConverter {
     private final RelOptCluster cluster =
             RelOptCluster.create(new HepPlanner(HepProgram.builder().build()), RexBridge.REX_BUILDER);
 
+    private final Map<Integer, SharedQuery> pendingQueries = new HashMap<>();
+    private final Map<Integer, RelNode> convertedQueries = new HashMap<>();
+
+    /** A shared query, and the positions of the output columns that its references use. */
+    private record SharedQuery(QueryNode.Shared node, int nodeCount, List<Integer> positions) {}
+
     private RelConverter() {}
 
     /** Returns a tree, in a new cluster, with one column for each of {@code outputs}. */
     public static RelNode convertQuery(QueryNode tree, List<Expression> outputs) {
-        return new RelConverter().convertProjection(tree, outputs);
+        RelConverter converter = new RelConverter();
+        RelNode rel = converter.convertProjection(tree, outputs);
+        converter.convertSharedQueries();
+        return rel;
+    }
+
+    /** Converts the largest query first, because it may hold further references to the others. */
+    private void convertSharedQueries() {
+        while (!pendingQueries.isEmpty()) {
+            SharedQuery shared =
+                    Collections.max(pendingQueries.values(), Comparator.comparingInt(SharedQuery::nodeCount));
+            pendingQueries.remove(shared.node.id());
+            List<ColumnReference> columns = QueryNodes.getOutputColumns(shared.node);
+            convertedQueries.put(
+                    shared.node.id(),
+                    convertProjection(shared.node.query(), Lists.transform(shared.positions, columns::get)));
+        }
+    }
+
+    private ConvertedRel convertReference(QueryNode.Shared node, BitSet requiredIds) {
+        List<Integer> positions = pendingQueries.computeIfAbsent(
+                        node.id(),
+                        _ -> new SharedQuery(node, QueryNodes.listNodes(node).size(), new ArrayList<>()))
+                .positions;
+        List<ColumnReference> allColumns = QueryNodes.getOutputColumns(node);
+        List<ColumnReference> columns = allColumns.stream()
+                .filter(column -> requiredIds.get(column.index()))
+                .toList();
+        List<Integer> fields = new ArrayList<>();
+        for (int position : Lists.transform(columns, allColumns::indexOf)) {
+            if (!positions.contains(position)) {
+                positions.add(position);
+            }
+            fields.add(positions.indexOf(position));
+        }
+        return new ConvertedRel(
+                new SharedRel(
+                        cluster,
+                        node.id(),
+                        () -> requireNonNull(convertedQueries.get(node.id())),
+                        fields,
+                        Lists.transform(columns, Expression::type)),
+                columns);
     }
 
     private RelNode convertProjection(QueryNode node, List<Expression> outputs) {
@@ -89,6 +143,7 @@ public final class RelConverter {
                 convertJoin(join, convertNode(join.left(), inputIds), convertNode(join.right(), inputIds));
             case Mark mark ->
                 convertMark(mark, convertNode(mark.left(), inputIds), convertNode(mark.right(), inputIds));
+            case QueryNode.Shared shared -> convertReference(shared, requiredIds);
             case Union union -> new ConvertedRel(LogicalUnion.create(convertBranches(union), true), union.columns());
             case Recursion(int id, Union terms, boolean isDistinct) -> {
                 List<RelNode> inputs = convertBranches(terms);
@@ -146,7 +201,8 @@ public final class RelConverter {
                         aggregate.aggregates().stream()
                                 .filter(call -> requiredIds.get(call.column().index()))
                                 .toList());
-            case Filter _, Generate _, Expand _, Sort _, Join _, Mark _, Recursion _, WorkTable _ -> node;
+            case Filter _, Generate _, Expand _, Sort _, Join _, Mark _, Recursion _, WorkTable _, QueryNode.Shared _ ->
+                node;
         };
     }
 

@@ -5,6 +5,8 @@ import gangway.plan.node.PlanNode;
 import gangway.plan.node.PlanNode.ClientInput;
 import gangway.plan.node.PlanNode.ExchangeSource;
 import gangway.plan.node.PlanNode.Join;
+import gangway.plan.node.PlanNode.Materialize;
+import gangway.plan.node.PlanNode.MaterializedScan;
 import gangway.plan.node.PlanNode.Recursion;
 import gangway.plan.node.PlanNode.TableScan;
 import gangway.plan.node.PlanNode.TableWrite;
@@ -36,9 +38,15 @@ final class ActivePartitions {
         return switch (node) {
             case TableScan scan -> getAccessedPartitions(scan.scanId());
             case TableWrite _ -> getAccessedPartitions(ShardAccess.WRITE);
-            case VirtualScan _, ValuesList _, ExchangeSource _, ClientInput _, Recursion _, WorkTable _ ->
-                ShardPruner.getAllShards(shardCount);
+            case VirtualScan _,
+                    ValuesList _,
+                    ExchangeSource _,
+                    ClientInput _,
+                    Recursion _,
+                    WorkTable _,
+                    MaterializedScan _ -> ShardPruner.getAllShards(shardCount);
             case PlanNode.Unary unary -> visitNode(unary.input());
+            case Materialize materialize -> visitNode(materialize.rows());
             case Join join -> visitJoin(join);
             case UnionAll union -> {
                 BitSet partitions = new BitSet();

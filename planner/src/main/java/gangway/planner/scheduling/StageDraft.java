@@ -13,6 +13,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A stage while it is being scheduled.
@@ -24,6 +25,16 @@ final class StageDraft {
     final StageTemplate template;
     final List<StageDraft> producers = new ArrayList<>();
     final List<ShardAccess> accesses = new ArrayList<>();
+
+    /** For a materialized stage, the stages that scan its rows. */
+    final List<StageDraft> readers = new ArrayList<>();
+
+    /** The materialized stage whose rows this one scans, and whose workers and partitions it therefore has. */
+    @Nullable
+    StageDraft materializedSource;
+
+    int[] workerByPartition = {};
+
     PlanNode root;
     double work;
 
@@ -66,6 +77,7 @@ final class StageDraft {
     /** Creates one task on each of {@code taskWorkers}, and gives it the shards of its partitions. */
     void assignWorkers(int[] workerByPartition, BitSet taskWorkers) {
         producers.forEach(producer -> producer.consumerWorkerMap = workerByPartition);
+        this.workerByPartition = workerByPartition;
         workers = taskWorkers.stream().toArray();
         for (int taskIndex = 0; taskIndex < workers.length; taskIndex++) {
             scansByTask.add(new ArrayList<>(accesses.size()));

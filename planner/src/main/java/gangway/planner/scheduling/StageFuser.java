@@ -31,16 +31,35 @@ final class StageFuser {
     /** Returns the remaining stages in order of their new ids, which is a post-order of the tree. */
     static List<StageDraft> fuseStages(List<StageDraft> stages, ExchangeRouter router) {
         StageFuser fuser = new StageFuser(stages, router);
+        stages.forEach(stage -> stage.readers.clear());
         StageDraft root = stages.getLast();
         fuser.addStage(root);
         root.streamGroups.add(new StreamGroup(root.workers, new int[] {Stage.COORDINATOR}, root.template.output()));
+        for (StageDraft stage : fuser.fusedStages) {
+            if (!stage.readers.isEmpty()) {
+                stage.consumerId = stage.readers.getFirst().id;
+            }
+        }
         return fuser.fusedStages;
     }
 
     private void addStage(StageDraft stage) {
         stage.producers.clear();
+        addMaterializedSource(stage.materializedSource, stage);
         stage.root = rewriteNode(stage.root, null, stage);
         numberStage(stage);
+    }
+
+    /** Adds {@code source} ahead of its first reader. */
+    private void addMaterializedSource(@Nullable StageDraft source, StageDraft reader) {
+        if (source == null) {
+            return;
+        }
+        if (source.readers.isEmpty()) {
+            addStage(source);
+            source.streamGroups.add(new StreamGroup(source.workers, new int[0], source.template.output()));
+        }
+        source.readers.add(reader);
     }
 
     private void numberStage(StageDraft stage) {
@@ -65,6 +84,7 @@ final class StageFuser {
             consumer.producers.add(producer);
             return new ExchangeSource(producer.id, source.types());
         }
+        addMaterializedSource(producer.materializedSource, consumer);
         consumer.work += producer.work;
         consumer.isSleeping |= producer.isSleeping;
         consumer.scansByTask.getFirst().addAll(producer.scansByTask.getFirst());

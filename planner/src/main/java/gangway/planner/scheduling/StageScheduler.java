@@ -18,6 +18,8 @@ import gangway.plan.node.PlanNode;
 import gangway.plan.node.PlanNode.ClientInput;
 import gangway.plan.node.PlanNode.ExchangeSource;
 import gangway.plan.node.PlanNode.Filter;
+import gangway.plan.node.PlanNode.Materialize;
+import gangway.plan.node.PlanNode.MaterializedScan;
 import gangway.plan.node.PlanNode.Project;
 import gangway.plan.node.PlanNode.TableScan;
 import gangway.plan.node.PlanNode.TableWrite;
@@ -30,6 +32,7 @@ import gangway.planner.template.WriteTemplate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +50,7 @@ public final class StageScheduler {
     private final WorkerAssigner workerAssigner;
     private final ExchangeRouter exchangeRouter;
     private final List<StageDraft> drafts = new ArrayList<>();
+    private final Map<Integer, StageDraft> materializedDrafts = new HashMap<>();
     private final Map<Long, TableDefinition> tablesById = new LinkedHashMap<>();
     private final List<ScanAssignment> skippedShards = new ArrayList<>();
 
@@ -113,12 +117,20 @@ public final class StageScheduler {
                 case TableScan scan ->
                     draft.accesses.add(createAccess(plan.scans().get(scan.scanId())));
                 case ExchangeSource source -> draft.producers.add(drafts.get(source.sourceStageId()));
+                case MaterializedScan scan
+                when materializedDrafts.containsKey(scan.resultId()) -> {
+                    draft.materializedSource = requireNonNull(materializedDrafts.get(scan.resultId()));
+                    draft.materializedSource.readers.add(draft);
+                }
                 case ClientInput _, TableWrite _ -> draft.isSerial = true;
                 case Project project ->
                     project.expressions().forEach(expression -> draft.isSleeping |= callsSleep(expression));
                 case Filter filter -> draft.isSleeping |= callsSleep(filter.condition());
                 default -> {}
             }
+        }
+        if (template.root() instanceof Materialize materialize) {
+            materializedDrafts.put(materialize.resultId(), draft);
         }
         drafts.add(draft);
     }

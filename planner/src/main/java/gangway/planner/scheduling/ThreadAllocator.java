@@ -76,6 +76,9 @@ final class ThreadAllocator {
         for (StageDraft stage : stages.reversed()) {
             int depth =
                     stage.consumerId == Stage.COORDINATOR ? 0 : depths[stage.consumerId] + (isBuffered(stage) ? 1 : 0);
+            for (StageDraft reader : stage.readers) {
+                depth = Math.max(depth, depths[reader.id] + 1);
+            }
             while (depth < phasesFromLast.size() && phasesFromLast.get(depth).size() >= threadLimit) {
                 depth++;
             }

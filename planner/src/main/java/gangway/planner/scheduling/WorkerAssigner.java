@@ -55,7 +55,9 @@ final class WorkerAssigner {
             if (eligibleWorkers.isEmpty()) {
                 return false;
             }
-            if (!isBoundToShards(stage)) {
+            if (stage.materializedSource != null) {
+                assignReader(stage, stage.materializedSource);
+            } else if (!isBoundToShards(stage)) {
                 int[] workers = chooseWorkers(eligibleWorkers, chooseTaskCount(stage));
                 stage.assignWorkers(workers, toBitSet(workers));
             } else if (!assignShards(stage, eligibleWorkers)) {
@@ -64,6 +66,17 @@ final class WorkerAssigner {
             usedWorkers.or(toBitSet(stage.workers));
         }
         return true;
+    }
+
+    /** A partition that {@code source} has pruned still needs a task, for the rows that {@code reader} gets from exchanges. */
+    private static void assignReader(StageDraft reader, StageDraft source) {
+        int[] workerByPartition = source.workerByPartition.clone();
+        for (int partition = 0; partition < workerByPartition.length; partition++) {
+            if (workerByPartition[partition] == Partitioning.NO_WORKER) {
+                workerByPartition[partition] = source.workers[partition % source.workers.length];
+            }
+        }
+        reader.assignWorkers(workerByPartition, toBitSet(source.workers));
     }
 
     private static boolean isBoundToShards(StageDraft stage) {
@@ -75,7 +88,7 @@ final class WorkerAssigner {
         return false;
     }
 
-    /** Returns the workers that hold all tables that each task of {@code stage} reads in full. */
+    /** Returns the workers that hold all tables that each task of {@code stage} or of its readers reads in full. */
     private BitSet findEligibleWorkers(StageDraft stage) {
         BitSet workers = toBitSet(layout.getLiveWorkers());
         if (workers.isEmpty()) {
@@ -86,6 +99,7 @@ final class WorkerAssigner {
                 workers.and(toBitSet(requireReplicas(access.table(), 0)));
             }
         }
+        stage.readers.stream().distinct().forEach(reader -> workers.and(findEligibleWorkers(reader)));
         return workers;
     }
 

@@ -1,6 +1,7 @@
 package gangway.planner.template;
 
 import gangway.plan.node.PlanNode;
+import gangway.plan.node.PlanNodes;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -31,5 +32,22 @@ public record BoundPlan(
                         stage.rowBytes()))
                 .toList();
         return new BoundPlan(mappedStages, scans, write);
+    }
+
+    /** Returns all stages as one tree, for a single task. */
+    public PlanNode mergeStages() {
+        PlanNode root = inlineExchanges(stages.getLast().root());
+        for (StageTemplate stage : stages.reversed()) {
+            if (stage.root() instanceof PlanNode.Materialize materialize) {
+                root = new PlanNode.Materialize(materialize.resultId(), inlineExchanges(materialize.rows()), root);
+            }
+        }
+        return root;
+    }
+
+    private PlanNode inlineExchanges(PlanNode node) {
+        return node instanceof PlanNode.ExchangeSource source
+                ? inlineExchanges(stages.get(source.sourceStageId()).root())
+                : PlanNodes.mapInputs(node, this::inlineExchanges);
     }
 }

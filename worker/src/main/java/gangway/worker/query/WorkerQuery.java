@@ -9,6 +9,7 @@ import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.ticket.WorkerGrant;
+import gangway.engine.MaterializedResults;
 import gangway.engine.context.Quota;
 import gangway.rpc.RpcEndpoint;
 import gangway.rpc.query.QueryFailure;
@@ -62,6 +63,7 @@ final class WorkerQuery implements QueryContext, StreamLink {
     private final Supplier<Set<Long>> scannedTableIds =
             Suppliers.memoize(() -> getPlan().findScannedTableIds());
     private final QueryExchanges exchanges;
+    private final MaterializedResults materializedResults = new MaterializedResults();
     private final CpuScheduler.CpuAccount cpuAccount;
     private final MemoryPool.QueryMemory memory;
     private final SpoolSpace.Accounts space;
@@ -172,6 +174,7 @@ final class WorkerQuery implements QueryContext, StreamLink {
     /** Frees the query's buffers and confirms the grant. No driver exists. */
     void sendReport() {
         exchanges.close();
+        materializedResults.close();
         memory.close();
         space.close();
         QueryReport report;
@@ -209,6 +212,11 @@ final class WorkerQuery implements QueryContext, StreamLink {
     @Override
     public Duration getSilenceTimeout() {
         return silenceDetector.getTimeout();
+    }
+
+    @Override
+    public MaterializedResults getMaterializedResults() {
+        return materializedResults;
     }
 
     @Override

@@ -1,6 +1,7 @@
 package gangway.worker.task;
 
 import gangway.control.ticket.WorkerGrant;
+import gangway.engine.MaterializedResults;
 import gangway.engine.context.Quota;
 import gangway.rpc.query.SharedPlan;
 import gangway.transport.NodeAddress;
@@ -17,6 +18,8 @@ public interface QueryContext {
     Quota getMemoryQuota();
 
     Quota getDiskQuota();
+
+    MaterializedResults getMaterializedResults();
 
     /** Stops all of the query's drivers on this worker. Only the first failure counts. */
     void failWithException(Throwable exception);

@@ -52,7 +52,7 @@ public final class TaskRunner implements TaskContext {
             PlanNode root = query.getPlan().stageRoots().get(assignment.stageId());
             // The first driver gets here before it starts any other.
             if (execution == null) {
-                execution = new TaskExecution(root, assignment.partitioning(), this);
+                execution = new TaskExecution(root, assignment.partitioning(), this, query.getMaterializedResults());
                 propagateEarlyEnd(root);
             }
             if (root instanceof PlanNode.TableWrite node) {

@@ -1,0 +1,81 @@
+package gangway.planner.physical;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
+import gangway.expression.Expression.ColumnReference;
+import gangway.plan.Partitioning;
+import gangway.plan.node.PlanNode;
+import gangway.planner.cost.Costs;
+import gangway.planner.relational.SharedRel;
+import gangway.planner.rewrite.LogicalRewriter;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Plans each shared query once, and its references as scans of the stored rows. Those stay on the workers that computed them,
+ * so a reference keeps the query's partitioning.
+ */
+final class SharedQueryPlanner {
+    private final Map<Integer, Subplan> plansById = new HashMap<>();
+
+    /** The shared queries that read the work table of a recursion, in dependency order. */
+    private final ListMultimap<Integer, Integer> idsByRecursion = ArrayListMultimap.create();
+
+    Subplan planReference(SharedRel reference, RelPlanner planner) {
+        int id = reference.getSharedId();
+        BitSet recursionIds = RecursionPlanner.findEnclosingRecursions(reference);
+        Subplan query = plansById.get(id);
+        if (query == null) {
+            query = planner.planAllFields(LogicalRewriter.rewriteTree(reference.getQuery()))
+                    .forbidReplication();
+            plansById.put(id, query);
+            if (recursionIds.isEmpty()) {
+                PlanNode root =
+                        new PlanNode.Materialize(id, query.node(), new PlanNode.ValuesList(List.of(), List.of()));
+                query.addNode(root, query.columns(), query.rowCount(), 0).finishStage(new Partitioning.Broadcast());
+            } else {
+                idsByRecursion.put(recursionIds.length() - 1, id); // The innermost recursion has the greatest id.
+            }
+        }
+        Subplan scan = createScan(id, query);
+        Subplan rows = scan.addProjection(Lists.transform(reference.getQueryFields(), scan.columns()::get));
+        // The single task that consumes the rows may have to run on another worker.
+        return rows.locality().isPartitioned() || !recursionIds.isEmpty()
+                ? rows
+                : rows.broadcastRows().forbidReplication();
+    }
+
+    /** Makes each iteration of {@code step} first store the shared queries that read its work table. */
+    Subplan addIterationResults(int recursionId, Subplan step) {
+        PlanNode node = step.node();
+        for (int id : idsByRecursion.removeAll(recursionId).reversed()) {
+            node = new PlanNode.Materialize(
+                    id, requireNonNull(plansById.remove(id)).node(), node);
+        }
+        return step.addNode(node, step.columns(), step.rowCount(), 0);
+    }
+
+    private static Subplan createScan(int id, Subplan query) {
+        PlanContext context = query.context();
+        Locality locality =
+                query.locality().isPartitioned() ? query.locality().withMaterializedScheme(id) : Locality.SINGLE;
+        List<ColumnReference> columns = new ArrayList<>();
+        for (ColumnReference column : query.columns()) {
+            columns.add(context.createColumn(column.type(), context.estimateValues(column)));
+            locality = locality.addEquality(column, columns.getLast());
+        }
+        return new Subplan(
+                context,
+                new PlanNode.MaterializedScan(id, query.node().getOutputTypes()),
+                columns,
+                locality,
+                query.rowCount(),
+                Costs.estimateCopy(query.rowCount(), query.getRowBytes()));
+    }
+}
