@@ -8,6 +8,11 @@ import org.jspecify.annotations.Nullable;
 public interface EvaluationContext {
     SessionValues getSession();
 
+    /** Returns the team that is charged for the statement's work on a coordinator, or "" for the node's own work. */
+    default String getTeam() {
+        return "";
+    }
+
     /** Throws if the query is canceled, and may yield the core. Long-running functions call it periodically. */
     default void checkpoint() {}
 

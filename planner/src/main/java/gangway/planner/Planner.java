@@ -15,7 +15,6 @@ import gangway.planner.syntax.NormalizedStatement;
 import gangway.planner.syntax.SqlParser;
 import gangway.planner.syntax.SqlText;
 import java.util.List;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Plans queries and writes, and caches the work that executions can share. Thread-safe. */
@@ -57,19 +56,22 @@ public final class Planner implements AutoCloseable {
         CacheKey key = new CacheKey(normalized.key(), List.copyOf(parameterTypes), List.copyOf(searchPath));
         if (normalized.occurrences().size() > MAX_CACHED_LITERAL_COUNT) {
             return new PreparedQuery(
-                    analyzeStatement(sql, null, key, relations, context), normalized, context.getSession());
+                    analyzeStatement(sql, null, key, relations, context),
+                    normalized,
+                    context.getSession(),
+                    /* isCacheHit= */ false);
         }
-        CachedStatement statement = statements
+        return statements
                 .get(key)
                 .findOrCreate(
                         context,
                         cached -> cached.getAnalysis().literals().matchesStatement(normalized)
                                         && cached.isCurrent(relations)
-                                ? cached
+                                ? new PreparedQuery(cached, normalized, context.getSession(), /* isCacheHit= */ true)
                                 : null,
                         () -> analyzeStatement(sql, normalized, key, relations, context),
-                        Function.identity());
-        return new PreparedQuery(statement, normalized, context.getSession());
+                        created ->
+                                new PreparedQuery(created, normalized, context.getSession(), /* isCacheHit= */ false));
     }
 
     /** Plans the insertion of a stream of batches, which have every column of {@code table}. */

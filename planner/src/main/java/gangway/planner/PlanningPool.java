@@ -24,15 +24,13 @@ final class PlanningPool implements AutoCloseable {
 
     private static final int THREAD_COUNT = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8);
 
-    private final ExecutorService executor = Executors.newFixedThreadPool(
-            THREAD_COUNT,
-            Thread.ofPlatform()
-                    .name("planner-", 0)
-                    .daemon()
-                    .stackSize(STACK_BYTES)
-                    .factory());
+    private final ExecutorService executor = Executors.newCachedThreadPool(Thread.ofPlatform()
+            .name("planner-", 0)
+            .daemon()
+            .stackSize(STACK_BYTES)
+            .factory());
 
-    private final CancelablePermits threads = new CancelablePermits(THREAD_COUNT);
+    private final TeamPermits threads = new TeamPermits(THREAD_COUNT, 2 * THREAD_COUNT);
 
     private final LongAdder taskCount = new LongAdder();
 

@@ -20,6 +20,7 @@ public final class PreparedQuery {
     private final CachedStatement statement;
     private final AnalyzedStatement analysis;
     private final NormalizedStatement text;
+    private final boolean isCacheHit;
     private final SessionValues literalSession;
 
     /** The table that a statement modifies, and how. The components are those of {@link AnalyzedStatement.Write}. */
@@ -27,11 +28,18 @@ public final class PreparedQuery {
             TableDefinition table, TableWrite.Operation operation, Set<TableWrite.Operation> actions) {}
 
     /** The time and the time zone of {@code literalSession} give the literals their values in every execution. */
-    PreparedQuery(CachedStatement statement, NormalizedStatement text, SessionValues literalSession) {
+    PreparedQuery(
+            CachedStatement statement, NormalizedStatement text, SessionValues literalSession, boolean isCacheHit) {
+        this.isCacheHit = isCacheHit;
         this.literalSession = literalSession;
         this.statement = statement;
         this.analysis = statement.getAnalysis();
         this.text = text;
+    }
+
+    /** Returns whether the analysis is that of an earlier statement, and so took no further memory. */
+    public boolean isCacheHit() {
+        return isCacheHit;
     }
 
     /** Returns the result columns, of which a write has none. */

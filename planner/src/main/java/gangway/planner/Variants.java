@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class Variants<T> {
     private static final int MAX_VARIANT_COUNT = 16;
 
-    private final CancelablePermits creationLock = new CancelablePermits(1);
+    private final TeamPermits creationLock = new TeamPermits(1, 1);
     private volatile List<T> variants = List.of();
 
     /**

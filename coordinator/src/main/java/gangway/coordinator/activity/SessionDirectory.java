@@ -32,6 +32,8 @@ import org.slf4j.LoggerFactory;
 public final class SessionDirectory {
     private static final Logger LOG = LoggerFactory.getLogger(SessionDirectory.class);
     private static final int MAX_SESSION_COUNT = 20_000;
+    private static final int RESERVED_SESSION_COUNT = 2_000;
+    private static final int GUARANTEED_SESSION_COUNT = 100;
     private static final int SLOT_BITS = 16;
     private static final Duration PEER_TIMEOUT = Duration.ofSeconds(5);
     private static final SqlError TERMINATED =
@@ -58,6 +60,7 @@ public final class SessionDirectory {
     /** Registers the session that {@code factory} creates for a free process id. The coordinator must be registered. */
     public Registration registerSession(IntFunction<SessionState> factory) {
         SessionState session = factory.apply(allocateProcessId());
+        checkTeamShare(session.getLatestIdentity().team());
         Registration registration = new Registration(
                 session, random.nextInt(), session.getLatestStatement().timeMicros());
         registrations.put(session.getProcessId(), registration);
@@ -70,6 +73,23 @@ public final class SessionDirectory {
 
     public void terminateLocalSessions() {
         registrations.values().forEach(registration -> registration.session().terminate(TERMINATED));
+    }
+
+    /** Keeps the last sessions for teams that have few. */
+    private void checkTeamShare(String team) {
+        if (registrations.size() >= MAX_SESSION_COUNT - RESERVED_SESSION_COUNT
+                && registrations.values().stream()
+                                .filter(other -> other.session()
+                                        .getLatestIdentity()
+                                        .team()
+                                        .equals(team))
+                                .count()
+                        >= GUARANTEED_SESSION_COUNT) {
+            throw new SqlException(
+                    SqlState.TOO_MANY_CONNECTIONS,
+                    "coordinator \"%s\" keeps its last %s connections for teams that have fewer than %s"
+                            .formatted(coordinatorName, RESERVED_SESSION_COUNT, GUARANTEED_SESSION_COUNT));
+        }
     }
 
     private synchronized int allocateProcessId() {

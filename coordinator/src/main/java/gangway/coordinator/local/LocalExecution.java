@@ -6,6 +6,7 @@ import gangway.columnar.Batch;
 import gangway.columnar.BatchBuilder;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.coordinator.state.SessionMemory;
 import gangway.engine.MaterializedResults;
 import gangway.engine.TaskExecution;
 import gangway.engine.context.BatchSource;
@@ -17,6 +18,7 @@ import gangway.expression.SessionValues;
 import gangway.plan.LocalPlan;
 import gangway.plan.Partitioning;
 import gangway.plan.node.PlanNode;
+import gangway.planner.TeamPermits;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Iterator;
@@ -24,28 +26,35 @@ import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 
-/** Runs one local plan to completion on the calling thread. */
+/** Runs one local plan to completion on the calling thread. A plan that proves to be large waits for a permit, which
+ * bounds the memory and the cores that such plans take together. */
 public final class LocalExecution implements TaskContext, DriverContext, Quota {
     private static final long MAX_MEMORY_BYTES = 256L << 20;
+    private static final long MAX_BYTES_WITHOUT_PERMIT = 256 << 10;
     private static final Duration MAX_COMPUTE_TIME = Duration.ofSeconds(30);
     private static final Duration TIME_SLICE = Duration.ofMillis(2);
 
     private final PlanNode root;
     private final ScanRequest request;
     private final EvaluationContext context;
+    private final TeamPermits permits;
+    private final SessionMemory.Allocation allocation;
+    private boolean hasPermit;
     private long reservedBytes;
     private long computeNanos;
     private long sliceStartNanos = System.nanoTime();
 
-    private LocalExecution(PlanNode root, ScanRequest request, EvaluationContext context) {
+    private LocalExecution(PlanNode root, ScanRequest request, EvaluationContext context, SessionMemory memory) {
+        permits = memory.getLocalQueryPermits();
+        allocation = memory.openAllocation();
         this.root = root;
         this.request = request;
         this.context = context;
     }
 
     /** Returns the whole result in one batch, which the caller owns. */
-    public static Batch runPlan(LocalPlan plan, ScanRequest request, EvaluationContext context) {
-        LocalExecution execution = new LocalExecution(plan.root(), request, context);
+    public static Batch runPlan(LocalPlan plan, ScanRequest request, EvaluationContext context, SessionMemory memory) {
+        LocalExecution execution = new LocalExecution(plan.root(), request, context, memory);
         BatchBuilder result = new BatchBuilder(plan.getOutputTypes());
         try (MaterializedResults results = new MaterializedResults();
                 TaskExecution task = new TaskExecution(plan.root(), new Partitioning.Result(), execution, results)) {
@@ -54,6 +63,9 @@ public final class LocalExecution implements TaskContext, DriverContext, Quota {
                 result.appendBatch(batch);
                 execution.reserve(result.getRetainedBytes() - previousBytes);
             });
+        } finally {
+            execution.allocation.close();
+            execution.releasePermit();
         }
         return result.build();
     }
@@ -61,6 +73,7 @@ public final class LocalExecution implements TaskContext, DriverContext, Quota {
     @Override
     public BatchSource openSource(PlanNode leaf) {
         PlanNode.VirtualScan scan = (PlanNode.VirtualScan) leaf;
+        releasePermit();
         endSlice();
         Iterator<Batch> batches = request.virtualTables()
                 .readBatches(
@@ -89,6 +102,10 @@ public final class LocalExecution implements TaskContext, DriverContext, Quota {
         if (reservedBytes + byteCount > MAX_MEMORY_BYTES) {
             return false;
         }
+        if (reservedBytes + byteCount > MAX_BYTES_WITHOUT_PERMIT) {
+            acquirePermit();
+        }
+        allocation.resize(reservedBytes + byteCount);
         reservedBytes += byteCount;
         return true;
     }
@@ -103,6 +120,7 @@ public final class LocalExecution implements TaskContext, DriverContext, Quota {
     @Override
     public void release(long byteCount) {
         reservedBytes -= byteCount;
+        allocation.resize(reservedBytes);
     }
 
     @Override
@@ -116,6 +134,7 @@ public final class LocalExecution implements TaskContext, DriverContext, Quota {
     public void checkpoint() {
         context.checkpoint();
         if (System.nanoTime() - sliceStartNanos > TIME_SLICE.toNanos()) {
+            acquirePermit();
             endSlice();
             Thread.yield();
             sliceStartNanos = System.nanoTime();
@@ -124,6 +143,7 @@ public final class LocalExecution implements TaskContext, DriverContext, Quota {
 
     @Override
     public void sleep(long durationNanos) {
+        releasePermit();
         endSlice();
         context.sleep(durationNanos);
         sliceStartNanos = System.nanoTime();
@@ -137,6 +157,22 @@ public final class LocalExecution implements TaskContext, DriverContext, Quota {
     @Override
     public void awaitLatch(CountDownLatch latch) {
         checkState(latch.getCount() == 0, "the only driver of a local plan waits for another driver");
+    }
+
+    private void acquirePermit() {
+        if (!hasPermit) {
+            endSlice();
+            permits.acquirePermit(context);
+            hasPermit = true;
+            sliceStartNanos = System.nanoTime();
+        }
+    }
+
+    private void releasePermit() {
+        if (hasPermit) {
+            hasPermit = false;
+            permits.releasePermit(context);
+        }
     }
 
     private void endSlice() {

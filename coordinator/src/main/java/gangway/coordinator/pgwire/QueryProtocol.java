@@ -7,6 +7,7 @@ import gangway.coordinator.session.Session;
 import gangway.coordinator.session.ValueFormats;
 import gangway.coordinator.state.TransactionStatus;
 import java.util.Iterator;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 
 /**
@@ -17,12 +18,15 @@ import java.util.function.Supplier;
  * Sync is discarded.
  */
 final class QueryProtocol {
+    private static final long TIME_SLICE_NANOS = 1_000_000;
+
     private final MessageReader reader;
     private final MessageWriter writer;
     private final Session session;
     private final ResultSender resultSender;
     private final ExtendedQueryHandler extendedQueries;
     private boolean isSkippingToSync;
+    private long sliceStartNanos;
 
     QueryProtocol(MessageReader reader, MessageWriter writer, Session session) {
         this.reader = reader;
@@ -36,13 +40,28 @@ final class QueryProtocol {
     void serveRequests() {
         sendReadyForQuery();
         while (true) {
+            boolean isPipelined = reader.hasBufferedBytes();
             ClientMessage message = reader.readMessage(MessageReader.MAX_MESSAGE_BYTES);
+            if (!isPipelined) {
+                sliceStartNanos = System.nanoTime();
+            } else if (message.getType() == 'P' || message.getType() == 'B' || message.getType() == 'Q') {
+                yieldIfDue();
+            }
             if (message.getType() == 'X') {
                 return;
             }
             if (!isSkippingToSync || message.getType() == 'S') {
                 handleMessage(message);
             }
+        }
+    }
+
+    /** Lets other connections use the carrier, since a virtual thread whose client sends work ahead would never block. */
+    private void yieldIfDue() {
+        if (System.nanoTime() - sliceStartNanos > TIME_SLICE_NANOS) {
+            // Thread.yield keeps the thread in its carrier's own queue, which has precedence over newly woken threads.
+            LockSupport.parkNanos(1);
+            sliceStartNanos = System.nanoTime();
         }
     }
 
@@ -109,6 +128,9 @@ final class QueryProtocol {
                 session.finishRequest();
             }
             resultSender.writeCompletion(tag);
+            if (statements.hasNext()) {
+                yieldIfDue();
+            }
         }
     }
 

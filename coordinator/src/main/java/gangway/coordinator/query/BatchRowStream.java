@@ -20,7 +20,11 @@ final class BatchRowStream implements RowStream {
     private boolean isClosed;
 
     BatchRowStream(Batch rows) {
-        this(NO_BATCHES, () -> NO_BATCHES, () -> {});
+        this(rows, () -> {});
+    }
+
+    BatchRowStream(Batch rows, Runnable onClose) {
+        this(NO_BATCHES, () -> NO_BATCHES, onClose);
         batch = rows;
     }
 

@@ -2,9 +2,11 @@ package gangway.coordinator.query;
 
 import gangway.columnar.Batch;
 import gangway.columnar.BatchBuilder;
+import gangway.coordinator.state.SessionMemory;
 import gangway.plan.catalog.TableDefinition;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of a transaction's consecutive {@code INSERT ... VALUES} statements. Drivers send a batch as one statement
@@ -17,9 +19,12 @@ final class InsertBuffer {
 
     private final TicketClient tickets;
     private final Map<Long, TableRows> rowsByTableId = new LinkedHashMap<>();
+    private final SessionMemory memory;
+    private SessionMemory.@Nullable Allocation allocation;
     private long bufferedBytes;
 
-    InsertBuffer(TicketClient tickets) {
+    InsertBuffer(TicketClient tickets, SessionMemory memory) {
+        this.memory = memory;
         this.tickets = tickets;
     }
 
@@ -36,7 +41,10 @@ final class InsertBuffer {
         bufferedBytes -= rows.getRetainedBytes();
         rows.appendBatch(batch);
         bufferedBytes += rows.getRetainedBytes();
-        if (bufferedBytes > MAX_BUFFERED_BYTES) {
+        if (allocation == null) {
+            allocation = memory.openAllocation();
+        }
+        if (bufferedBytes > MAX_BUFFERED_BYTES || !allocation.tryGrow(bufferedBytes)) {
             flushRows();
         }
     }
@@ -56,5 +64,9 @@ final class InsertBuffer {
     void discardRows() {
         rowsByTableId.clear();
         bufferedBytes = 0;
+        if (allocation != null) {
+            allocation.close();
+            allocation = null;
+        }
     }
 }

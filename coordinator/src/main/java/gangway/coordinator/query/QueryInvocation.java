@@ -5,6 +5,7 @@ import gangway.coordinator.execution.QuerySpecification;
 import gangway.coordinator.execution.StatementPlanner;
 import gangway.coordinator.local.LocalExecution;
 import gangway.coordinator.state.CatalogView;
+import gangway.coordinator.state.SessionMemory;
 import gangway.coordinator.state.Settings;
 import gangway.expression.EvaluationContext;
 import gangway.plan.LocalPlan;
@@ -19,7 +20,8 @@ public record QueryInvocation(
         List<@Nullable Object> parameters,
         CatalogView view,
         EvaluationContext context,
-        BoundQuery bound) {
+        BoundQuery bound,
+        SessionMemory memory) {
     /** Returns the work of a statement without a connection, which has a ticket even if its plan is local. */
     public QuerySpecification.Work createDetachedWork(Settings settings) {
         LocalPlan localPlan = bound.findLocalPlan();
@@ -38,6 +40,6 @@ public record QueryInvocation(
     }
 
     Batch runLocalPlan(LocalPlan plan) {
-        return LocalExecution.runPlan(plan, view.createScanRequest(), context);
+        return LocalExecution.runPlan(plan, view.createScanRequest(), context, memory);
     }
 }

@@ -14,6 +14,7 @@ import gangway.coordinator.execution.QueryHandle;
 import gangway.coordinator.pgcatalog.PostgresCatalog;
 import gangway.coordinator.state.CatalogView;
 import gangway.coordinator.state.SessionState;
+import gangway.engine.vector.BatchSizes;
 import gangway.expression.EvaluationContext;
 import gangway.plan.LocalPlan;
 import gangway.plan.catalog.Relation;
@@ -47,7 +48,7 @@ public final class QueryRunner {
         this.session = session;
         this.directory = directory;
         tickets = new TicketClient(session);
-        insertBuffer = new InsertBuffer(tickets);
+        insertBuffer = new InsertBuffer(tickets, session.getMemory());
     }
 
     TicketClient getTickets() {
@@ -94,7 +95,7 @@ public final class QueryRunner {
                             context,
                             view.getCatalog(),
                             table -> session.getServices().virtualTables().readRows(table, view.createScanRequest()));
-            return new QueryInvocation(currentQuery, parameters, view, context, bound);
+            return new QueryInvocation(currentQuery, parameters, view, context, bound, session.getMemory());
         });
     }
 
@@ -158,7 +159,9 @@ public final class QueryRunner {
     private RowStream openRows(QueryInvocation invocation, boolean isSynchronized) {
         LocalPlan localPlan = invocation.bound().findLocalPlan();
         if (localPlan != null) {
-            return new BatchRowStream(runLocalPlan(invocation, localPlan));
+            Batch batch = runLocalPlan(invocation, localPlan);
+            return new BatchRowStream(
+                    batch, session.getMemory().openAllocation().resize(BatchSizes.estimateBytes(batch))::close);
         }
         RowStream rows = tickets.awaitRows(tickets.submitQuery(invocation));
         try {

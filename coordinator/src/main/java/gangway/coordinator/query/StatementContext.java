@@ -35,6 +35,11 @@ final class StatementContext implements EvaluationContext {
     }
 
     @Override
+    public String getTeam() {
+        return view.getAccess().identity().team();
+    }
+
+    @Override
     public void checkpoint() {
         session.getCancellation().throwIfCanceled();
     }

@@ -17,9 +17,11 @@ import gangway.coordinator.security.Identity;
 import gangway.coordinator.state.Cancellation;
 import gangway.coordinator.state.CatalogView;
 import gangway.coordinator.state.RequestIds;
+import gangway.coordinator.state.SessionMemory;
 import gangway.coordinator.state.SessionState;
 import gangway.coordinator.state.Setting;
 import gangway.coordinator.state.Settings;
+import gangway.engine.vector.BatchSizes;
 import gangway.expression.SessionValues;
 import gangway.plan.catalog.TableDefinition;
 import gangway.planner.OutputColumn;
@@ -101,15 +103,22 @@ final class TicketClient {
         }
         session.getTransaction().recordRead(handle.getReadSet());
         Cancellation cancellation = session.getCancellation();
+        SessionMemory.Allocation allocation = session.getMemory().openAllocation();
         return new BatchRowStream(
                 () -> {
                     // A cursor is read by later requests than the one that submitted its query.
                     cancellation.setTarget(handle::cancel);
                     cancellation.throwIfCanceled();
-                    return handle.readBatch();
+                    Batch batch = handle.readBatch();
+                    // The preview has a decoder of its own.
+                    allocation.resize(batch == null ? 0 : 2 * BatchSizes.estimateBytes(batch));
+                    return batch;
                 },
                 handle::openPreview,
-                handle::close);
+                () -> {
+                    allocation.close();
+                    handle.close();
+                });
     }
 
     private QueryRequest createRequest(

@@ -3,6 +3,7 @@ package gangway.coordinator.session;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.coordinator.state.SessionMemory;
 import gangway.planner.syntax.AdministrationStatement;
 import gangway.planner.syntax.SqlParser;
 import gangway.planner.syntax.SqlText;
@@ -20,10 +21,29 @@ import org.jspecify.annotations.Nullable;
  * @param syntax null for a query or write, which only the planner parses
  */
 record ParsedStatement(String sql, int offset, @Nullable Statement syntax) {
+    /** The peak heap of the syntax tree, the analysis and the plan, as measured for long VALUES and IN lists. */
+    private static final int HEAP_BYTES_PER_TOKEN = 200;
 
-    static List<ParsedStatement> parseScript(String script) {
+    /** Smaller scripts are not counted, so that a team without memory can still close cursors and statements. */
+    private static final int MAX_UNCOUNTED_TOKEN_COUNT = 2000;
+
+    /** Returns the heap that the analysis of {@code sql} takes. */
+    static long estimateAnalysisBytes(String sql) {
+        return HEAP_BYTES_PER_TOKEN
+                * SqlText.splitStatements(sql).stream()
+                        .mapToLong(SqlText.StatementText::tokenCount)
+                        .sum();
+    }
+
+    /** Parses {@code script} once {@code allocation} covers the memory that running it takes. */
+    static List<ParsedStatement> parseScript(String script, SessionMemory.Allocation allocation) {
+        List<SqlText.StatementText> texts = SqlText.splitStatements(script);
+        long tokenCount = countLiveTokens(texts);
+        if (tokenCount > MAX_UNCOUNTED_TOKEN_COUNT) {
+            allocation.awaitResize(HEAP_BYTES_PER_TOKEN * tokenCount);
+        }
         List<ParsedStatement> statements = new ArrayList<>(1);
-        for (SqlText.StatementText text : SqlText.splitStatements(script)) {
+        for (SqlText.StatementText text : texts) {
             Statement syntax = text.isQueryOrWrite()
                     ? null
                     : shiftErrorPosition(text.offset(), () -> SqlParser.parseStatement(text.text()));
@@ -39,9 +59,23 @@ record ParsedStatement(String sql, int offset, @Nullable Statement syntax) {
         return statements;
     }
 
+    /** Utility statements are all parsed at the start, but queries and writes one at a time. */
+    private static long countLiveTokens(List<SqlText.StatementText> texts) {
+        long utilityTokenCount = 0;
+        long maxQueryTokenCount = 0;
+        for (SqlText.StatementText text : texts) {
+            if (text.isQueryOrWrite()) {
+                maxQueryTokenCount = Math.max(maxQueryTokenCount, text.tokenCount());
+            } else {
+                utilityTokenCount += text.tokenCount();
+            }
+        }
+        return texts.size() + utilityTokenCount + maxQueryTokenCount;
+    }
+
     /** Returns the only statement of {@code script}, or null if it has none. */
-    static @Nullable ParsedStatement parseSingleStatement(String script) {
-        List<ParsedStatement> statements = parseScript(script);
+    static @Nullable ParsedStatement parseSingleStatement(String script, SessionMemory.Allocation allocation) {
+        List<ParsedStatement> statements = parseScript(script, allocation);
         if (statements.size() > 1) {
             throw new SqlException(SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
         }

@@ -2,16 +2,25 @@ package gangway.coordinator.session;
 
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.coordinator.query.AnalyzedQuery;
+import gangway.coordinator.state.SessionMemory;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Function;
 
 /** A session's prepared statements, shared by the protocol and by {@code PREPARE}. The unnamed one is replaceable. */
 public final class PreparedStatements {
     private static final int MAX_STATEMENT_COUNT = 10_000;
 
-    private final Map<String, PreparedStatement> statementsByName = new HashMap<>();
+    private static final int STATEMENT_OVERHEAD_BYTES = 1024;
 
-    void addStatement(String name, PreparedStatement statement) {
+    private record Entry(PreparedStatement statement, SessionMemory.Allocation allocation) {}
+
+    private final Map<String, Entry> statementsByName = new HashMap<>();
+
+    /** Adds the statement that {@code preparer} returns. It may use the statement's allocation while it parses. */
+    void addStatement(
+            String name, SessionMemory memory, Function<SessionMemory.Allocation, PreparedStatement> preparer) {
         if (!name.isEmpty() && statementsByName.containsKey(name)) {
             throw new SqlException(
                     SqlState.DUPLICATE_PREPARED_STATEMENT, "prepared statement \"%s\" already exists".formatted(name));
@@ -21,23 +30,47 @@ public final class PreparedStatements {
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "a session can have at most %s prepared statements".formatted(MAX_STATEMENT_COUNT));
         }
-        statementsByName.put(name, statement);
+        SessionMemory.Allocation allocation = memory.openAllocation();
+        try {
+            PreparedStatement statement = preparer.apply(allocation);
+            if (!name.isEmpty()) {
+                allocation.resize(estimateRetainedBytes(statement));
+            }
+            statementsByName.put(name, new Entry(statement, allocation));
+        } catch (RuntimeException | Error failure) {
+            allocation.close();
+            throw failure;
+        }
+    }
+
+    /** A statement holds its text and its cache key. Its analysis is charged to the statement that caused it. */
+    private static long estimateRetainedBytes(PreparedStatement statement) {
+        AnalyzedQuery query = statement.query();
+        boolean isShared =
+                statement.syntax() == null && query != null && query.prepared().isCacheHit();
+        return STATEMENT_OVERHEAD_BYTES
+                + 3L * statement.sql().length()
+                + (isShared ? 0 : ParsedStatement.estimateAnalysisBytes(statement.sql()));
     }
 
     public PreparedStatement getStatement(String name) {
-        PreparedStatement statement = statementsByName.get(name);
-        if (statement == null) {
+        Entry entry = statementsByName.get(name);
+        if (entry == null) {
             throw new SqlException(
                     SqlState.INVALID_SQL_STATEMENT_NAME, "prepared statement \"%s\" does not exist".formatted(name));
         }
-        return statement;
+        return entry.statement();
     }
 
     public void removeStatement(String name) {
-        statementsByName.remove(name);
+        Entry entry = statementsByName.remove(name);
+        if (entry != null) {
+            entry.allocation().close();
+        }
     }
 
     void removeAll() {
+        statementsByName.values().forEach(entry -> entry.allocation().close());
         statementsByName.clear();
     }
 }

@@ -39,6 +39,7 @@ public final class Session implements AutoCloseable {
     private final Portals portals;
     private final TransactionControl transactionControl;
     private final StatementDispatcher dispatcher;
+    private SessionMemory.Allocation scriptAllocation;
     private @Nullable Settings reportedSettings;
 
     Session(SessionDirectory.Registration registration, SessionDirectory directory, Runnable onClose) {
@@ -46,6 +47,7 @@ public final class Session implements AutoCloseable {
         state = registration.session();
         secretKey = registration.secretKey();
         portals = new Portals(state.getTransaction()::getSavepointId);
+        scriptAllocation = state.getMemory().openAllocation();
         QueryRunner queries = new QueryRunner(state, directory);
         transactionControl = new TransactionControl(state, queries, portals);
         dispatcher = new StatementDispatcher(
@@ -88,7 +90,9 @@ public final class Session implements AutoCloseable {
     public List<Supplier<StatementResult>> parseScript(String script) {
         preparedStatements.removeStatement("");
         portals.closePortal("");
-        List<ParsedStatement> statements = ParsedStatement.parseScript(script);
+        scriptAllocation.close();
+        scriptAllocation = state.getMemory().openAllocation();
+        List<ParsedStatement> statements = ParsedStatement.parseScript(script, scriptAllocation);
         if (statements.isEmpty()) {
             return List.of(() -> new StatementResult.Command(""));
         }
@@ -110,11 +114,11 @@ public final class Session implements AutoCloseable {
         if (name.isEmpty()) {
             preparedStatements.removeStatement(name);
         }
-        ParsedStatement statement = ParsedStatement.parseSingleStatement(sql);
-        state.startStatement(statement == null ? "" : statement.sql());
-        preparedStatements.addStatement(
-                name,
-                statement == null ? PreparedStatement.EMPTY : dispatcher.prepareStatement(statement, parameterTypes));
+        preparedStatements.addStatement(name, state.getMemory(), allocation -> {
+            ParsedStatement statement = ParsedStatement.parseSingleStatement(sql, allocation);
+            state.startStatement(statement == null ? "" : statement.sql());
+            return statement == null ? PreparedStatement.EMPTY : dispatcher.prepareStatement(statement, parameterTypes);
+        });
     }
 
     /** Starts the clock of {@code statement} before its parameters are parsed, since {@code 'now'} is a valid timestamp. */
@@ -148,6 +152,7 @@ public final class Session implements AutoCloseable {
 
     /** Commits the request's work, unless a transaction block is open. */
     public void finishRequest() {
+        scriptAllocation.close();
         if (getTransactionStatus() == TransactionStatus.IDLE) {
             state.startTimeout();
             transactionControl.commit();
@@ -157,6 +162,7 @@ public final class Session implements AutoCloseable {
 
     /** Rolls back the request's work or fails the transaction block, and returns the error for the client. */
     public SqlError failRequest(Throwable failure) {
+        scriptAllocation.close();
         SqlError error = SqlError.fromThrowable(failure);
         if (error.state() == SqlState.INTERNAL_ERROR) {
             LOG.error("Statement failed: backend_pid={}", getProcessId(), failure);

@@ -21,6 +21,7 @@ import gangway.coordinator.security.Identity;
 import gangway.coordinator.state.CatalogView;
 import gangway.coordinator.state.CoordinatorServices;
 import gangway.coordinator.state.SessionClient;
+import gangway.coordinator.state.SessionMemory;
 import gangway.coordinator.state.SessionState;
 import gangway.coordinator.state.Setting;
 import gangway.coordinator.state.Settings;
@@ -66,12 +67,12 @@ public final class SessionManager {
      * other statement is refused before it has a ticket, so a password never reaches one.
      */
     public QuerySpecification analyzeDetached(QueryRequest request) {
-        ParsedStatement statement = ParsedStatement.parseSingleStatement(request.sql());
-        if (statement == null) {
-            throw new SqlException(SqlState.SYNTAX_ERROR, "the SQL text contains no statement");
-        }
         SessionState session = openDetachedState(request);
-        try {
+        try (SessionMemory.Allocation allocation = session.getMemory().openAllocation()) {
+            ParsedStatement statement = ParsedStatement.parseSingleStatement(request.sql(), allocation);
+            if (statement == null) {
+                throw new SqlException(SqlState.SYNTAX_ERROR, "the SQL text contains no statement");
+            }
             session.startStatement(statement.sql());
             if (request.statementTimeMicros() != 0) {
                 session.restoreTimes(request.transactionTimeMicros(), request.statementTimeMicros());

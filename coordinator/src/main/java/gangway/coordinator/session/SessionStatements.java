@@ -105,7 +105,8 @@ final class SessionStatements {
                 List<DataType> types = prepare.parameterTypes().stream()
                         .map(TypeNames::resolveType)
                         .toList();
-                preparedStatements.addStatement(prepare.name(), dispatcher.prepareStatement(target, types));
+                preparedStatements.addStatement(
+                        prepare.name(), session.getMemory(), _ -> dispatcher.prepareStatement(target, types));
                 yield new Command("PREPARE");
             }
             case SessionStatement.Execute execute -> {

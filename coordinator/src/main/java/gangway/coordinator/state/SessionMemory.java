@@ -7,6 +7,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.planner.TeamPermits;
 import gangway.rpc.quota.ResourceOwner;
 import gangway.rpc.quota.SharedResource;
 import java.time.Duration;
@@ -21,14 +22,19 @@ public final class SessionMemory implements AutoCloseable {
     private static final Duration WAIT_TIMEOUT = Duration.ofMinutes(1);
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(20);
 
+    /** From this size, an allocation waits until its team holds little, which leaves memory for running it. */
+    private static final long LARGE_ALLOCATION_BYTES = 8 << 20;
+
     /** A message is held in the receive buffer, and as the text of its script, its statement and its cache key. */
     private static final int HEAP_BYTES_PER_MESSAGE_BYTE = 4;
 
     /**
      * The heap of all sessions. Messages have a resource of their own, because a session holds its message while it waits
      * for statement memory.
+     *
+     * @param localQueries limits the large queries without a ticket that run at once
      */
-    public record Resources(SharedResource messages, SharedResource statements) {
+    public record Resources(SharedResource messages, SharedResource statements, TeamPermits localQueries) {
         public static Resources create(long heapBytes) {
             String hint = "An administrator can increase the coordinator's heap.";
             long messageBytes = heapBytes / 4 / HEAP_BYTES_PER_MESSAGE_BYTE;
@@ -36,7 +42,8 @@ public final class SessionMemory implements AutoCloseable {
                     new SharedResource(new SharedResource.Limits(
                             "client messages", SqlState.OUT_OF_MEMORY, messageBytes, messageBytes, hint)),
                     new SharedResource(new SharedResource.Limits(
-                            "session memory", SqlState.OUT_OF_MEMORY, heapBytes / 3, heapBytes / 4, hint)));
+                            "session memory", SqlState.OUT_OF_MEMORY, heapBytes / 3, heapBytes / 4, hint)),
+                    new TeamPermits(2, 4));
         }
     }
 
@@ -59,12 +66,16 @@ public final class SessionMemory implements AutoCloseable {
 
     /** Returns an empty allocation for a syntax tree, a prepared statement, a cursor or buffered rows. */
     public Allocation openAllocation() {
-        return new Allocation(getAccount(resources.statements()));
+        return new Allocation(resources.statements());
     }
 
     /** Returns an empty allocation for the bytes of a client's message. */
     public Allocation openMessageAllocation() {
-        return new Allocation(getAccount(resources.messages()));
+        return new Allocation(resources.messages());
+    }
+
+    public TeamPermits getLocalQueryPermits() {
+        return resources.localQueries();
     }
 
     /** Frees all allocations. */
@@ -81,26 +92,38 @@ public final class SessionMemory implements AutoCloseable {
     /** The memory of one object. Not thread-safe. */
     public final class Allocation implements AutoCloseable {
         private final SharedResource.Account account;
+        private final long capacityBytes;
         private long reservedBytes;
 
-        private Allocation(SharedResource.Account account) {
-            this.account = account;
+        private Allocation(SharedResource resource) {
+            account = getAccount(resource);
+            capacityBytes = resource.getLimits().capacityBytes();
         }
 
         /** Sets the size to {@code byteCount}, or throws SQLSTATE 53200. */
         @CanIgnoreReturnValue
         public Allocation resize(long byteCount) {
-            if (!tryResize(byteCount)) {
+            if (!tryResize(byteCount, capacityBytes)) {
                 throw new SqlException(account.createShortageError());
             }
             return this;
+        }
+
+        /** Raises the size to {@code byteCount} if the memory is idle. */
+        public boolean tryGrow(long byteCount) {
+            boolean isReserved = account.tryReserve(byteCount - reservedBytes, capacityBytes / 2);
+            if (isReserved) {
+                reservedBytes = byteCount;
+            }
+            return isReserved;
         }
 
         /** Like {@link #resize}, but first waits for up to a minute for the team's other statements to end. */
         @CanIgnoreReturnValue
         public Allocation awaitResize(long byteCount) {
             long deadlineNanos = System.nanoTime() + WAIT_TIMEOUT.toNanos();
-            while (!tryResize(byteCount) && System.nanoTime() - deadlineNanos < 0) {
+            long maxTeamBytes = byteCount < LARGE_ALLOCATION_BYTES ? capacityBytes : capacityBytes / 4;
+            while (!tryResize(byteCount, maxTeamBytes) && System.nanoTime() - deadlineNanos < 0) {
                 cancellation.throwIfCanceled();
                 Uninterruptibles.sleepUninterruptibly(RETRY_INTERVAL);
             }
@@ -112,10 +135,11 @@ public final class SessionMemory implements AutoCloseable {
             resize(0);
         }
 
-        private boolean tryResize(long byteCount) {
+        private boolean tryResize(long byteCount, long maxTeamBytes) {
             if (byteCount < reservedBytes) {
                 account.release(reservedBytes - byteCount);
-            } else if (byteCount > reservedBytes && !account.tryReserveRequired(byteCount - reservedBytes)) {
+            } else if (byteCount > reservedBytes
+                    && !account.tryReserveRequired(byteCount - reservedBytes, maxTeamBytes)) {
                 return false;
             }
             reservedBytes = byteCount;

@@ -30,7 +30,7 @@ public final class SqlText {
      * @param offset the number of code points before {@code text} in the script
      * @param isQueryOrWrite whether the planner runs it, as opposed to a utility statement such as {@code SELECT INTO}
      */
-    public record StatementText(String text, int offset, boolean isQueryOrWrite) {}
+    public record StatementText(String text, int offset, boolean isQueryOrWrite, int tokenCount) {}
 
     /** Splits {@code script} at semicolons, and omits empty statements. Throws 42601 for an unterminated token. */
     public static List<StatementText> splitStatements(String script) {
@@ -43,6 +43,7 @@ public final class SqlText {
             String firstKeyword = "";
             int previousStart = start;
             boolean isSelectInto = false;
+            int tokenCount = 0;
             while (kind != Kind.END && script.charAt(lexer.getStart()) != ';') {
                 if (kind == Kind.WORD && firstKeyword.isEmpty()) {
                     firstKeyword = lexer.decodeValue();
@@ -51,13 +52,15 @@ public final class SqlText {
                         && !TOKENS_BEFORE_OTHER_INTO.contains(Ascii.toLowerCase(script.substring(previousStart, end)));
                 previousStart = lexer.getStart();
                 end = lexer.getEnd();
+                tokenCount++;
                 kind = lexer.scanToken();
             }
             if (end > start) {
                 statements.add(new StatementText(
                         script.substring(start, end),
                         offset,
-                        PLANNED_KEYWORDS.contains(firstKeyword) && !isSelectInto));
+                        PLANNED_KEYWORDS.contains(firstKeyword) && !isSelectInto,
+                        tokenCount));
             }
         }
         return statements;

@@ -12,8 +12,8 @@ final class SqlTextTest {
     void splitsOnlyAtSemicolonTokens() {
         assertThat(SqlText.splitStatements("; (SELECT ';', $$;$$ \";\") -- ;\n;; /* ; */ Commit"))
                 .containsExactly(
-                        new StatementText("(SELECT ';', $$;$$ \";\")", 2, true),
-                        new StatementText("Commit", 42, false));
+                        new StatementText("(SELECT ';', $$;$$ \";\")", 2, true, 7),
+                        new StatementText("Commit", 42, false, 1));
     }
 
     @ParameterizedTest

@@ -124,6 +124,11 @@ public final class SharedResource {
          * @throws SqlException if the account would exceed {@link Limits#maxAccountBytes}
          */
         public boolean tryReserveRequired(long byteCount) {
+            return tryReserveRequired(byteCount, Long.MAX_VALUE);
+        }
+
+        /** Like {@link #tryReserveRequired(long)}, but also returns false if the team already holds over {@code maxTeamBytes}. */
+        public boolean tryReserveRequired(long byteCount, long maxTeamBytes) {
             List<Runnable> revocations = new ArrayList<>();
             boolean isReserved;
             synchronized (lock) {
@@ -132,6 +137,15 @@ public final class SharedResource {
                 }
                 checkAccountLimit(heldBytes + byteCount);
                 long exemptTeamBytes = owner.hasPriority() ? 0 : getTeamBytes(owner.team()) + byteCount;
+                // The team that holds most leaves a margin, so that other teams' small requests revoke nothing.
+                boolean exceedsMargin = !owner.hasPriority()
+                        && reservedBytes + byteCount
+                                > Math.max(
+                                        limits.maxAccountBytes(), limits.capacityBytes() - limits.capacityBytes() / 16)
+                        && findRevocableAccount(exemptTeamBytes) == null;
+                if (exceedsMargin || getTeamBytes(owner.team()) > maxTeamBytes) {
+                    return false;
+                }
                 while (reservedBytes + byteCount > limits.capacityBytes()) {
                     Account revoked = findRevocableAccount(exemptTeamBytes);
                     if (revoked == null) {

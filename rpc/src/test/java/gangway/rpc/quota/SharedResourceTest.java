@@ -51,14 +51,14 @@ class SharedResourceTest {
 
     @Test
     void givesAccountWithPriorityItsWholeLimitAndNeverRevokesIt() {
-        for (int teamIndex = 0; teamIndex < 8; teamIndex++) {
+        for (int teamIndex = 0; teamIndex < 7; teamIndex++) {
             openAccount("team" + teamIndex).reserve(10 * MIB);
         }
         resource.openAccount(new ResourceOwner("finance", true, _ -> revokedTeams.add("finance")))
                 .reserve(40 * MIB);
         openAccount("claims").reserve(MIB);
 
-        assertThat(revokedTeams).hasSize(5).doesNotContain("finance");
+        assertThat(revokedTeams).hasSize(4).doesNotContain("finance");
     }
 
     @Test

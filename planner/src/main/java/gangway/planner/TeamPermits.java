@@ -1,0 +1,97 @@
+package gangway.planner;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.util.concurrent.Uninterruptibles;
+import gangway.expression.EvaluationContext;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CountDownLatch;
+import java.util.function.Supplier;
+
+/**
+ * Limits how many long computations run at once on a coordinator. Thread-safe.
+ *
+ * <p>A free permit goes to the waiting team that holds fewest, and such teams alternate. A team without any permit may
+ * exceed the limit, so it does not wait for another team's computation to end.
+ */
+public final class TeamPermits {
+    private static final Duration CHECKPOINT_INTERVAL = Duration.ofMillis(250);
+
+    private final int sharedPermitCount;
+    private final int maxPermitCount;
+    private final Multiset<String> holders = HashMultiset.create();
+
+    /** The least recently served team is first. */
+    private final Map<String, Queue<CountDownLatch>> waitersByTeam = new LinkedHashMap<>();
+
+    /** Only teams without a permit can raise the number of permits from {@code sharedPermitCount} to {@code maxPermitCount}. */
+    public TeamPermits(int sharedPermitCount, int maxPermitCount) {
+        this.sharedPermitCount = sharedPermitCount;
+        this.maxPermitCount = maxPermitCount;
+    }
+
+    <T> T callWithPermit(EvaluationContext context, Supplier<T> action) {
+        acquirePermit(context);
+        try {
+            return action.get();
+        } finally {
+            releasePermit(context);
+        }
+    }
+
+    /** Waits for a permit for the team of {@code context}. Throws without one if the statement is canceled. */
+    public void acquirePermit(EvaluationContext context) {
+        CountDownLatch granted = new CountDownLatch(1);
+        addWaiter(context.getTeam(), granted);
+        try {
+            while (!Uninterruptibles.awaitUninterruptibly(granted, CHECKPOINT_INTERVAL)) {
+                context.checkpoint();
+            }
+        } catch (RuntimeException exception) {
+            removeWaiter(context, granted);
+            throw exception;
+        }
+    }
+
+    public synchronized void releasePermit(EvaluationContext context) {
+        holders.remove(context.getTeam());
+        grantPermit();
+    }
+
+    private synchronized void addWaiter(String team, CountDownLatch granted) {
+        waitersByTeam.computeIfAbsent(team, _ -> new ArrayDeque<>()).add(granted);
+        grantPermit();
+    }
+
+    private synchronized void removeWaiter(EvaluationContext context, CountDownLatch granted) {
+        if (granted.getCount() == 0) {
+            releasePermit(context);
+        } else {
+            waitersByTeam.computeIfPresent(
+                    context.getTeam(), (_, waiters) -> waiters.remove(granted) && waiters.isEmpty() ? null : waiters);
+        }
+    }
+
+    private void grantPermit() {
+        if (waitersByTeam.isEmpty()) {
+            return;
+        }
+        String team = Collections.min(waitersByTeam.keySet(), Comparator.comparingInt(holders::count));
+        if (holders.size() < (holders.contains(team) ? sharedPermitCount : maxPermitCount)) {
+            Queue<CountDownLatch> waiters = requireNonNull(waitersByTeam.remove(team));
+            holders.add(team);
+            waiters.remove().countDown();
+            if (!waiters.isEmpty()) {
+                waitersByTeam.put(team, waiters);
+            }
+        }
+    }
+}
