@@ -94,6 +94,12 @@ public final class RowSelection {
         }
     }
 
+    public void markBetween(long[] batchValues, long lower, long upper) {
+        if (lower <= upper) {
+            BitmapLoops.markBetween(batchValues, batchRowCount, lower, upper, marks);
+        }
+    }
+
     public void retainMarked() {
         int retainedCount = 0;
         for (int wordIndex = 0; wordIndex < getWordCount(); wordIndex++) {
@@ -113,9 +119,7 @@ public final class RowSelection {
 
     /** Retains the rows whose element of {@code batchValues} lies between two inclusive bounds. */
     public void retainBetween(long[] batchValues, long lower, long upper) {
-        if (lower <= upper) {
-            BitmapLoops.markBetween(batchValues, batchRowCount, lower, upper, marks);
-        }
+        markBetween(batchValues, lower, upper);
         retainMarked();
     }
 

@@ -8,7 +8,9 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +28,8 @@ record Chunk(
         long minimum,
         long maximum,
         boolean hasNulls,
-        int bytesPerRow) {
+        int bytesPerRow,
+        @Nullable ValueIndex index) {
 
     /** The meaning of a row's integer. The names are part of the format. */
     enum Encoding {
@@ -62,10 +65,15 @@ record Chunk(
             int blockRowCount = Math.min(RowGroup.BLOCK_ROW_COUNT, rowCount - blockIndex * RowGroup.BLOCK_ROW_COUNT);
             textBytes = Math.max(textBytes, payloads.get(blockIndex).extent().length() / blockRowCount);
         }
-        return new Chunk(encoding, blocks, payloads, dictionary, minimum, maximum, hasNulls, Long.BYTES + textBytes);
+        return new Chunk(
+                encoding, blocks, payloads, dictionary, minimum, maximum, hasNulls, Long.BYTES + textBytes, null);
     }
 
-    static Chunk readFrom(DataInput input, int rowCount) throws IOException {
+    Chunk withIndex(ValueIndex newIndex) {
+        return new Chunk(encoding, blocks, payloads, dictionary, minimum, maximum, hasNulls, bytesPerRow, newIndex);
+    }
+
+    static Chunk readFrom(DataInput input, int formatVersion, int rowCount) throws IOException {
         Encoding encoding = Encoding.valueOf(input.readUTF());
         List<IntegerBlock> blocks = new ArrayList<>();
         for (int remainingCount = input.readInt(); remainingCount > 0; remainingCount--) {
@@ -76,7 +84,8 @@ record Chunk(
             payloads.add(Payload.readFrom(input));
         }
         Dictionary dictionary = encoding == Encoding.DICTIONARY ? DictionaryCodec.readDictionary(input) : null;
-        return create(rowCount, encoding, blocks, payloads, dictionary);
+        Chunk chunk = create(rowCount, encoding, blocks, payloads, dictionary);
+        return formatVersion >= 2 && input.readBoolean() ? chunk.withIndex(ValueIndex.readFrom(input)) : chunk;
     }
 
     void writeTo(DataOutput output) throws IOException {
@@ -92,6 +101,22 @@ record Chunk(
         if (dictionary != null) {
             DictionaryCodec.writeDictionary(output, dictionary);
         }
+        output.writeBoolean(index != null);
+        if (index != null) {
+            index.writeTo(output);
+        }
+    }
+
+    /** Returns whether no block has a value below the greatest one of the block before it. */
+    boolean hasAscendingBlocks() {
+        return IntStream.range(1, blocks.size())
+                .allMatch(blockIndex -> payloads.isEmpty()
+                        ? blocks.get(blockIndex - 1).maximum()
+                                <= blocks.get(blockIndex).minimum()
+                        : Arrays.compareUnsigned(
+                                        payloads.get(blockIndex - 1).upperBound(),
+                                        payloads.get(blockIndex).lowerBound())
+                                <= 0);
     }
 
     boolean isText() {

@@ -22,6 +22,7 @@ import java.util.List;
 /** Chooses the encoding of one column of a row group, and writes its blocks and metadata. */
 final class ChunkEncoder {
     private static final int MAX_BOUND_BYTES = 40;
+    private static final int MIN_INDEXED_ROW_COUNT = 1024;
 
     private final ExtentWriter writer;
     private final IntegerBlockEncoder blockEncoder;
@@ -32,7 +33,7 @@ final class ChunkEncoder {
     }
 
     /** Returns the extent of the chunk's metadata. */
-    Extent writeChunk(VectorBuilder column) {
+    Extent writeChunk(VectorBuilder column, boolean isKey) {
         int rowCount = column.getRowCount();
         Chunk chunk = switch (column.build()) {
             case LongVector longs ->
@@ -43,7 +44,19 @@ final class ChunkEncoder {
                 writeVariableLength(Encoding.BOXED, serializeValues(objects, rowCount), rowCount);
             case DictionaryVector _ -> throw new AssertionError("VectorBuilder does not build a DictionaryVector");
         };
+        if (needsIndex(chunk, rowCount, isKey)) {
+            chunk = chunk.withIndex(ValueIndex.writeIndex(writer, column.getType(), column.build(), rowCount));
+        }
         return writer.writeMetadata(chunk::writeTo);
+    }
+
+    /** Short text with many distinct values is likely to be an identifier, whose zone maps exclude nothing. */
+    private static boolean needsIndex(Chunk chunk, int rowCount, boolean isKey) {
+        boolean isIdentifier =
+                chunk.encoding() == Encoding.TEXT && chunk.maximum() > 0 && chunk.maximum() <= MAX_BOUND_BYTES;
+        boolean hasSelectiveZoneMaps =
+                chunk.blocks().size() >= RowGroup.MAX_BLOCK_COUNT / 2 && chunk.hasAscendingBlocks();
+        return (isKey || isIdentifier) && rowCount >= MIN_INDEXED_ROW_COUNT && !hasSelectiveZoneMaps;
     }
 
     private Chunk writeFloats(DoubleVector doubles, int rowCount) {

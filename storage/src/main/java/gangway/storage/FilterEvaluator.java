@@ -1,6 +1,5 @@
 package gangway.storage;
 
-import com.google.common.base.Suppliers;
 import gangway.columnar.DataType;
 import gangway.columnar.Dictionary;
 import gangway.columnar.RowSelection;
@@ -9,36 +8,36 @@ import gangway.columnar.ValueDomain;
 import gangway.columnar.Values;
 import gangway.columnar.Vector;
 import java.util.Objects;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates one {@link ColumnFilter} on chunks, blocks and rows of any encoding. Not thread-safe. */
 final class FilterEvaluator {
+    private final PreparedFilter filter;
     private final ValueDomain domain;
     private final ColumnReader reader;
     private final IntegerFilter integerFilter;
-    private final Supplier<TextDomain> textDomain;
-    private final Supplier<Predicate<@Nullable Object>> boxedPredicate;
+    private @Nullable Chunk currentChunk;
     private @Nullable IntegerDomain integerDomain;
     private @Nullable Dictionary translatedDictionary;
 
-    FilterEvaluator(ValueDomain domain, ColumnReader reader) {
-        this.domain = domain;
+    FilterEvaluator(PreparedFilter filter, ColumnReader reader) {
+        this.filter = filter;
         this.reader = reader;
+        domain = filter.domain();
         integerFilter = new IntegerFilter(reader.getIntegerReader());
-        textDomain = Suppliers.memoize(() -> new TextDomain(domain));
-        boxedPredicate = Suppliers.memoize(domain::toPredicate);
     }
 
-    int getColumnId() {
-        return reader.getColumn().columnId();
+    /** Returns the chunk of the current row group, whose match must be {@code UNKNOWN}. */
+    Chunk getChunk() {
+        return Objects.requireNonNull(currentChunk);
     }
 
     /** If the column has no chunk, every row passes or none does. */
-    ZoneMatch matchChunk(RowGroup rowGroup, @Nullable Chunk chunk) {
+    ZoneMatch enterRowGroup(RowGroup rowGroup) {
+        Chunk chunk = reader.findChunk(rowGroup);
+        currentChunk = chunk;
         if (chunk == null) {
-            return boxedPredicate.get().test(rowGroup.getConstantValue(reader.getColumn()))
+            return filter.boxedPredicate().get().test(rowGroup.getConstantValue(reader.getColumn()))
                     ? ZoneMatch.ALL
                     : ZoneMatch.NONE;
         }
@@ -49,7 +48,27 @@ final class FilterEvaluator {
         return match == ZoneMatch.ALL && chunk.hasNulls() ? ZoneMatch.UNKNOWN : match;
     }
 
-    ZoneMatch matchBlock(Chunk chunk, int blockIndex) {
+    /** Clears the bits of the granules that the chunk's index excludes, and returns false if none remains. */
+    boolean retainIndexedGranules(RowGroup rowGroup, ExtentReader indexReader, int[] granulesByBlock) {
+        ValueIndex index = getChunk().index();
+        int[] fingerprints = filter.fingerprints();
+        if (index == null || fingerprints == null) {
+            return true;
+        }
+        int[] matches = new int[rowGroup.getBlockCount()];
+        for (int fingerprint : fingerprints) {
+            index.markGranules(rowGroup, fingerprint, indexReader, matches);
+        }
+        int union = 0;
+        for (int blockIndex = 0; blockIndex < matches.length; blockIndex++) {
+            granulesByBlock[blockIndex] &= matches[blockIndex];
+            union |= granulesByBlock[blockIndex];
+        }
+        return union != 0;
+    }
+
+    ZoneMatch matchBlock(int blockIndex) {
+        Chunk chunk = getChunk();
         IntegerBlock block = chunk.blocks().get(blockIndex);
         if (domain instanceof ValueDomain.OnlyNull) {
             return block.hasNulls() ? ZoneMatch.UNKNOWN : ZoneMatch.NONE;
@@ -58,7 +77,7 @@ final class FilterEvaluator {
             case INTEGER, FLOAT, DICTIONARY -> translateDomain(chunk).matchZone(block.minimum(), block.maximum());
             case TEXT -> {
                 Payload payload = chunk.payloads().get(blockIndex);
-                yield textDomain.get().matchZone(payload.lowerBound(), payload.upperBound());
+                yield filter.strings().get().matchZone(payload.lowerBound(), payload.upperBound());
             }
             case BOXED -> ZoneMatch.UNKNOWN;
         };
@@ -66,7 +85,8 @@ final class FilterEvaluator {
     }
 
     /** Retains the rows of {@code selection} that pass, in a block whose match is {@code UNKNOWN}. */
-    void filterRows(RowRange range, Chunk chunk, RowSelection selection) {
+    void filterRows(RowRange range, RowSelection selection) {
+        Chunk chunk = getChunk();
         IntegerBlock block = chunk.blocks().get(range.blockIndex());
         if (domain instanceof ValueDomain.OnlyNull) {
             integerFilter.filterNulls(range, block, selection);
@@ -77,13 +97,13 @@ final class FilterEvaluator {
                 integerFilter.filterRows(range, block, translateDomain(chunk), selection);
             case TEXT -> {
                 TextVector text = (TextVector) reader.readVector(range, selection);
-                TextDomain strings = textDomain.get();
+                TextDomain strings = filter.strings().get();
                 selection.retainIf(index -> strings.containsRow(text, index));
             }
             case BOXED -> {
                 Vector values = reader.readVector(range, selection);
                 DataType type = reader.getColumn().type();
-                selection.retainIf(index -> boxedPredicate.get().test(Values.getValue(type, values, index)));
+                selection.retainIf(index -> filter.boxedPredicate().get().test(Values.getValue(type, values, index)));
             }
         }
     }
@@ -93,8 +113,8 @@ final class FilterEvaluator {
         if (integerDomain == null || !Objects.equals(dictionary, translatedDictionary)) {
             translatedDictionary = dictionary;
             integerDomain = dictionary == null
-                    ? IntegerDomain.fromNumbers(domain, reader.getColumn().type())
-                    : IntegerDomain.fromDictionary(domain, dictionary);
+                    ? filter.numbers().get()
+                    : filter.strings().get().findCodes(dictionary);
         }
         return integerDomain;
     }

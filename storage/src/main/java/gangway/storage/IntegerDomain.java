@@ -1,9 +1,6 @@
 package gangway.storage;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import gangway.columnar.DataType;
-import gangway.columnar.Dictionary;
 import gangway.columnar.FloatKeys;
 import gangway.columnar.ValueDomain;
 import java.math.BigDecimal;
@@ -37,8 +34,20 @@ record IntegerDomain(long lower, long upper, long @Nullable [] members) {
         return translateDomain(domain, value -> findNumberKeys(value, Math.max(0, type.scale())));
     }
 
-    static IntegerDomain fromDictionary(ValueDomain domain, Dictionary dictionary) {
-        return translateDomain(domain, value -> findCodes(((String) value).getBytes(UTF_8), dictionary));
+    static IntegerDomain ofRange(long lower, long upper) {
+        return lower > upper ? EMPTY : new IntegerDomain(lower, upper, null);
+    }
+
+    /** Returns the domain of the first {@code count} elements of {@code members}, which are ascending. */
+    static IntegerDomain ofMembers(long[] members, int count) {
+        boolean isContiguous = true;
+        for (int index = 1; index < count; index++) {
+            isContiguous &= members[index] - 1 == members[index - 1];
+        }
+        return count == 0
+                ? EMPTY
+                : new IntegerDomain(
+                        members[0], members[count - 1], isContiguous ? null : Arrays.copyOf(members, count));
     }
 
     /** Matches a zone whose values lie between two inclusive bounds. */
@@ -49,7 +58,10 @@ record IntegerDomain(long lower, long upper, long @Nullable [] members) {
         if (members == null) {
             return lower <= minimum && maximum <= upper ? ZoneMatch.ALL : ZoneMatch.UNKNOWN;
         }
-        return members[findFirstAtLeast(members, minimum)] > maximum ? ZoneMatch.NONE : ZoneMatch.UNKNOWN;
+        if (members[findFirstAtLeast(members, minimum)] > maximum) {
+            return ZoneMatch.NONE;
+        }
+        return minimum == maximum ? ZoneMatch.ALL : ZoneMatch.UNKNOWN;
     }
 
     static int findFirstAtLeast(long[] sortedValues, long bound) {
@@ -100,7 +112,7 @@ record IntegerDomain(long lower, long upper, long @Nullable [] members) {
             }
         }
         Arrays.sort(members, 0, count);
-        return count == 0 ? EMPTY : new IntegerDomain(members[0], members[count - 1], Arrays.copyOf(members, count));
+        return ofMembers(members, count);
     }
 
     private static IntegerDomain clampRange(BigInteger lower, BigInteger upper) {
@@ -121,22 +133,5 @@ record IntegerDomain(long lower, long upper, long @Nullable [] members) {
                         number.setScale(scale, RoundingMode.FLOOR).unscaledValue());
             default -> throw new IllegalArgumentException("not a number: " + value.getClass());
         };
-    }
-
-    private static EqualKeys findCodes(byte[] value, Dictionary dictionary) {
-        int low = 0;
-        int high = dictionary.getSize() - 1;
-        while (low <= high) {
-            int code = (low + high) >>> 1;
-            int order = TextDomain.compareRow(dictionary.getEntries(), code, value);
-            if (order == 0) {
-                return new EqualKeys(code, code);
-            } else if (order < 0) {
-                low = code + 1;
-            } else {
-                high = code - 1;
-            }
-        }
-        return new EqualKeys(low, high);
     }
 }

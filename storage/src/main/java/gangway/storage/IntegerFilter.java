@@ -36,6 +36,16 @@ final class IntegerFilter {
             selection.retainMarked();
             return;
         }
+        if (end - start <= MAX_COMPARED_MEMBER_COUNT) {
+            long[] values = reader.readAllValues(range, block);
+            for (int index = start; index < end; index++) {
+                if (!block.hasNulls() || members[index] != block.nullMarker()) {
+                    selection.markBetween(values, members[index], members[index]);
+                }
+            }
+            selection.retainMarked();
+            return;
+        }
         if (!block.isWide() && end - start <= FLAG_COUNT) {
             setFlags(block, members, start, end, (byte) 1);
             int[] distances = reader.readDistances(range, block, selection);

@@ -13,6 +13,8 @@ final class RowGroup {
     /** The rows in every block but a row group's last. It is part of the format, and fits in a {@link Batch}. */
     static final int BLOCK_ROW_COUNT = 2048;
 
+    static final int MAX_BLOCK_COUNT = 64;
+
     private final SegmentFile file;
     private final int firstRowIndex;
     private final SegmentFooter.RowGroupEntry entry;
@@ -81,7 +83,9 @@ final class RowGroup {
     @Nullable
     Chunk readChunk(int columnId) {
         Extent extent = entry.chunksByColumnId().get(columnId);
-        return extent == null ? null : file.readMetadata(extent, input -> Chunk.readFrom(input, getRowCount()));
+        return extent == null
+                ? null
+                : file.readMetadata(extent, input -> Chunk.readFrom(input, formatVersion, getRowCount()));
     }
 
     /** Returns the value in every row of a column that has no chunk. */

@@ -1,10 +1,13 @@
 package gangway.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import gangway.columnar.Batch;
 import gangway.columnar.KeyFilter;
 import gangway.columnar.RowSelection;
 import gangway.columnar.Vector;
 import gangway.storage.TableScan.Morsel;
+import gangway.storage.TableScan.PendingRowGroup;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -14,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * Reads one thread's share of a {@link TableScan}. For each block it consults the zone maps, evaluates the undecided
+ * Reads one thread's share of a {@link TableScan}. It skips what zone maps and indexes exclude, evaluates the undecided
  * filters in order on the rows that remain, and decodes the output columns for those rows only. Not thread-safe.
  */
 public final class ScanCursor {
@@ -22,24 +25,25 @@ public final class ScanCursor {
 
     private final TableScan scan;
     private final ColumnReader[] readers;
-    private final FilterEvaluator[] filters;
-
-    /** Null for a filter that all rows of the current row group pass. */
-    private final @Nullable Chunk[] filterChunks;
-
-    private final boolean[] isFilterUndecided;
+    private final RowGroupFilter filter;
 
     /** Tends to the order of increasing pass rate. */
     private final List<KeyFilterEvaluator> keyFilters = new ArrayList<>();
 
     private final RowSelection selection = new RowSelection();
-    private @Nullable Morsel morsel;
-    private int nextBlockIndex;
+    private @Nullable PendingRowGroup source;
+    private int blockIndex;
+    private int endBlockIndex;
+
+    /** One bit for each granule of the current block that is to be read after {@link #endRow}. */
+    private int pendingGranules;
+
     private int nextRow;
+    private int endRow;
     private int maxBatchRowCount;
     private long scannedRowCount;
 
-    ScanCursor(TableScan scan, List<StoredColumn> columns, List<ColumnFilter> columnFilters) {
+    ScanCursor(TableScan scan, List<StoredColumn> columns, List<PreparedFilter> filters) {
         this.scan = scan;
         readers = new ColumnReader[columns.size()];
         Map<Integer, ColumnReader> readersByColumnId = new HashMap<>();
@@ -47,16 +51,14 @@ public final class ScanCursor {
             readers[index] = new ColumnReader(columns.get(index));
             readersByColumnId.put(columns.get(index).columnId(), readers[index]);
         }
-        filters = new FilterEvaluator[columnFilters.size()];
-        for (int index = 0; index < filters.length; index++) {
-            ColumnFilter filter = columnFilters.get(index);
+        List<FilterEvaluator> evaluators = new ArrayList<>();
+        for (PreparedFilter prepared : filters) {
             // A shared reader copies and verifies a block once for both uses.
             ColumnReader reader = readersByColumnId.computeIfAbsent(
-                    filter.column().columnId(), _ -> new ColumnReader(filter.column()));
-            filters[index] = new FilterEvaluator(filter.domain(), reader);
+                    prepared.column().columnId(), _ -> new ColumnReader(prepared.column()));
+            evaluators.add(new FilterEvaluator(prepared, reader));
         }
-        filterChunks = new Chunk[filters.length];
-        isFilterUndecided = new boolean[filters.length];
+        filter = new RowGroupFilter(evaluators);
     }
 
     /** Permits the cursor to drop the rows whose integer at {@code columnIndex} of the scan is not among {@code keys}. */
@@ -71,23 +73,10 @@ public final class ScanCursor {
      * @throws UnreadableSegmentException if a segment is damaged
      */
     public @Nullable Batch readBatch(Runnable checkpoint) {
-        while (true) {
-            Morsel current = morsel;
-            if (current == null || nextBlockIndex == current.endBlockIndex()) {
-                current = takeMatchingMorsel();
-                if (current == null) {
-                    return null;
-                }
-            }
-            RowGroup rowGroup = current.source().rowGroup;
-            int remainingRowCount = rowGroup.getBlockRowCount(nextBlockIndex) - nextRow;
-            if (remainingRowCount == 0 || !mayMatchBlock(rowGroup, nextBlockIndex)) {
-                nextBlockIndex++;
-                nextRow = 0;
-                continue;
-            }
+        while (nextRow < endRow || advanceToGranules()) {
+            PendingRowGroup current = requireNonNull(source);
             RowRange range =
-                    new RowRange(rowGroup, nextBlockIndex, nextRow, Math.min(remainingRowCount, maxBatchRowCount));
+                    new RowRange(current.rowGroup, blockIndex, nextRow, Math.min(endRow - nextRow, maxBatchRowCount));
             nextRow = range.getEndRow();
             selectRows(current, range);
             if (selection.getCount() > 0) {
@@ -95,23 +84,51 @@ public final class ScanCursor {
             }
             checkpoint.run();
         }
+        return null;
     }
 
-    /** Returns the number of rows so far in blocks that the zone maps did not exclude. */
+    /** Returns the number of rows so far that no zone map or index excluded. */
     public long getScannedRowCount() {
         return scannedRowCount;
     }
 
-    private @Nullable Morsel takeMatchingMorsel() {
-        for (morsel = scan.takeMorsel(); morsel != null; morsel = scan.takeMorsel()) {
-            if (mayMatchRowGroup(morsel.source().rowGroup)) {
-                nextBlockIndex = morsel.startBlockIndex();
-                maxBatchRowCount = computeMaxBatchRowCount(morsel.source().rowGroup);
-                return morsel;
+    /** Moves to the next consecutive granules in which rows may match, and returns false at the end of the scan. */
+    private boolean advanceToGranules() {
+        while (pendingGranules == 0) {
+            if (++blockIndex >= endBlockIndex && !advanceToMorsel()) {
+                return false;
             }
-            morsel.source().isExcluded = true;
+            pendingGranules = filter.enterBlock(blockIndex);
+            if (pendingGranules != 0 && !mayMatchBlock(requireNonNull(source).rowGroup, blockIndex)) {
+                pendingGranules = 0;
+            }
         }
-        return null;
+        // Adding the lowest set bit carries through the run of set bits that starts with it.
+        int carried = pendingGranules + Integer.lowestOneBit(pendingGranules);
+        int blockRowCount = requireNonNull(source).rowGroup.getBlockRowCount(blockIndex);
+        nextRow = Integer.numberOfTrailingZeros(pendingGranules) * ValueIndex.GRANULE_ROW_COUNT;
+        endRow = Math.min(Integer.numberOfTrailingZeros(carried) * ValueIndex.GRANULE_ROW_COUNT, blockRowCount);
+        pendingGranules &= carried;
+        return true;
+    }
+
+    private boolean advanceToMorsel() {
+        Morsel morsel = source == null ? null : scan.takeMorsel(source);
+        while (morsel == null) {
+            source = scan.takeRowGroup();
+            if (source == null) {
+                return false;
+            }
+            if (filter.enterRowGroup(source.rowGroup)) {
+                maxBatchRowCount = computeMaxBatchRowCount(source.rowGroup);
+                morsel = scan.takeMorsel(source);
+            } else {
+                source.skipAllBlocks();
+            }
+        }
+        blockIndex = morsel.startBlockIndex();
+        endBlockIndex = morsel.endBlockIndex();
+        return true;
     }
 
     private int computeMaxBatchRowCount(RowGroup rowGroup) {
@@ -120,33 +137,10 @@ public final class ScanCursor {
             Chunk chunk = reader.findChunk(rowGroup);
             bytesPerRow += chunk == null ? Long.BYTES : chunk.bytesPerRow();
         }
-        for (Chunk chunk : filterChunks) {
-            bytesPerRow = Math.max(bytesPerRow, chunk == null ? 0 : chunk.bytesPerRow());
-        }
-        return (int) Math.ceilDiv(MAX_BATCH_BYTES, bytesPerRow);
-    }
-
-    private boolean mayMatchRowGroup(RowGroup rowGroup) {
-        for (int index = 0; index < filters.length; index++) {
-            Chunk chunk = rowGroup.findChunk(filters[index].getColumnId());
-            ZoneMatch match = filters[index].matchChunk(rowGroup, chunk);
-            filterChunks[index] = match == ZoneMatch.ALL ? null : chunk;
-            if (match == ZoneMatch.NONE) {
-                return false;
-            }
-        }
-        return true;
+        return (int) Math.ceilDiv(MAX_BATCH_BYTES, Math.max(bytesPerRow, filter.getBytesPerRow()));
     }
 
     private boolean mayMatchBlock(RowGroup rowGroup, int blockIndex) {
-        for (int index = 0; index < filters.length; index++) {
-            Chunk chunk = filterChunks[index];
-            ZoneMatch match = chunk == null ? ZoneMatch.ALL : filters[index].matchBlock(chunk, blockIndex);
-            if (match == ZoneMatch.NONE) {
-                return false;
-            }
-            isFilterUndecided[index] = match == ZoneMatch.UNKNOWN;
-        }
         for (KeyFilterEvaluator keyFilter : keyFilters) {
             if (!keyFilter.mayMatchBlock(rowGroup, blockIndex)) {
                 return false;
@@ -155,17 +149,13 @@ public final class ScanCursor {
         return scan.isWithinSortBound(rowGroup, blockIndex);
     }
 
-    private void selectRows(Morsel current, RowRange range) {
+    private void selectRows(PendingRowGroup current, RowRange range) {
         scannedRowCount += range.rowCount();
         selection.selectAll(range.rowCount());
-        for (int index = 0; index < filters.length && selection.getCount() > 0; index++) {
-            Chunk chunk = filterChunks[index];
-            if (chunk != null && isFilterUndecided[index]) {
-                filters[index].filterRows(range, chunk, selection);
-            }
-        }
+        filter.filterRows(range, /* readsPayloads= */ false, selection);
         applyKeyFilters(range);
-        RoaringBitmap deletedRows = current.source().deletedRows;
+        filter.filterRows(range, /* readsPayloads= */ true, selection);
+        RoaringBitmap deletedRows = current.deletedRows;
         int firstRowIndex = range.getFirstRowIndex();
         if (deletedRows != null && deletedRows.intersects(firstRowIndex, (long) firstRowIndex + range.rowCount())) {
             int[] rows = selection.getRows();

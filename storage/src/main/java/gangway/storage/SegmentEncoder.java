@@ -17,7 +17,7 @@ import org.roaringbitmap.RoaringBitmap;
  * {@link PendingSegment} on each replica. Not thread-safe.
  */
 public final class SegmentEncoder {
-    private static final int MAX_ROW_GROUP_ROW_COUNT = 64 * RowGroup.BLOCK_ROW_COUNT;
+    private static final int MAX_ROW_GROUP_ROW_COUNT = RowGroup.MAX_BLOCK_COUNT * RowGroup.BLOCK_ROW_COUNT;
     private static final long MAX_ROW_GROUP_BYTES = 32L << 20;
 
     private final SegmentId id;
@@ -117,7 +117,9 @@ public final class SegmentEncoder {
                 values = new VectorBuilder(values.getType());
                 values.appendSelected(builders.get(columnIndex).build(), order, 0, bufferedRowCount);
             }
-            chunks.put(columns.get(columnIndex).columnId(), chunkEncoder.writeChunk(values));
+            chunks.put(
+                    columns.get(columnIndex).columnId(),
+                    chunkEncoder.writeChunk(values, rowOrder.isKeyColumn(columnIndex)));
         }
         rowGroups.add(new SegmentFooter.RowGroupEntry(bufferedRowCount, chunks));
         builders.forEach(VectorBuilder::clear);

@@ -1,5 +1,6 @@
 package gangway.storage;
 
+import com.google.common.collect.Lists;
 import gangway.columnar.SortBound;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -7,15 +8,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * One pass over some shards of a table. Its cursors take morsels from a shared queue, so together they return each
- * live, matching row exactly once; a single cursor returns each shard's rows in write order. Thread-safe.
+ * One pass over some shards of a table. Together its cursors return each live, matching row exactly once; a single cursor
+ * returns each shard's rows in stored order. Thread-safe.
  *
- * <p>The shards advance in step. Rows that were loaded together tend to have nearby keys, so the parts of join and group
- * tables that one shard's morsel brings into the CPU cache serve the other shards' too.
+ * <p>A cursor stays in one row group until it ends, so that what it and the operators derive from a dictionary is used
+ * for all of the group's rows. When no row group is left, cursors share the morsels of the unfinished ones.
  */
 public final class TableScan {
     private static final int BLOCKS_PER_MORSEL = 4;
@@ -25,25 +27,29 @@ public final class TableScan {
         final RowGroup rowGroup;
         /** The indexes in the segment of the rows that the scanned version has deleted. */
         final @Nullable RoaringBitmap deletedRows;
-        /** Set when the zone maps have shown that no row can match. */
-        volatile boolean isExcluded;
 
-        private int nextBlockIndex;
+        private final AtomicInteger takenBlockCount = new AtomicInteger();
 
         private PendingRowGroup(RowGroup rowGroup, @Nullable RoaringBitmap deletedRows) {
             this.rowGroup = rowGroup;
             this.deletedRows = deletedRows;
         }
+
+        /** Records that no row can match. */
+        void skipAllBlocks() {
+            takenBlockCount.set(rowGroup.getBlockCount());
+        }
     }
 
     /** The blocks from {@code startBlockIndex} up to {@code endBlockIndex}. */
-    record Morsel(PendingRowGroup source, int startBlockIndex, int endBlockIndex) {}
+    record Morsel(int startBlockIndex, int endBlockIndex) {}
 
     private final List<StoredColumn> columns;
-    private final List<ColumnFilter> filters;
+    private final List<PreparedFilter> filters;
     /** Element {@code i} holds each shard's row group {@code i}. */
     private final List<Queue<PendingRowGroup>> rounds = new ArrayList<>();
 
+    private final Queue<PendingRowGroup> startedRowGroups = new ArrayDeque<>();
     private int roundIndex;
     private @Nullable SortBound sortBound;
     private int sortColumnId;
@@ -51,7 +57,7 @@ public final class TableScan {
 
     TableScan(List<List<Segment>> segmentsByShard, List<StoredColumn> columns, List<ColumnFilter> filters) {
         this.columns = columns;
-        this.filters = filters;
+        this.filters = List.copyOf(Lists.transform(filters, PreparedFilter::prepare));
         segmentsByShard.forEach(this::addShard);
     }
 
@@ -80,24 +86,31 @@ public final class TableScan {
         return sortBound.needsBlock(block.minimum(), block.maximum(), block.hasNulls());
     }
 
-    synchronized @Nullable Morsel takeMorsel() {
-        while (roundIndex < rounds.size()) {
-            Queue<PendingRowGroup> round = (isReversed ? rounds.reversed() : rounds).get(roundIndex);
-            PendingRowGroup pending = round.poll();
-            if (pending == null) {
-                roundIndex++;
-            } else if (!pending.isExcluded && pending.nextBlockIndex < pending.rowGroup.getBlockCount()) {
-                int startBlockIndex = pending.nextBlockIndex;
-                pending.nextBlockIndex =
-                        Math.min(startBlockIndex + BLOCKS_PER_MORSEL, pending.rowGroup.getBlockCount());
-                round.add(pending);
-                int blockCount = pending.rowGroup.getBlockCount();
-                return isReversed
-                        ? new Morsel(pending, blockCount - pending.nextBlockIndex, blockCount - startBlockIndex)
-                        : new Morsel(pending, startBlockIndex, pending.nextBlockIndex);
-            }
+    /** Returns a row group that may have morsels left, or null at the end of the scan. */
+    synchronized @Nullable PendingRowGroup takeRowGroup() {
+        startedRowGroups.removeIf(started -> started.takenBlockCount.get() >= started.rowGroup.getBlockCount());
+        PendingRowGroup pending = null;
+        while (pending == null && roundIndex < rounds.size()) {
+            pending = rounds.get(isReversed ? rounds.size() - 1 - roundIndex : roundIndex)
+                    .poll();
+            roundIndex += pending == null ? 1 : 0;
         }
-        return null;
+        pending = pending == null ? startedRowGroups.poll() : pending;
+        if (pending != null) {
+            startedRowGroups.add(pending);
+        }
+        return pending;
+    }
+
+    @Nullable
+    Morsel takeMorsel(PendingRowGroup pending) {
+        int blockCount = pending.rowGroup.getBlockCount();
+        int start = pending.takenBlockCount.getAndAdd(BLOCKS_PER_MORSEL);
+        int end = Math.min(start + BLOCKS_PER_MORSEL, blockCount);
+        if (start >= end) {
+            return null;
+        }
+        return isReversed ? new Morsel(blockCount - end, blockCount - start) : new Morsel(start, end);
     }
 
     private void addShard(List<Segment> segments) {

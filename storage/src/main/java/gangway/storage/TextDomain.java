@@ -2,6 +2,7 @@ package gangway.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import gangway.columnar.Dictionary;
 import gangway.columnar.TextVector;
 import gangway.columnar.ValueDomain;
 import java.util.Arrays;
@@ -38,9 +39,48 @@ final class TextDomain {
         };
     }
 
-    static int compareRow(TextVector vector, int rowIndex, byte[] value) {
-        int[] offsets = vector.offsets();
-        return Arrays.compareUnsigned(vector.bytes(), offsets[rowIndex], offsets[rowIndex + 1], value, 0, value.length);
+    /** Returns the accepted codes of a sorted dictionary. It searches the longer of the two lists for the shorter one's values. */
+    IntegerDomain findCodes(Dictionary dictionary) {
+        if (boundaries.length == 2) {
+            return IntegerDomain.ofRange(
+                    countEntriesBelow(dictionary, boundaries[0]), countEntriesBelow(dictionary, boundaries[1]) - 1L);
+        }
+        int memberCount = boundaries.length / 2;
+        long[] codes = new long[Math.min(memberCount, dictionary.getSize())];
+        int count = 0;
+        for (int index = 0; index < codes.length; index++) {
+            if (memberCount > dictionary.getSize()) {
+                codes[count] = index;
+                count += containsRow(dictionary.getEntries(), index) ? 1 : 0;
+            } else {
+                int code = countEntriesBelow(dictionary, boundaries[2 * index]);
+                codes[count] = code;
+                count += code < dictionary.getSize() && compareEntry(dictionary, code, boundaries[2 * index]) == 0
+                        ? 1
+                        : 0;
+            }
+        }
+        return IntegerDomain.ofMembers(codes, count);
+    }
+
+    private static int countEntriesBelow(Dictionary dictionary, byte[] value) {
+        int low = 0;
+        int high = dictionary.getSize();
+        while (low < high) {
+            int code = (low + high) >>> 1;
+            if (compareEntry(dictionary, code, value) < 0) {
+                low = code + 1;
+            } else {
+                high = code;
+            }
+        }
+        return low;
+    }
+
+    private static int compareEntry(Dictionary dictionary, int code, byte[] value) {
+        int[] offsets = dictionary.getEntries().offsets();
+        return Arrays.compareUnsigned(
+                dictionary.getEntries().bytes(), offsets[code], offsets[code + 1], value, 0, value.length);
     }
 
     boolean containsRow(TextVector vector, int rowIndex) {

@@ -46,6 +46,18 @@ class SegmentStoreTest {
     private static final StoredColumn KEY = new StoredColumn(0, DataType.BIGINT);
     private static final StoredColumn NAME = new StoredColumn(1, DataType.TEXT);
 
+    private static final RowOrder INDEX_FIRST_COLUMN = new RowOrder() {
+        @Override
+        public int[] orderRows(Batch rows) {
+            return null;
+        }
+
+        @Override
+        public boolean isKeyColumn(int columnIndex) {
+            return columnIndex == 0;
+        }
+    };
+
     private record Distribution(DataType type, BiFunction<Random, Integer, Object> generator) {}
 
     private static final List<Distribution> DISTRIBUTIONS = List.of(
@@ -447,7 +459,7 @@ class SegmentStoreTest {
             throws IOException {
         SegmentId id = new SegmentId(TABLE_ID, SHARD, writeId);
         List<byte[]> pieces = new ArrayList<>();
-        SegmentEncoder encoder = new SegmentEncoder(id, columns, _ -> null, pieces::add);
+        SegmentEncoder encoder = new SegmentEncoder(id, columns, INDEX_FIRST_COLUMN, pieces::add);
         encoder.appendRows(batch, IntStream.range(0, batch.rowCount()).toArray(), 0, batch.rowCount());
         for (int rowIndex : deletedRowIndexes) {
             encoder.deleteRow(1, rowIndex);

@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TableLayoutTest extends ClientTestBase {
     @Test
@@ -44,6 +48,23 @@ class TableLayoutTest extends ClientTestBase {
         client.assertError("42703", "ALTER TABLE lanes CLUSTER BY (day)");
         client.assertError("42804", "ALTER TABLE lanes CLUSTER BY (date_trunc('day', id))");
         client.assertError("0A000", "CREATE TABLE copied AS TABLE lanes CLUSTER BY (id + 1)");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"#", "# * 1234567890123", "md5(#::text)"})
+    void readsFewRowsForKeysAndForADayByDefault(String keyTemplate) throws SQLException {
+        client.execute("DROP TABLE IF EXISTS events", """
+                CREATE TABLE events WITH (shards = 2) DISTRIBUTED BY (key) AS
+                SELECT %s AS key, date '2024-01-01' + i / 400 - CASE i %% 33 WHEN 0 THEN i %% 59 ELSE 0 END AS day
+                FROM generate_series(0, 299999) i""".formatted(keyTemplate.replace("#", "(i % 10000)")));
+        String keyFilter = Stream.of("1", "20", "300", "4000")
+                .map(key -> keyTemplate.replace("#", key))
+                .collect(Collectors.joining(", ", "FROM events WHERE key IN (", ")"));
+
+        client.assertRows("SELECT count(*) " + keyFilter, "120");
+        assertThat(countScannedRows("SELECT * " + keyFilter)).isLessThan(300_000 / 20);
+        assertThat(countScannedRows("SELECT * FROM events WHERE day = '2025-03-01'"))
+                .isLessThan(300_000 / 8);
     }
 
     private long countScannedRows(String sql) throws SQLException {

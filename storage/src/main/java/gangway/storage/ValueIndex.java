@@ -1,0 +1,94 @@
+package gangway.storage;
+
+import gangway.columnar.ByteWords;
+import gangway.columnar.DataType;
+import gangway.columnar.KeyHash;
+import gangway.columnar.Vector;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
+/**
+ * Finds the granules of a chunk that may hold a value. The extent is a sorted array of little-endian entries, one for each
+ * distinct value of each granule: 20 bits of the value's {@link KeyHash}, above 11 bits for the index of the granule.
+ *
+ * @param firstEntries the first entry of each page, so that a lookup reads one page
+ */
+record ValueIndex(Extent extent, int[] firstEntries) {
+    /** A block has one granule for each bit of an {@code int}. */
+    static final int GRANULE_ROW_COUNT = RowGroup.BLOCK_ROW_COUNT / Integer.SIZE;
+
+    private static final int GRANULE_MASK = (1 << 11) - 1;
+    private static final int ENTRIES_PER_PAGE = Extent.PAGE_BYTES / Integer.BYTES;
+
+    /** Returns the least entry for a hash. It takes the lower half, because the upper one selects the shard. */
+    static int getFingerprint(long hash) {
+        return (int) hash & Integer.MAX_VALUE & ~GRANULE_MASK;
+    }
+
+    static ValueIndex writeIndex(ExtentWriter writer, DataType type, Vector values, int rowCount) {
+        long[] hashes = new long[rowCount];
+        KeyHash.hashVector(type, values, rowCount, hashes);
+        int[] entries = new int[rowCount];
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            entries[rowIndex] = getFingerprint(hashes[rowIndex]) | (rowIndex / GRANULE_ROW_COUNT);
+        }
+        int count = removeAdjacentDuplicates(entries, rowCount);
+        Arrays.sort(entries, 0, count);
+        count = removeAdjacentDuplicates(entries, count);
+
+        byte[] bytes = new byte[count * Integer.BYTES];
+        ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).asIntBuffer().put(entries, 0, count);
+        int[] firstEntries = new int[Math.ceilDiv(count, ENTRIES_PER_PAGE)];
+        Arrays.setAll(firstEntries, pageIndex -> entries[pageIndex * ENTRIES_PER_PAGE]);
+        return new ValueIndex(writer.writeBytes(bytes, 0, bytes.length), firstEntries);
+    }
+
+    static ValueIndex readFrom(DataInput input) throws IOException {
+        Extent extent = Extent.readFrom(input);
+        int[] firstEntries = new int[Math.ceilDiv(extent.length(), Extent.PAGE_BYTES)];
+        for (int pageIndex = 0; pageIndex < firstEntries.length; pageIndex++) {
+            firstEntries[pageIndex] = input.readInt();
+        }
+        return new ValueIndex(extent, firstEntries);
+    }
+
+    void writeTo(DataOutput output) throws IOException {
+        extent.writeTo(output);
+        for (int entry : firstEntries) {
+            output.writeInt(entry);
+        }
+    }
+
+    /** Sets the bit of each granule that has a value with {@code fingerprint}. */
+    void markGranules(RowGroup rowGroup, int fingerprint, ExtentReader reader, int[] granulesByBlock) {
+        int start = Math.max(0, countPagesUpTo(fingerprint) - 1) * Extent.PAGE_BYTES;
+        int end = Math.min(countPagesUpTo(fingerprint | GRANULE_MASK) * Extent.PAGE_BYTES, extent.length());
+        int startOffset = reader.loadRange(rowGroup, extent, start, end);
+        for (int offset = startOffset; offset < startOffset + end - start; offset += Integer.BYTES) {
+            int granule = (int) ByteWords.readWord(reader.getBytes(), offset) ^ fingerprint;
+            if (granule <= GRANULE_MASK) {
+                granulesByBlock[granule / Integer.SIZE] |= 1 << granule;
+            }
+        }
+    }
+
+    private int countPagesUpTo(int entry) {
+        int position = Arrays.binarySearch(firstEntries, entry);
+        return position < 0 ? ~position : position + 1;
+    }
+
+    private static int removeAdjacentDuplicates(int[] entries, int count) {
+        int distinctCount = 0;
+        for (int index = 0, previous = -1; index < count; index++) {
+            int entry = entries[index];
+            entries[distinctCount] = entry;
+            distinctCount += entry == previous ? 0 : 1;
+            previous = entry;
+        }
+        return distinctCount;
+    }
+}
