@@ -1,5 +1,6 @@
 package gangway.coordinator.ddl;
 
+import java.util.Comparator;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.ImmutableList;
@@ -41,10 +42,7 @@ import java.util.stream.Collectors;
 
 /** Applies the actions of {@code ALTER TABLE} and {@code ALTER VIEW}. Only a type change that alters values rewrites rows. */
 final class RelationEditor {
-    private static final ImmutableList<TypeKind> INTEGER_KINDS =
-            ImmutableList.of(TypeKind.SMALLINT, TypeKind.INTEGER, TypeKind.BIGINT);
-    private static final ImmutableSet<TypeKind> STRING_KINDS = Sets.immutableEnumSet(TypeKind.TEXT, TypeKind.VARCHAR);
-    private static final String CONVERTED_COLUMN_PREFIX = "$converted";
+    
 
     private final SessionState session;
     private final Transaction transaction;
@@ -64,14 +62,20 @@ final class RelationEditor {
         transaction = session.getTransaction();
     }
 
-    /** Orders the actions of one statement as PostgreSQL does. All type changes form one step, and any other action its own. */
+    /** Orders the actions of one statement as PostgreSQL does. Drops and type changes form one step, and any other action its own. */
     static List<List<AlterAction>> planSteps(List<AlterAction> actions) {
         List<List<AlterAction>> steps = new ArrayList<>();
-        actions.stream()
-                .collect(Collectors.groupingBy(RelationEditor::getPhase, TreeMap::new, Collectors.toList()))
-                .forEach((phase, members) ->
-                        steps.addAll(Lists.partition(members, phase == Phase.CHANGE_TYPE ? members.size() : 1)));
+        for (AlterAction action : ImmutableList.sortedCopyOf(Comparator.comparing(RelationEditor::getPhase), actions)) {
+            if (steps.isEmpty() || !redefinesColumn(action)) {
+                steps.add(new ArrayList<>());
+            }
+            steps.getLast().add(action);
+        }
         return steps;
+    }
+
+    private static boolean redefinesColumn(AlterAction action) {
+        return getPhase(action).compareTo(Phase.CHANGE_TYPE) <= 0;
     }
 
     private static Phase getPhase(AlterAction action) {
@@ -88,6 +92,8 @@ final class RelationEditor {
     /** Applies one element of the result of {@link #planSteps}. */
     void applyStep(CatalogView view, Relation relation, List<AlterAction> step) {
         switch (step.getFirst()) {
+case AlterAction.DropColumn _, AlterAction.SetColumnType _ -> redefineColumns(requireTable(relation), step);
+case AlterAction _ when step.size() > 1 -> redefineColumns(requireTable(relation), step);
             case AlterAction.Rename(String newName) ->
                 renameRelation(view, relation, new QualifiedName(relation.name().schema(), newName));
             case AlterAction.SetSchema(String schema) -> {
@@ -112,7 +118,7 @@ final class RelationEditor {
                         table.applyLayout(table.columns(), ClusterKeys.resolveKeys(table, items))));
             }
             case AlterAction.AddColumn add -> addColumn(requireTable(relation), add);
-            case AlterAction.DropColumn drop -> dropColumn(requireTable(relation), drop);
+            
             case AlterAction.RenameColumn(String columnName, String newName) ->
                 renameColumn(relation, columnName, newName);
             case AlterAction.SetDefault set ->
@@ -127,11 +133,9 @@ final class RelationEditor {
                 editColumn(
                         requireTable(relation),
                         columnName,
-                        old -> new ColumnDefinition(
-                                old.id(), old.name(), old.type(), !isNotNull, old.defaultSql(), old.missingValue()));
+                        old -> old.withNullable(!isNotNull));
             }
-            case AlterAction.SetColumnType _ ->
-                changeColumnTypes(requireTable(relation), Lists.transform(step, AlterAction.SetColumnType.class::cast));
+            
             case AlterAction.AddConstraint add ->
                 TableDefinitions.checkConstraint(requireTable(relation), add.constraint());
         }
@@ -150,9 +154,11 @@ final class RelationEditor {
     private void renameColumn(Relation relation, String columnName, String newName) {
         int columnIndex = CatalogView.requireColumnIndex(relation, columnName);
         List<ColumnDefinition> columns = new ArrayList<>(relation.columns());
+        if (relation.findColumnIndex(newName) >= 0) {
+            throw new SqlException(SqlState.DUPLICATE_COLUMN, "column \"%s\" of relation \"%s\" already exists".formatted(newName, relation.name().name()));
+        }
         columns.set(columnIndex, columns.get(columnIndex).withName(newName));
         if (relation instanceof ViewDefinition view) {
-            TableDefinitions.checkColumns(columns);
             transaction.addChange(new CatalogChange.AlterView(view.withColumns(List.copyOf(columns))));
         } else {
             setColumns(requireTable(relation), columns);
@@ -193,74 +199,36 @@ final class RelationEditor {
                         missingValue));
     }
 
-    private void dropColumn(TableDefinition table, AlterAction.DropColumn action) {
-        if (action.ifExists() && table.findColumnIndex(action.columnName()) < 0) {
-            session.sendNotice("column \"%s\" of relation \"%s\" does not exist, skipping"
-                    .formatted(action.columnName(), table.name().name()));
-            return;
+    private void dropColumn(ColumnRedefinition redefinition, TableDefinition table, AlterAction.DropColumn action) {
+        if (action.ifExists() && !redefinition.hasColumn(action.columnName())) {
+            session.sendNotice("column \"%s\" of relation \"%s\" does not exist, skipping".formatted(action.columnName(), table.name().name()));
+        } else {
+            redefinition.dropColumn(action);
         }
-        int columnIndex = CatalogView.requireColumnIndex(table, action.columnName());
-        requireOutsideDistributionKey(table, columnIndex);
-        List<ColumnDefinition> columns = new ArrayList<>(table.columns());
-        new DependentViews(session, table, columns.remove(columnIndex)).prepareDrop(action.isCascade());
-        setColumns(table, columns);
     }
 
-    /** Converts all columns in one {@code UPDATE} of temporary columns, so that every {@code USING} clause reads the old row. */
-    private void changeColumnTypes(TableDefinition table, List<AlterAction.SetColumnType> actions) {
-        List<ColumnDefinition> finalColumns = new ArrayList<>(table.columns());
-        List<ColumnDefinition> interimColumns = new ArrayList<>(table.columns());
-        List<String> assignments = new ArrayList<>();
-        for (AlterAction.SetColumnType action : actions) {
-            int columnIndex = CatalogView.requireColumnIndex(table, action.columnName());
-            ColumnDefinition old = table.columns().get(columnIndex);
-            if (!finalColumns.get(columnIndex).type().equals(old.type())) {
-                throw new SqlException(
-                        SqlState.FEATURE_NOT_SUPPORTED,
-                        "cannot alter type of column \"%s\" twice".formatted(old.name()));
-            }
-            new DependentViews(session, table, old).checkTypeChange();
-            DataType newType = TypeNames.resolveType(action.type());
-            boolean keepsValues = action.usingText() == null && preservesStoredValues(old.type(), newType);
-            ColumnDefinition column = new ColumnDefinition(
-                    keepsValues ? old.id() : table.nextColumnId() + assignments.size(),
-                    old.name(),
-                    newType,
-                    old.isNullable(),
-                    old.type().getOid() == newType.getOid() ? old.defaultSql() : StoredTexts.getTypedDefault(old),
-                    keepsValues ? old.missingValue() : null);
-            finalColumns.set(columnIndex, TableDefinitions.bindDefault(column, getSessionValues()));
-            if (!keepsValues) {
-                requireOutsideDistributionKey(table, columnIndex);
-                String interimName = CONVERTED_COLUMN_PREFIX + column.id();
-                interimColumns.add(new ColumnDefinition(column.id(), interimName, newType, old.isNullable()));
-                assignments.add(SqlText.quoteIdentifier(interimName) + " = "
-                        + requireNonNullElse(action.usingText(), SqlText.quoteIdentifier(old.name())));
+    /** Converts all columns in one {@code UPDATE}, before any is dropped, so that every {@code USING} clause reads the old row. */
+    private void redefineColumns(TableDefinition table, List<AlterAction> actions) {
+        ColumnRedefinition redefinition = new ColumnRedefinition(session, table);
+        for (AlterAction action : actions) {
+            switch (action) {
+                case AlterAction.DropColumn drop -> dropColumn(redefinition, table, drop);
+                case AlterAction.SetDefault set -> redefinition.dropDefault(set.columnName());
+                case AlterAction.SetNotNull set -> redefinition.dropNotNull(set.columnName());
+                default -> redefinition.changeType((AlterAction.SetColumnType) action, getSessionValues());
             }
         }
         TableDefinition interimTable = table;
-        if (!assignments.isEmpty()) {
-
-            interimTable = setColumns(table, interimColumns);
-            String updateSql =
-                    "UPDATE %s SET %s".formatted(Identifiers.quoteName(table.name()), String.join(", ", assignments));
+        String updateSql = redefinition.findUpdateSql();
+        if (updateSql != null) {
+            
+            interimTable = setColumns(table, redefinition.getInterimColumns());
             queries.runWrite(queries.analyzeQuery(updateSql, List.of()), List.of());
         }
-        setColumns(interimTable, finalColumns);
+        setColumns(interimTable, redefinition.getFinalColumns());
     }
 
-    /** Returns whether every value of {@code oldType} is valid, and has the same representation, in {@code newType}. */
-    private static boolean preservesStoredValues(DataType oldType, DataType newType) {
-        if (INTEGER_KINDS.contains(oldType.kind())) {
-            return INTEGER_KINDS.indexOf(newType.kind()) >= INTEGER_KINDS.indexOf(oldType.kind());
-        }
-        boolean isSameFamily = (STRING_KINDS.contains(oldType.kind()) && STRING_KINDS.contains(newType.kind()))
-                || (oldType.hasFixedScale() && newType.hasFixedScale() && oldType.scale() == newType.scale());
-        boolean isWider = newType.precision() == DataType.UNSPECIFIED
-                || (oldType.precision() != DataType.UNSPECIFIED && newType.precision() >= oldType.precision());
-        return oldType.equals(newType) || (isSameFamily && isWider);
-    }
-
+    
     private void appendColumn(TableDefinition table, ColumnDefinition column) {
         setColumns(
                 table,
@@ -297,16 +265,9 @@ final class RelationEditor {
         }
     }
 
-    private static void requireOutsideDistributionKey(TableDefinition table, int columnIndex) {
-        if (table.getDistributionColumnIndexes().contains(columnIndex)) {
-            throw new SqlException(
-                    SqlState.FEATURE_NOT_SUPPORTED,
-                    "dropping or converting the distribution column \"%s\" is not supported"
-                            .formatted(table.columns().get(columnIndex).name()),
-                    "Copy the table with CREATE TABLE AS.");
-        }
-    }
 
+
+    
     private static TableDefinition requireTable(Relation relation) {
         if (relation instanceof TableDefinition table) {
             return table;

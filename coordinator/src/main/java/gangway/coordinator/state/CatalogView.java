@@ -147,12 +147,13 @@ public final class CatalogView implements RelationResolver {
     public static int requireColumnIndex(Relation relation, String columnName) {
         int columnIndex = relation.findColumnIndex(columnName);
         if (columnIndex < 0) {
-            throw new SqlException(
-                    SqlState.UNDEFINED_COLUMN,
-                    "column \"%s\" of relation \"%s\" does not exist"
-                            .formatted(columnName, relation.name().name()));
+            throw createMissingColumnError(relation, columnName);
         }
         return columnIndex;
+    }
+
+    public static SqlException createMissingColumnError(Relation relation, String columnName) {
+        return new SqlException(SqlState.UNDEFINED_COLUMN, "column \"%s\" of relation \"%s\" does not exist".formatted(columnName, relation.name().name()));
     }
 
     /** Returns the schema that {@code name} states, if any, after checking the database that it states. */

@@ -127,15 +127,14 @@ public final class TypeCoercion {
         return removeModifiers(common);
     }
 
-    /** Like {@link #getCommonType}, but a NULL literal keeps the scale or padding of the other expressions. */
+    /** Like {@link #getCommonType}, but a NULL literal keeps the scale of the other expressions. */
     public static DataType getCommonTypeOf(String construct, List<Expression> expressions) {
         List<DataType> types = expressions.stream()
                 .filter(expression -> !isUntypedNull(expression))
                 .map(Expression::type)
                 .toList();
         DataType type = getCommonType(construct, types);
-        if (types.size() == expressions.size() || type.kind() == TypeKind.CHAR) {
-            return type;
+        if (types.size() == expressions.size() ) { return type;
         }
         return removeLimits(type);
     }

@@ -35,4 +35,8 @@ public record ColumnDefinition(
     public ColumnDefinition withDefault(@Nullable String newDefaultSql) {
         return new ColumnDefinition(id, name, type, isNullable, newDefaultSql, missingValue);
     }
+
+    public ColumnDefinition withNullable(boolean acceptsNull) {
+        return new ColumnDefinition(id, name, type, acceptsNull, defaultSql, missingValue);
+    }
 }

@@ -78,7 +78,7 @@ final class ExpressionAnalyzer {
         context.countExpressions(1);
         Expression result = AnalysisContext.locateErrors(expression.position(), () -> resolveExpression(expression));
         context.parameters.recordInferredTypes(result);
-        context.references.recordExpression(expression, result);
+        context.references.recordExpression(scope, expression, result);
         return result;
     }
 

@@ -35,11 +35,11 @@ final class ReferenceRecorder {
         isRecording = true;
     }
 
-    void recordExpression(SqlExpression syntax, Expression value) {
+    void recordExpression(Scope scope, SqlExpression syntax, Expression value) {
         if (isRecording) {
             switch (syntax) {
                 case SqlExpression.ColumnName _ -> referencedValues.add(value);
-                case SqlExpression.Literal literal -> literalPositions.put(value, literal.position());
+                case SqlExpression.Literal literal when scope.view() == null -> literalPositions.put(value, literal.position());
                 default -> recordCoercions(value);
             }
         }

@@ -1,0 +1,134 @@
+package gangway.coordinator.ddl;
+
+import com.google.common.collect.ImmutableList;
+import gangway.planner.analysis.TypeNames;
+import java.util.Map;
+import gangway.plan.catalog.ColumnDefinition;
+import java.util.LinkedHashMap;
+import gangway.columnar.SqlException;
+import gangway.expression.SessionValues;
+import gangway.planner.syntax.AlterAction;
+import com.google.common.collect.Sets;
+import gangway.coordinator.pgcatalog.Identifiers;
+import gangway.columnar.TypeKind;
+import java.util.List;
+import com.google.common.collect.ImmutableSet;
+import gangway.columnar.SqlState;
+import gangway.coordinator.state.SessionState;
+import gangway.coordinator.state.CatalogView;
+import gangway.columnar.DataType;
+import gangway.plan.catalog.TableDefinition;
+import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
+import gangway.planner.analysis.StoredTexts;
+import gangway.planner.syntax.SqlText;
+import static java.util.Objects.requireNonNullElse;
+/** Plans the drops and type changes of one {@code ALTER TABLE}. A converted column is a new column that an {@code UPDATE} fills. */
+final class ColumnRedefinition {
+    private static final ImmutableList<TypeKind> INTEGER_KINDS =
+            ImmutableList.of(TypeKind.SMALLINT, TypeKind.INTEGER, TypeKind.BIGINT);
+    private static final ImmutableSet<TypeKind> STRING_KINDS = Sets.immutableEnumSet(TypeKind.TEXT, TypeKind.VARCHAR);
+    private static final String CONVERTED_COLUMN_PREFIX = "$converted";
+
+    private final SessionState session;
+    private final TableDefinition table;
+    private final Map<String, ColumnDefinition> finalColumns = new LinkedHashMap<>();
+    private final List<ColumnDefinition> interimColumns;
+    private final List<String> assignments = new ArrayList<>();
+
+    ColumnRedefinition(SessionState session, TableDefinition table) {
+        this.session = session;
+        this.table = table;
+        interimColumns = new ArrayList<>(table.columns());
+        table.columns().forEach(column -> finalColumns.put(column.name(), column));
+    }
+
+    boolean hasColumn(String name) {
+        return finalColumns.containsKey(name);
+    }
+
+    void dropColumn(AlterAction.DropColumn action) {
+        ColumnDefinition column = requireColumn(action.columnName());
+        requireOutsideDistributionKey(table, table.findColumnIndex(column.name()));
+        new DependentViews(session, table, column).prepareDrop(action.isCascade());
+        finalColumns.remove(column.name());
+    }
+
+    void dropDefault(String name) {
+        finalColumns.put(name, requireColumn(name).withDefault(null));
+    }
+
+    void dropNotNull(String name) {
+        finalColumns.put(name, requireColumn(name).withNullable(true));
+    }
+
+    void changeType(AlterAction.SetColumnType action, SessionValues sessionValues) {
+        ColumnDefinition current = requireColumn(action.columnName());
+        int columnIndex = table.findColumnIndex(current.name());
+        ColumnDefinition old = table.columns().get(columnIndex);
+        if (!current.type().equals(old.type())) {
+            throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "cannot alter type of column \"%s\" twice".formatted(old.name()));
+        }
+        new DependentViews(session, table, old).checkTypeChange();
+        DataType newType = TypeNames.resolveType(action.type());
+        boolean keepsValues = action.usingText() == null && preservesStoredValues(old.type(), newType);
+        ColumnDefinition column = new ColumnDefinition(
+                keepsValues ? old.id() : table.nextColumnId() + assignments.size(),
+                old.name(),
+                newType,
+                current.isNullable(),
+                old.type().getOid() == newType.getOid() ? current.defaultSql() : StoredTexts.getTypedDefault(current),
+                keepsValues ? old.missingValue() : null);
+        finalColumns.put(old.name(), TableDefinitions.bindDefault(column, sessionValues));
+        if (!keepsValues) {
+            requireOutsideDistributionKey(table, columnIndex);
+            String interimName = CONVERTED_COLUMN_PREFIX + column.id();
+            interimColumns.add(new ColumnDefinition(column.id(), interimName, newType, column.isNullable()));
+            assignments.add(SqlText.quoteIdentifier(interimName) + " = " + requireNonNullElse(action.usingText(), SqlText.quoteIdentifier(old.name())));
+        }
+    }
+
+    /** Returns the statement that fills the converted columns among {@link #getInterimColumns}, or null if there are none. */
+    @Nullable
+    String findUpdateSql() {
+        return assignments.isEmpty() ? null : "UPDATE %s SET %s".formatted(Identifiers.quoteName(table.name()), String.join(", ", assignments));
+    }
+
+    List<ColumnDefinition> getInterimColumns() {
+        return interimColumns;
+    }
+
+    List<ColumnDefinition> getFinalColumns() {
+        return List.copyOf(finalColumns.values());
+    }
+
+    private ColumnDefinition requireColumn(String name) {
+        ColumnDefinition column = finalColumns.get(name);
+        if (column == null) {
+            throw CatalogView.createMissingColumnError(table, name);
+        }
+        return column;
+    }
+
+/** Returns whether every value of {@code oldType} is valid, and has the same representation, in {@code newType}. */
+    private static boolean preservesStoredValues(DataType oldType, DataType newType) {
+        if (INTEGER_KINDS.contains(oldType.kind())) {
+            return INTEGER_KINDS.indexOf(newType.kind()) >= INTEGER_KINDS.indexOf(oldType.kind());
+        }
+        boolean isSameFamily = (STRING_KINDS.contains(oldType.kind()) && STRING_KINDS.contains(newType.kind()))
+                || (oldType.hasFixedScale() && newType.hasFixedScale() && oldType.scale() == newType.scale());
+        boolean isWider = newType.precision() == DataType.UNSPECIFIED
+                || (oldType.precision() != DataType.UNSPECIFIED && newType.precision() >= oldType.precision());
+        return oldType.equals(newType) || (isSameFamily && isWider);
+    }
+
+private static void requireOutsideDistributionKey(TableDefinition table, int columnIndex) {
+        if (table.getDistributionColumnIndexes().contains(columnIndex)) {
+            throw new SqlException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "dropping or converting the distribution column \"%s\" is not supported"
+                            .formatted(table.columns().get(columnIndex).name()),
+                    "Copy the table with CREATE TABLE AS.");
+        }
+    }
+}
