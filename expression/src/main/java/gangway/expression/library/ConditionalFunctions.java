@@ -1,5 +1,6 @@
 package gangway.expression.library;
 
+import gangway.expression.text.TextCodec;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.expression.Volatility;
@@ -30,7 +31,8 @@ final class ConditionalFunctions {
                 .acceptNulls();
         library.define("num_nonnulls(any...) int4", row -> row.getCount() - countNulls(row))
                 .acceptNulls();
-        library.define("assert_row_count(int8,text) int8", ConditionalFunctions::checkRowCount);
+        library.define("pg_input_is_valid(text,any) bool", row -> row.isNull(0) ? null : isValidInput(row)).acceptNulls().setVolatility(Volatility.STABLE);
+library.define("assert_row_count(int8,text) int8", ConditionalFunctions::checkRowCount);
         library.define("is_row_sampled(float4) bool", ConditionalFunctions::sampleRow)
                 .acceptNulls()
                 .setVolatility(Volatility.VOLATILE);
@@ -56,6 +58,20 @@ final class ConditionalFunctions {
                     row.getText(1) + " must not be negative");
         }
         return row.getLong(0);
+    }
+
+    /** A value that PostgreSQL accepts and a cast here refuses, such as the numeric NaN, is not valid. */
+    private static boolean isValidInput(Row row) {
+        TextCodec codec = row.getCompiled(row.getType(1), type -> TextCodec.forType(type, row.getSession()));
+        try {
+            codec.parseValue(row.getText(0));
+            return true;
+        } catch (SqlException exception) {
+            if (exception.getState().getCode().startsWith("22") || exception.getState() == SqlState.FEATURE_NOT_SUPPORTED) {
+                return false;
+            }
+            throw exception;
+        }
     }
 
     private static boolean sampleRow(Row row) {

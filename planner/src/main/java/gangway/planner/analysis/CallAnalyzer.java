@@ -1,5 +1,6 @@
 package gangway.planner.analysis;
 
+import gangway.planner.syntax.SqlParser;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -111,7 +112,20 @@ final class CallAnalyzer {
                 List.of(new Expression.Case.Branch(hasValues, SpecialForms.createArray(percentiles))), null);
     }
 
+    /** The function gets the type as that of a NULL argument. */
+    private Expression analyzeInputTest(String name, List<SqlExpression> arguments) {
+        checkArgumentCount(name, arguments.size() == 2);
+        if (!(arguments.getLast() instanceof SqlExpression.Literal typeName) || typeName.kind() != SqlExpression.LiteralKind.STRING) {
+            throw SqlException.createUnsupported("a type name of " + name + " that is not a string literal");
+        }
+        DataType type = TypeNames.resolveType(SqlParser.parseTypeName(typeName.text()));
+        return FunctionRegistry.resolveFunction(name, List.of(expressions.analyzeExpression(arguments.getFirst()), new Expression.Constant(null, type)));
+    }
+
     private Expression analyzeFunction(String name, FunctionCall call) {
+        if (name.equals("pg_input_is_valid")) {
+            return analyzeInputTest(name, call.arguments());
+        }
         List<Expression> arguments = name.equals("make_interval")
                 ? analyzeIntervalFields(call.arguments())
                 : analyzeScalarArguments(name, call.arguments());
