@@ -80,7 +80,7 @@ final class DefinitionGenerator {
     }
 
     private String generateColumnDefinition(Column column) {
-        return column.name + " " + column.type + (choices.drawBoolean(50) ? " DEFAULT " + drawLiteral(column) : "");
+        return column.name + " " + column.type + (choices.drawBoolean(50) ? " DEFAULT " + drawDefault(column) : "");
     }
 
     private String generateInsert(Relation table) {
@@ -103,7 +103,7 @@ final class DefinitionGenerator {
             case 2 -> "DROP %s %s".formatted(column.name, choices.pickOne("", "", "CASCADE"));
             case 3 -> alter + " TYPE " + (choices.drawBoolean(80) ? drawSimilarType(column) : drawType());
             case 4, 5 -> alter + " TYPE %s USING %s".formatted(drawSimilarType(source), generateExpression(table, source, 1));
-            case 6 -> alter + " SET DEFAULT " + drawLiteral(column);
+            case 6 -> alter + " SET DEFAULT " + drawDefault(column);
             default -> alter + choices.pickOne(" DROP DEFAULT", " SET NOT NULL", " DROP NOT NULL");
         };
     }
@@ -174,6 +174,11 @@ final class DefinitionGenerator {
 
     private String drawLiteral(Column column) {
         return choices.drawBoolean(10) ? "NULL" : choices.pickOne(getFamily(column).literals);
+    }
+
+    /** Never NULL: PostgreSQL refuses some type changes because of {@code DEFAULT NULL}, and Gangway does not. */
+    private String drawDefault(Column column) {
+        return choices.pickOne(getFamily(column).literals);
     }
 
     private String drawList(int maxSize, Supplier<String> generator) {

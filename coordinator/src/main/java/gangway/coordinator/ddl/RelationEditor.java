@@ -94,6 +94,8 @@ final class RelationEditor {
         switch (step.getFirst()) {
 case AlterAction.DropColumn _, AlterAction.SetColumnType _ -> redefineColumns(requireTable(relation), step);
 case AlterAction _ when step.size() > 1 -> redefineColumns(requireTable(relation), step);
+            case AlterAction.Rename(String newName) when newName.equals(relation.name().name()) ->
+                throw new SqlException(SqlState.DUPLICATE_TABLE, "relation \"%s\" already exists".formatted(newName));
             case AlterAction.Rename(String newName) ->
                 renameRelation(view, relation, new QualifiedName(relation.name().schema(), newName));
             case AlterAction.SetSchema(String schema) -> {

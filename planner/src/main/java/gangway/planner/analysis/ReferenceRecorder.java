@@ -23,7 +23,8 @@ final class ReferenceRecorder {
             ViewDefinition view, FromItem.TableReference reference, Relation relation, List<Expression> values) {}
 
     private final List<TableRead> tableReads = new ArrayList<>();
-    private final Set<Expression> referencedValues = new HashSet<>();
+    private final Set<List<Expression>> wholeRows = new HashSet<>();
+private final Set<Expression> referencedValues = new HashSet<>();
 
     /** Equal literals can get different types, so they are told apart by identity. */
     private final IdentityHashMap<Expression, Integer> literalPositions = new IdentityHashMap<>();
@@ -63,6 +64,16 @@ final class ReferenceRecorder {
                 }
             });
         }
+    }
+
+    void recordWholeRow(List<Expression> values) {
+        if (isRecording) {
+            wholeRows.add(values);
+        }
+    }
+
+    boolean readsWholeRow(TableRead read) {
+        return wholeRows.contains(read.values);
     }
 
     void recordTableRead(TableRead read) {

@@ -36,7 +36,11 @@ final class RowAnalyzer {
             Function<SqlExpression, Expression> fieldAnalyzer) {
         if (!(expression instanceof SqlExpression.RowValue row)) {
             Namespace.Table table = scope.findWholeRow(expression);
-            return table == null ? null : new AnalyzedRow(table.rowFields(), table.rowMarker());
+            if (table == null) {
+return null;
+}
+context.references.recordWholeRow(Field.getValues(table.rowFields()));
+return new AnalyzedRow(table.rowFields(), table.rowMarker());
         }
         List<Field> fields = new ArrayList<>();
         for (SqlExpression field : row.fields()) {

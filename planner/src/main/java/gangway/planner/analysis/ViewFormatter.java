@@ -1,5 +1,6 @@
 package gangway.planner.analysis;
 
+import java.util.stream.Collectors;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Sets;
 import gangway.plan.catalog.QualifiedName;
@@ -44,16 +45,29 @@ final class ViewFormatter {
                 continue;
             }
             String item = quoter.apply(name.schema()) + "." + quoter.apply(name.name());
-            if (selectList != null) {
+            String columnAliases = "";
+            if (selectList != null && references.readsWholeRow(read)) {
+                // Unlike a subquery, column aliases keep the table's row type.
+                columnAliases = formatColumnAliases(read.relation());
+            } else if (selectList != null) {
                 item = "(SELECT %s FROM %s)".formatted(selectList, item);
             }
             if (read.reference().alias() == null
                     && (selectList != null || editor.countTokens(originalName.name()) > 1)) {
-                item += " " + quoter.apply(originalName.name());
+                item += " " + quoter.apply(originalName.name()) + columnAliases;
+            } else if (read.reference().alias() != null && read.reference().alias().columnNames().isEmpty()) {
+                editor.appendToAlias(read.reference().name(), columnAliases);
             }
             editor.replaceTable(read.reference().name(), item);
         }
         return editor.buildText();
+    }
+
+    private String formatColumnAliases(Relation relation) {
+        Map<Integer, String> originalNames = view.getOriginalColumnNames(relation);
+        return relation.columns().stream()
+                .map(column -> quoter.apply(originalNames.getOrDefault(column.id(), column.name() + "_" + column.id())))
+                .collect(Collectors.joining(", ", " (", ")"));
     }
 
     /** Returns the select list that restores the original columns, or null if the query cannot tell the difference. */
