@@ -45,6 +45,11 @@ literals: the creator's time zone was never recorded.
 - Renaming a column or relation to its own name succeeded.
 - The subquery in a shown definition changed the result of `row_to_json(t)`. Such a reference now gets column aliases.
 
+At 2,000 seeds, 11 more failed. A `character(4)` default was cut to one character after a type change; `nullif` of
+`character` and `text`, and `greatest` with `NULL`, had the wrong type; and `JOIN USING` showed the left column's scale
+where PostgreSQL shows the right one's. Four failures were the oracle's: PostgreSQL takes a new table's type modifiers
+from the optimized plan, and parses a prepared statement again after another session's DDL.
+
 ## Wrong guesses
 
 PostgreSQL runs the drops of an `ALTER TABLE` before its type changes, so `USING` seemed unable to read a dropped

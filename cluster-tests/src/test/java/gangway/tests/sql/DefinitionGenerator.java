@@ -1,9 +1,10 @@
 package gangway.tests.sql;
 
 import java.util.ArrayList;
-import java.util.function.Supplier;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+
 /**
  * Generates a sequence of DDL statements, writes and setting changes. Each statement is drawn for the relations that
  * exist at that point, and some are invalid on purpose.
@@ -18,7 +19,14 @@ final class DefinitionGenerator {
 
     private static final List<Family> FAMILIES = List.of(
             new Family(
-                    List.of("integer", "smallint", "bigint", "numeric", "numeric(12,2)", "numeric(8,0)", "numeric(30,4)"),
+                    List.of(
+                            "integer",
+                            "smallint",
+                            "bigint",
+                            "numeric",
+                            "numeric(12,2)",
+                            "numeric(8,0)",
+                            "numeric(30,4)"),
                     List.of("0", "1", "2", "7", "(-3)", "1000", "2.5", "0.125", "(-1.50)", "'4'"),
                     List.of("(# + #)", "(# * 1.5)", "(# / 100.0)", "round(#, 1)", "(- #)", "abs(#)", "(# % 3)")),
             new Family(
@@ -44,7 +52,8 @@ final class DefinitionGenerator {
 
     List<String> generateStep(List<Relation> currentRelations) {
         relations = currentRelations;
-        List<Relation> tables = relations.stream().filter(relation -> !relation.isView).toList();
+        List<Relation> tables =
+                relations.stream().filter(relation -> !relation.isView).toList();
         if (tables.isEmpty()) {
             return generateTable();
         }
@@ -54,18 +63,28 @@ final class DefinitionGenerator {
         return switch (choices.drawInteger(0, 19)) {
             case 0 -> generateTable();
             case 1, 2 -> List.of("CREATE TABLE %s AS %s".formatted(drawRelationName(), generateQuery()));
-            case 3 -> List.of("CREATE TABLE %s (LIKE %s INCLUDING DEFAULTS)".formatted(drawRelationName(), relation.name));
+            case 3 ->
+                List.of("CREATE TABLE %s (LIKE %s INCLUDING DEFAULTS)".formatted(drawRelationName(), relation.name));
             case 4, 5, 6 -> List.of("CREATE VIEW %s AS %s".formatted(drawRelationName(), generateQuery()));
-            case 7, 8, 9, 10 -> List.of("ALTER TABLE %s %s".formatted(table.name, drawList(3, () -> generateAction(table))));
-            case 11 -> List.of("ALTER %s %s RENAME %s TO %s".formatted(kind, relation.name, pickColumn(relation).name, choices.pickOne(COLUMN_NAMES)));
+            case 7, 8, 9, 10 ->
+                List.of("ALTER TABLE %s %s".formatted(table.name, drawList(3, () -> generateAction(table))));
+            case 11 ->
+                List.of("ALTER %s %s RENAME %s TO %s"
+                        .formatted(kind, relation.name, pickColumn(relation).name, choices.pickOne(COLUMN_NAMES)));
             case 12 -> List.of("ALTER %s %s RENAME TO %s".formatted(kind, relation.name, drawRelationName()));
             case 13 -> List.of("DROP %s %s %s".formatted(kind, relation.name, choices.pickOne("", "CASCADE")));
             case 14 -> List.of(generateSetting());
-            case 15 -> List.of("PREPARE report AS " + generateQuery(), generateSetting(), "EXECUTE report", "DEALLOCATE report");
+            case 15 ->
+                List.of(
+                        "PREPARE report AS " + generateQuery(),
+                        generateSetting(),
+                        "EXECUTE report",
+                        "DEALLOCATE report");
             case 16 -> {
                 Column column = pickColumn(table);
                 String value = choices.drawBoolean(30) ? "DEFAULT" : generateExpression(table, column, 1);
-                yield List.of("UPDATE %s SET %s = %s WHERE %s".formatted(table.name, column.name, value, generateCondition(table)));
+                yield List.of("UPDATE %s SET %s = %s WHERE %s"
+                        .formatted(table.name, column.name, value, generateCondition(table)));
             }
             case 17 -> List.of("DELETE FROM %s WHERE %s".formatted(table.name, generateCondition(table)));
             default -> List.of(generateInsert(table));
@@ -73,10 +92,17 @@ final class DefinitionGenerator {
     }
 
     private List<String> generateTable() {
-        List<Column> columns = COLUMN_NAMES.stream().limit(choices.drawInteger(2, 5)).map(name -> new Column(name, drawType())).toList();
+        List<Column> columns = COLUMN_NAMES.stream()
+                .limit(choices.drawInteger(2, 5))
+                .map(name -> new Column(name, drawType()))
+                .toList();
         Relation table = new Relation(drawRelationName(), false, columns);
-        String definitions = columns.stream().map(this::generateColumnDefinition).collect(Collectors.joining(", "));
-        return List.of("CREATE TABLE %s (%s)".formatted(table.name, definitions), generateInsert(table), generateInsert(table));
+        String definitions =
+                columns.stream().map(this::generateColumnDefinition).collect(Collectors.joining(", "));
+        String sql = "CREATE TABLE %s (%s)".formatted(table.name, definitions);
+        return relations.size() == RELATION_NAMES.size()
+                ? List.of(sql)
+                : List.of(sql, generateInsert(table), generateInsert(table));
     }
 
     private String generateColumnDefinition(Column column) {
@@ -102,7 +128,8 @@ final class DefinitionGenerator {
             case 0, 1 -> "ADD " + generateColumnDefinition(new Column(choices.pickOne(COLUMN_NAMES), drawType()));
             case 2 -> "DROP %s %s".formatted(column.name, choices.pickOne("", "", "CASCADE"));
             case 3 -> alter + " TYPE " + (choices.drawBoolean(80) ? drawSimilarType(column) : drawType());
-            case 4, 5 -> alter + " TYPE %s USING %s".formatted(drawSimilarType(source), generateExpression(table, source, 1));
+            case 4, 5 ->
+                alter + " TYPE %s USING %s".formatted(drawSimilarType(source), generateExpression(table, source, 1));
             case 6 -> alter + " SET DEFAULT " + drawDefault(column);
             default -> alter + choices.pickOne(" DROP DEFAULT", " SET NOT NULL", " DROP NOT NULL");
         };
@@ -115,15 +142,24 @@ final class DefinitionGenerator {
         return switch (choices.drawInteger(0, 9)) {
             case 0 -> "SELECT *" + from;
             case 1 -> "SELECT row_to_json(%s)::text AS a%s".formatted(source.name, from);
-            case 2 -> "SELECT %s AS a%s UNION ALL SELECT %s%s".formatted(column.name, from, generateOperand(source, column), from);
+            case 2 ->
+                "SELECT %s AS a%s UNION ALL SELECT %s%s"
+                        .formatted(column.name, from, generateOperand(source, column), from);
             case 3 -> "SELECT %s AS a, count(*) AS b%s GROUP BY 1 HAVING count(*) = 1".formatted(column.name, from);
-            case 4 -> "SELECT %1$s FROM %2$s x %3$s JOIN %4$s y USING (%1$s)".formatted(column.name, source.name, choices.pickOne("", "LEFT", "FULL"), choices.pickOne(relations).name);
+            case 4 ->
+                "SELECT %1$s FROM %2$s x %3$s JOIN %4$s y USING (%1$s)"
+                        .formatted(
+                                column.name,
+                                source.name,
+                                choices.pickOne("", "LEFT", "FULL"),
+                                choices.pickOne(relations).name);
             case 5 -> "SELECT y AS a FROM %s t (x, y)".formatted(source.name);
             case 6 -> "SELECT %s FROM (SELECT *%s) q".formatted(column.name, from);
-            default -> COLUMN_NAMES.stream()
-                    .limit(choices.drawInteger(1, 3))
-                    .map(name -> generateExpression(source, pickColumn(source), 2) + " AS " + name)
-                    .collect(Collectors.joining(", ", "SELECT ", from));
+            default ->
+                COLUMN_NAMES.stream()
+                        .limit(choices.drawInteger(1, 3))
+                        .map(name -> generateExpression(source, pickColumn(source), 2) + " AS " + name)
+                        .collect(Collectors.joining(", ", "SELECT ", from));
         };
     }
 
@@ -142,15 +178,24 @@ final class DefinitionGenerator {
         String operand = generateExpression(relation, column, depth - 1);
         return switch (choices.drawInteger(0, 4)) {
             case 0 -> "CAST(%s AS %s)".formatted(operand, drawSimilarType(column));
-            case 1 -> "%s(%s, %s)".formatted(choices.pickOne("coalesce", "nullif", "greatest"), operand, generateOperand(relation, column));
-            case 2 -> "CASE WHEN %s IS NULL THEN %s ELSE %s END".formatted(pickColumn(relation).name, generateOperand(relation, column), operand);
+            case 1 ->
+                "%s(%s, %s)"
+                        .formatted(
+                                choices.pickOne("coalesce", "nullif", "greatest"),
+                                operand,
+                                generateOperand(relation, column));
+            case 2 ->
+                "CASE WHEN %s IS NULL THEN %s ELSE %s END"
+                        .formatted(pickColumn(relation).name, generateOperand(relation, column), operand);
             default -> choices.pickOne(getFamily(column).templates).replace("#", operand);
         };
     }
 
     /** Returns a literal or a column of the family of {@code column}. */
     private String generateOperand(Relation relation, Column column) {
-        List<Column> similarColumns = relation.columns.stream().filter(other -> getFamily(other).equals(getFamily(column))).toList();
+        List<Column> similarColumns = relation.columns.stream()
+                .filter(other -> getFamily(other).equals(getFamily(column)))
+                .toList();
         return choices.drawBoolean(50) ? drawLiteral(column) : choices.pickOne(similarColumns).name;
     }
 

@@ -1,22 +1,24 @@
 package gangway.tests.sql;
 
-import java.util.stream.LongStream;
-import java.util.ArrayList;
-import java.sql.SQLException;
-import java.util.List;
-import java.util.LinkedHashMap;
-import java.util.Optional;
-import java.util.Map;
-import gangway.tests.fixture.TestCluster;
-import gangway.tests.fixture.PostgresServer;
-import org.junit.jupiter.api.Test;
-import java.io.IOException;
-import java.util.Comparator;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.stream.Gatherers;
+
+import gangway.tests.fixture.PostgresServer;
+import gangway.tests.fixture.TestCluster;
 import gangway.tests.sql.DefinitionGenerator.Column;
 import gangway.tests.sql.DefinitionGenerator.Relation;
+import java.io.IOException;
 import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Gatherers;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
 /**
  * Compares seeded sequences of DDL, writes and setting changes with PostgreSQL: the outcome of each statement, the
  * columns and their types, and the exact text of all rows. The system properties {@code gangway.definitions.seeds} and
@@ -35,17 +37,24 @@ final class RandomDefinitionTest {
         long firstSeed = Long.getLong("gangway.random.seed", 0);
         try (PostgresServer postgres = PostgresServer.start();
                 TestCluster cluster = TestCluster.start("--managers", 1, "--coordinators", 1, "--workers", 2)) {
-            List<String> failures = LongStream.range(firstSeed, firstSeed + Integer.getInteger("gangway.definitions.seeds", 30))
+            List<String> failures = LongStream.range(
+                            firstSeed, firstSeed + Integer.getInteger("gangway.definitions.seeds", 30))
                     .boxed()
-                    .gather(Gatherers.mapConcurrent(4, seed -> findFailure(postgres::openConnection, () -> cluster.openConnection(0, "admin"), seed)))
+                    .gather(Gatherers.mapConcurrent(
+                            4,
+                            seed -> findFailure(
+                                    postgres::openConnection, () -> cluster.openConnection(0, "admin"), seed)))
                     .flatMap(Optional::stream)
                     .sorted(Comparator.comparingInt(String::length))
                     .toList();
-            assertThat(failures.stream().limit(30)).as("the shortest of %s failures", failures.size()).isEmpty();
+            assertThat(failures.stream().limit(30))
+                    .as("the shortest of %s failures", failures.size())
+                    .isEmpty();
         }
     }
 
-    private static Optional<String> findFailure(ConnectionSource oracleSource, ConnectionSource gangwaySource, long seed) {
+    private static Optional<String> findFailure(
+            ConnectionSource oracleSource, ConnectionSource gangwaySource, long seed) {
         String schema = "seed_" + seed;
         List<String> history = new ArrayList<>();
         try (Connection oracle = oracleSource.openSchema(schema);
@@ -53,12 +62,26 @@ final class RandomDefinitionTest {
             try {
                 new Sequence(oracle, gangway, history).runSteps(new DefinitionGenerator(seed));
             } finally {
-                List.of(oracle, gangway).forEach(connection -> QueryOutcome.requireSuccess(connection, "DROP SCHEMA " + schema + " CASCADE"));
+                List.of(oracle, gangway)
+                        .forEach(connection ->
+                                QueryOutcome.requireSuccess(connection, "DROP SCHEMA " + schema + " CASCADE"));
             }
             return Optional.empty();
         } catch (SQLException | AssertionError failure) {
-            return Optional.of("%nseed %s: %s%nafter: %s%n".formatted(seed, failure.getMessage(), String.join("; ", history)));
+            return Optional.of(
+                    "%nseed %s: %s%nafter: %s%n".formatted(seed, failure.getMessage(), String.join("; ", history)));
         }
+    }
+
+    /**
+     * Avoids two behaviors of PostgreSQL that depend on more than the statement. It parses a prepared statement's literals again
+     * after DDL in any session, and it takes a new table's type modifiers from the optimized plan.
+     */
+    private static String translateForOracle(String sql) {
+        return sql.replaceFirst("^PREPARE", "CREATE TEMPORARY VIEW")
+                .replaceFirst("^EXECUTE", "TABLE")
+                .replaceFirst("^DEALLOCATE", "DROP VIEW")
+                .replaceFirst("^CREATE TABLE (\\w+) AS (.*)", "$0 WITH NO DATA; INSERT INTO $1 $2");
     }
 
     /** {@code history} collects the statements that succeeded. */
@@ -67,7 +90,7 @@ final class RandomDefinitionTest {
             List<Relation> relations = List.of();
             for (int step = 1; step <= STEP_COUNT; step++) {
                 for (String sql : generator.generateStep(relations)) {
-                    if (compareOutcomes(sql, sql).isSuccess()) {
+                    if (compareOutcomes(translateForOracle(sql), sql).isSuccess()) {
                         history.add(sql);
                     }
                 }
@@ -83,7 +106,10 @@ final class RandomDefinitionTest {
             assertThat(outcome.message()).isNull();
             Map<String, Relation> relations = new LinkedHashMap<>();
             for (List<String> row : outcome.rows()) {
-                relations.computeIfAbsent(row.get(0), name -> new Relation(name, row.get(1).equals("v"), new ArrayList<>()))
+                relations
+                        .computeIfAbsent(
+                                row.get(0),
+                                name -> new Relation(name, row.get(1).equals("v"), new ArrayList<>()))
                         .columns()
                         .add(new Column(row.get(2), row.get(3)));
             }
@@ -94,8 +120,14 @@ final class RandomDefinitionTest {
             String sql = "SELECT row_to_json(q)::text FROM %s q".formatted(relation.name());
             compareOutcomes(sql, sql);
             if (relation.isView()) {
-                String definition = QueryOutcome.executeSql(gangway, "SELECT pg_get_viewdef('%s'::regclass)".formatted(relation.name())).rows().getFirst().getFirst();
-                compareOutcomes("SELECT q::text FROM %s q".formatted(relation.name()), "SELECT q::text FROM (%s) q".formatted(definition));
+                String definition = QueryOutcome.executeSql(
+                                gangway, "SELECT pg_get_viewdef('%s'::regclass)".formatted(relation.name()))
+                        .rows()
+                        .getFirst()
+                        .getFirst();
+                compareOutcomes(
+                        "SELECT q::text FROM %s q".formatted(relation.name()),
+                        "SELECT q::text FROM (%s) q".formatted(definition));
             }
         }
 
@@ -105,7 +137,8 @@ final class RandomDefinitionTest {
             QueryOutcome actual = QueryOutcome.executeSql(gangway, gangwaySql);
             if (expected.isSuccess() || actual.isSuccess() || actual.sqlState().startsWith("XX")) {
                 actual.findDifference(expected, false).ifPresent(difference -> {
-                    throw new AssertionError(difference + ": " + (gangwaySql.equals(COLUMNS_SQL) ? "columns" : gangwaySql));
+                    throw new AssertionError(
+                            difference + ": " + (gangwaySql.equals(COLUMNS_SQL) ? "columns" : gangwaySql));
                 });
             }
             return expected;

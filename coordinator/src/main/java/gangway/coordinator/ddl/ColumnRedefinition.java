@@ -1,28 +1,30 @@
 package gangway.coordinator.ddl;
 
-import com.google.common.collect.ImmutableList;
-import gangway.planner.analysis.TypeNames;
-import java.util.Map;
-import gangway.plan.catalog.ColumnDefinition;
-import java.util.LinkedHashMap;
-import gangway.columnar.SqlException;
-import gangway.expression.SessionValues;
-import gangway.planner.syntax.AlterAction;
-import com.google.common.collect.Sets;
-import gangway.coordinator.pgcatalog.Identifiers;
-import gangway.columnar.TypeKind;
-import java.util.List;
-import com.google.common.collect.ImmutableSet;
-import gangway.columnar.SqlState;
-import gangway.coordinator.state.SessionState;
-import gangway.coordinator.state.CatalogView;
-import gangway.columnar.DataType;
-import gangway.plan.catalog.TableDefinition;
-import org.jspecify.annotations.Nullable;
-import java.util.ArrayList;
-import gangway.planner.analysis.StoredTexts;
-import gangway.planner.syntax.SqlText;
 import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
+import gangway.columnar.DataType;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.columnar.TypeKind;
+import gangway.coordinator.pgcatalog.Identifiers;
+import gangway.coordinator.state.CatalogView;
+import gangway.coordinator.state.SessionState;
+import gangway.expression.SessionValues;
+import gangway.plan.catalog.ColumnDefinition;
+import gangway.plan.catalog.TableDefinition;
+import gangway.planner.analysis.StoredTexts;
+import gangway.planner.analysis.TypeNames;
+import gangway.planner.syntax.AlterAction;
+import gangway.planner.syntax.SqlText;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /** Plans the drops and type changes of one {@code ALTER TABLE}. A converted column is a new column that an {@code UPDATE} fills. */
 final class ColumnRedefinition {
     private static final ImmutableList<TypeKind> INTEGER_KINDS =
@@ -67,7 +69,8 @@ final class ColumnRedefinition {
         int columnIndex = table.findColumnIndex(current.name());
         ColumnDefinition old = table.columns().get(columnIndex);
         if (!current.type().equals(old.type())) {
-            throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "cannot alter type of column \"%s\" twice".formatted(old.name()));
+            throw new SqlException(
+                    SqlState.FEATURE_NOT_SUPPORTED, "cannot alter type of column \"%s\" twice".formatted(old.name()));
         }
         new DependentViews(session, table, old).checkTypeChange();
         DataType newType = TypeNames.resolveType(action.type());
@@ -84,14 +87,17 @@ final class ColumnRedefinition {
             requireOutsideDistributionKey(table, columnIndex);
             String interimName = CONVERTED_COLUMN_PREFIX + column.id();
             interimColumns.add(new ColumnDefinition(column.id(), interimName, newType, column.isNullable()));
-            assignments.add(SqlText.quoteIdentifier(interimName) + " = " + requireNonNullElse(action.usingText(), SqlText.quoteIdentifier(old.name())));
+            assignments.add(SqlText.quoteIdentifier(interimName) + " = "
+                    + requireNonNullElse(action.usingText(), SqlText.quoteIdentifier(old.name())));
         }
     }
 
     /** Returns the statement that fills the converted columns among {@link #getInterimColumns}, or null if there are none. */
     @Nullable
     String findUpdateSql() {
-        return assignments.isEmpty() ? null : "UPDATE %s SET %s".formatted(Identifiers.quoteName(table.name()), String.join(", ", assignments));
+        return assignments.isEmpty()
+                ? null
+                : "UPDATE %s SET %s".formatted(Identifiers.quoteName(table.name()), String.join(", ", assignments));
     }
 
     List<ColumnDefinition> getInterimColumns() {
@@ -110,7 +116,7 @@ final class ColumnRedefinition {
         return column;
     }
 
-/** Returns whether every value of {@code oldType} is valid, and has the same representation, in {@code newType}. */
+    /** Returns whether every value of {@code oldType} is valid, and has the same representation, in {@code newType}. */
     private static boolean preservesStoredValues(DataType oldType, DataType newType) {
         if (INTEGER_KINDS.contains(oldType.kind())) {
             return INTEGER_KINDS.indexOf(newType.kind()) >= INTEGER_KINDS.indexOf(oldType.kind());
@@ -122,7 +128,7 @@ final class ColumnRedefinition {
         return oldType.equals(newType) || (isSameFamily && isWider);
     }
 
-private static void requireOutsideDistributionKey(TableDefinition table, int columnIndex) {
+    private static void requireOutsideDistributionKey(TableDefinition table, int columnIndex) {
         if (table.getDistributionColumnIndexes().contains(columnIndex)) {
             throw new SqlException(
                     SqlState.FEATURE_NOT_SUPPORTED,

@@ -1,16 +1,8 @@
 package gangway.coordinator.ddl;
 
-import java.util.Comparator;
-import static java.util.Objects.requireNonNullElse;
-
 import com.google.common.collect.ImmutableList;
-import com.google.common.collect.ImmutableSet;
-import com.google.common.collect.Lists;
-import com.google.common.collect.Sets;
-import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
-import gangway.columnar.TypeKind;
 import gangway.control.catalog.AttributeChange;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.Privilege;
@@ -29,20 +21,16 @@ import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.TableDefinition;
 import gangway.plan.catalog.ViewDefinition;
 import gangway.planner.analysis.Analyzer;
-import gangway.planner.analysis.StoredTexts;
-import gangway.planner.analysis.TypeNames;
 import gangway.planner.syntax.AlterAction;
 import gangway.planner.syntax.SchemaStatement.ClusterItem;
 import gangway.planner.syntax.SqlText;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.TreeMap;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 
 /** Applies the actions of {@code ALTER TABLE} and {@code ALTER VIEW}. Only a type change that alters values rewrites rows. */
 final class RelationEditor {
-    
 
     private final SessionState session;
     private final Transaction transaction;
@@ -92,9 +80,10 @@ final class RelationEditor {
     /** Applies one element of the result of {@link #planSteps}. */
     void applyStep(CatalogView view, Relation relation, List<AlterAction> step) {
         switch (step.getFirst()) {
-case AlterAction.DropColumn _, AlterAction.SetColumnType _ -> redefineColumns(requireTable(relation), step);
-case AlterAction _ when step.size() > 1 -> redefineColumns(requireTable(relation), step);
-            case AlterAction.Rename(String newName) when newName.equals(relation.name().name()) ->
+            case AlterAction.DropColumn _, AlterAction.SetColumnType _ -> redefineColumns(requireTable(relation), step);
+            case AlterAction _ when step.size() > 1 -> redefineColumns(requireTable(relation), step);
+            case AlterAction.Rename(String newName)
+            when newName.equals(relation.name().name()) ->
                 throw new SqlException(SqlState.DUPLICATE_TABLE, "relation \"%s\" already exists".formatted(newName));
             case AlterAction.Rename(String newName) ->
                 renameRelation(view, relation, new QualifiedName(relation.name().schema(), newName));
@@ -120,7 +109,7 @@ case AlterAction _ when step.size() > 1 -> redefineColumns(requireTable(relation
                         table.applyLayout(table.columns(), ClusterKeys.resolveKeys(table, items))));
             }
             case AlterAction.AddColumn add -> addColumn(requireTable(relation), add);
-            
+
             case AlterAction.RenameColumn(String columnName, String newName) ->
                 renameColumn(relation, columnName, newName);
             case AlterAction.SetDefault set ->
@@ -132,12 +121,9 @@ case AlterAction _ when step.size() > 1 -> redefineColumns(requireTable(relation
                 if (isNotNull) {
                     requireNoNulls(requireTable(relation), columnName, SqlText.quoteIdentifier(columnName));
                 }
-                editColumn(
-                        requireTable(relation),
-                        columnName,
-                        old -> old.withNullable(!isNotNull));
+                editColumn(requireTable(relation), columnName, old -> old.withNullable(!isNotNull));
             }
-            
+
             case AlterAction.AddConstraint add ->
                 TableDefinitions.checkConstraint(requireTable(relation), add.constraint());
         }
@@ -157,7 +143,10 @@ case AlterAction _ when step.size() > 1 -> redefineColumns(requireTable(relation
         int columnIndex = CatalogView.requireColumnIndex(relation, columnName);
         List<ColumnDefinition> columns = new ArrayList<>(relation.columns());
         if (relation.findColumnIndex(newName) >= 0) {
-            throw new SqlException(SqlState.DUPLICATE_COLUMN, "column \"%s\" of relation \"%s\" already exists".formatted(newName, relation.name().name()));
+            throw new SqlException(
+                    SqlState.DUPLICATE_COLUMN,
+                    "column \"%s\" of relation \"%s\" already exists"
+                            .formatted(newName, relation.name().name()));
         }
         columns.set(columnIndex, columns.get(columnIndex).withName(newName));
         if (relation instanceof ViewDefinition view) {
@@ -203,7 +192,8 @@ case AlterAction _ when step.size() > 1 -> redefineColumns(requireTable(relation
 
     private void dropColumn(ColumnRedefinition redefinition, TableDefinition table, AlterAction.DropColumn action) {
         if (action.ifExists() && !redefinition.hasColumn(action.columnName())) {
-            session.sendNotice("column \"%s\" of relation \"%s\" does not exist, skipping".formatted(action.columnName(), table.name().name()));
+            session.sendNotice("column \"%s\" of relation \"%s\" does not exist, skipping"
+                    .formatted(action.columnName(), table.name().name()));
         } else {
             redefinition.dropColumn(action);
         }
@@ -223,14 +213,13 @@ case AlterAction _ when step.size() > 1 -> redefineColumns(requireTable(relation
         TableDefinition interimTable = table;
         String updateSql = redefinition.findUpdateSql();
         if (updateSql != null) {
-            
+
             interimTable = setColumns(table, redefinition.getInterimColumns());
             queries.runWrite(queries.analyzeQuery(updateSql, List.of()), List.of());
         }
         setColumns(interimTable, redefinition.getFinalColumns());
     }
 
-    
     private void appendColumn(TableDefinition table, ColumnDefinition column) {
         setColumns(
                 table,
@@ -267,9 +256,6 @@ case AlterAction _ when step.size() > 1 -> redefineColumns(requireTable(relation
         }
     }
 
-
-
-    
     private static TableDefinition requireTable(Relation relation) {
         if (relation instanceof TableDefinition table) {
             return table;

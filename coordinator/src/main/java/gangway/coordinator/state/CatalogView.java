@@ -153,7 +153,10 @@ public final class CatalogView implements RelationResolver {
     }
 
     public static SqlException createMissingColumnError(Relation relation, String columnName) {
-        return new SqlException(SqlState.UNDEFINED_COLUMN, "column \"%s\" of relation \"%s\" does not exist".formatted(columnName, relation.name().name()));
+        return new SqlException(
+                SqlState.UNDEFINED_COLUMN,
+                "column \"%s\" of relation \"%s\" does not exist"
+                        .formatted(columnName, relation.name().name()));
     }
 
     /** Returns the schema that {@code name} states, if any, after checking the database that it states. */

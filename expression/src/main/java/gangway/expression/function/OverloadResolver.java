@@ -181,7 +181,12 @@ final class OverloadResolver {
             // The elements of an array are boxed, so a common scale would gain nothing.
             boolean dropsScale = signature.result() == DeclaredType.Pseudo.ANYARRAY
                     && commonType.precision() == DataType.UNSPECIFIED;
-            return dropsScale ? TypeCoercion.removeModifiers(commonType) : commonType;
+            if (dropsScale) {
+                return TypeCoercion.removeModifiers(commonType);
+            }
+            return arguments.stream().anyMatch(TypeCoercion::isUntypedNull)
+                    ? TypeCoercion.removeLimits(commonType)
+                    : commonType;
         } catch (SqlException _) {
             return null;
         }

@@ -62,7 +62,8 @@ public final class SpecialForms {
     public static Expression createNullIf(Expression left, Expression right) {
         Comparison equality = (Comparison) FunctionRegistry.resolveOperator("=", left, right);
         DataType type = equality.left().type();
-        if (type.kind() == TypeKind.VARCHAR) {
+        if (type.kind() == TypeKind.VARCHAR
+                || (type.kind() == TypeKind.CHAR && right.type().kind() == TypeKind.TEXT)) {
             // The result has the type of the operator's left operand, and PostgreSQL compares varchar as text.
             return createNullIf(TypeCoercion.coerceToKind(equality.left(), DataType.TEXT), equality.right());
         }

@@ -134,7 +134,8 @@ public final class TypeCoercion {
                 .map(Expression::type)
                 .toList();
         DataType type = getCommonType(construct, types);
-        if (types.size() == expressions.size() ) { return type;
+        if (types.size() == expressions.size()) {
+            return type;
         }
         return removeLimits(type);
     }

@@ -1,11 +1,11 @@
 package gangway.expression.library;
 
-import gangway.expression.text.TextCodec;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.expression.Volatility;
 import gangway.expression.kernel.LongKernels;
 import gangway.expression.kernel.Row;
+import gangway.expression.text.TextCodec;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -31,8 +31,10 @@ final class ConditionalFunctions {
                 .acceptNulls();
         library.define("num_nonnulls(any...) int4", row -> row.getCount() - countNulls(row))
                 .acceptNulls();
-        library.define("pg_input_is_valid(text,any) bool", row -> row.isNull(0) ? null : isValidInput(row)).acceptNulls().setVolatility(Volatility.STABLE);
-library.define("assert_row_count(int8,text) int8", ConditionalFunctions::checkRowCount);
+        library.define("pg_input_is_valid(text,any) bool", row -> row.isNull(0) ? null : isValidInput(row))
+                .acceptNulls()
+                .setVolatility(Volatility.STABLE);
+        library.define("assert_row_count(int8,text) int8", ConditionalFunctions::checkRowCount);
         library.define("is_row_sampled(float4) bool", ConditionalFunctions::sampleRow)
                 .acceptNulls()
                 .setVolatility(Volatility.VOLATILE);
@@ -67,7 +69,8 @@ library.define("assert_row_count(int8,text) int8", ConditionalFunctions::checkRo
             codec.parseValue(row.getText(0));
             return true;
         } catch (SqlException exception) {
-            if (exception.getState().getCode().startsWith("22") || exception.getState() == SqlState.FEATURE_NOT_SUPPORTED) {
+            if (exception.getState().getCode().startsWith("22")
+                    || exception.getState() == SqlState.FEATURE_NOT_SUPPORTED) {
                 return false;
             }
             throw exception;

@@ -1,6 +1,5 @@
 package gangway.planner.analysis;
 
-import gangway.planner.syntax.SqlParser;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -13,6 +12,7 @@ import gangway.planner.syntax.SqlExpression;
 import gangway.planner.syntax.SqlExpression.FunctionCall;
 import gangway.planner.syntax.SqlExpression.Literal;
 import gangway.planner.syntax.SqlExpression.NamedArgument;
+import gangway.planner.syntax.SqlParser;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -115,11 +115,14 @@ final class CallAnalyzer {
     /** The function gets the type as that of a NULL argument. */
     private Expression analyzeInputTest(String name, List<SqlExpression> arguments) {
         checkArgumentCount(name, arguments.size() == 2);
-        if (!(arguments.getLast() instanceof SqlExpression.Literal typeName) || typeName.kind() != SqlExpression.LiteralKind.STRING) {
+        if (!(arguments.getLast() instanceof SqlExpression.Literal typeName)
+                || typeName.kind() != SqlExpression.LiteralKind.STRING) {
             throw SqlException.createUnsupported("a type name of " + name + " that is not a string literal");
         }
         DataType type = TypeNames.resolveType(SqlParser.parseTypeName(typeName.text()));
-        return FunctionRegistry.resolveFunction(name, List.of(expressions.analyzeExpression(arguments.getFirst()), new Expression.Constant(null, type)));
+        return FunctionRegistry.resolveFunction(
+                name,
+                List.of(expressions.analyzeExpression(arguments.getFirst()), new Expression.Constant(null, type)));
     }
 
     private Expression analyzeFunction(String name, FunctionCall call) {

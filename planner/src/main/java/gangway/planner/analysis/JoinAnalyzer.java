@@ -100,9 +100,15 @@ final class JoinAnalyzer {
 
     private static Expression mergeColumns(JoinKind kind, Expression left, Expression right) {
         DataType type = TypeCoercion.getCommonType("JOIN/USING", List.of(left.type(), right.type()));
+        // As in PostgreSQL, an inner join prefers the column that needs no conversion, which shows in a numeric's
+        // scale.
+        boolean usesRight = kind == JoinKind.RIGHT
+                || (kind == JoinKind.INNER
+                        && !left.type().equals(type)
+                        && right.type().equals(type));
         return kind == JoinKind.FULL
                 ? SpecialForms.createCoalesce(List.of(left, right))
-                : TypeCoercion.coerce(kind == JoinKind.RIGHT ? right : left, type, CoercionContext.IMPLICIT);
+                : TypeCoercion.coerce(usesRight ? right : left, type, CoercionContext.IMPLICIT);
     }
 
     private QueryNode createJoin(JoinKind kind, QueryNode left, QueryNode right, Expression condition) {

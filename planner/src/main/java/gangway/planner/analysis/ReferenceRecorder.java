@@ -24,7 +24,7 @@ final class ReferenceRecorder {
 
     private final List<TableRead> tableReads = new ArrayList<>();
     private final Set<List<Expression>> wholeRows = new HashSet<>();
-private final Set<Expression> referencedValues = new HashSet<>();
+    private final Set<Expression> referencedValues = new HashSet<>();
 
     /** Equal literals can get different types, so they are told apart by identity. */
     private final IdentityHashMap<Expression, Integer> literalPositions = new IdentityHashMap<>();
@@ -40,7 +40,8 @@ private final Set<Expression> referencedValues = new HashSet<>();
         if (isRecording) {
             switch (syntax) {
                 case SqlExpression.ColumnName _ -> referencedValues.add(value);
-                case SqlExpression.Literal literal when scope.view() == null -> literalPositions.put(value, literal.position());
+                case SqlExpression.Literal literal
+                when scope.view() == null -> literalPositions.put(value, literal.position());
                 default -> recordCoercions(value);
             }
         }

@@ -37,10 +37,10 @@ final class RowAnalyzer {
         if (!(expression instanceof SqlExpression.RowValue row)) {
             Namespace.Table table = scope.findWholeRow(expression);
             if (table == null) {
-return null;
-}
-context.references.recordWholeRow(Field.getValues(table.rowFields()));
-return new AnalyzedRow(table.rowFields(), table.rowMarker());
+                return null;
+            }
+            context.references.recordWholeRow(Field.getValues(table.rowFields()));
+            return new AnalyzedRow(table.rowFields(), table.rowMarker());
         }
         List<Field> fields = new ArrayList<>();
         for (SqlExpression field : row.fields()) {

@@ -62,7 +62,9 @@ public final class StoredTexts {
         if (sql != null
                 && SqlParser.parseExpression(sql) instanceof SqlExpression.Literal literal
                 && literal.kind() == SqlExpression.LiteralKind.STRING) {
-            return sql + "::" + TypeCoercion.removeModifiers(column.type());
+            // In a cast, "character" without a length means character(1).
+            return sql + "::"
+                    + TypeCoercion.removeModifiers(column.type()).toString().replaceFirst("^character(?! )", "bpchar");
         }
         return sql;
     }

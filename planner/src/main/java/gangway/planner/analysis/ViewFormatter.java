@@ -1,6 +1,5 @@
 package gangway.planner.analysis;
 
-import java.util.stream.Collectors;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Sets;
 import gangway.plan.catalog.QualifiedName;
@@ -12,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,7 +55,8 @@ final class ViewFormatter {
             if (read.reference().alias() == null
                     && (selectList != null || editor.countTokens(originalName.name()) > 1)) {
                 item += " " + quoter.apply(originalName.name()) + columnAliases;
-            } else if (read.reference().alias() != null && read.reference().alias().columnNames().isEmpty()) {
+            } else if (read.reference().alias() != null
+                    && read.reference().alias().columnNames().isEmpty()) {
                 editor.appendToAlias(read.reference().name(), columnAliases);
             }
             editor.replaceTable(read.reference().name(), item);

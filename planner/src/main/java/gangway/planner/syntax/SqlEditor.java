@@ -56,7 +56,8 @@ public final class SqlEditor {
     /** Inserts {@code text} after the alias that follows a table's name. */
     public void appendToAlias(QualifiedName name, String text) {
         int index = getTokenIndex(name.position()) + 2 * name.parts().size() - 1;
-        int end = tokens.get(tokens.get(index).matches("as") ? index + 1 : index).end();
+        int end =
+                tokens.get(tokens.get(index).matches("as") ? index + 1 : index).end();
         replacementsByStart.put(end, new Replacement(end, text));
     }
 

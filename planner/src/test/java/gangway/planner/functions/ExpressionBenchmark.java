@@ -1,42 +1,44 @@
 package gangway.planner.functions;
 
-import gangway.expression.Expressions;
-import java.util.stream.Stream;
-import java.math.BigDecimal;
-import java.io.IOException;
-import gangway.planner.algebra.QueryNode;
-import com.google.common.collect.Lists;
-import gangway.plan.catalog.RelationResolver;
-import gangway.columnar.Batch;
-import gangway.columnar.DictionaryVector;
-import java.util.regex.Pattern;
-import gangway.columnar.TextVector;
-import gangway.columnar.DataType;
-import gangway.plan.catalog.Relation;
-import gangway.expression.Expression;
-import gangway.planner.analysis.Analyzer;
-import java.util.function.Function;
-import gangway.columnar.VectorBuilder;
-import gangway.columnar.TypeKind;
-import java.util.stream.Collectors;
-import gangway.planner.algebra.QueryNodes;
-import gangway.planner.syntax.SqlParser;
-import java.util.List;
-import gangway.expression.evaluation.ConstantFolder;
-import gangway.expression.SessionValues;
-import com.google.common.base.Splitter;
-import gangway.expression.value.DateTimes;
-import gangway.expression.EvaluationContext;
-import gangway.expression.evaluation.Evaluator;
-import java.util.Random;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import gangway.expression.evaluation.Filter;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.Lists;
 import com.google.common.io.Resources;
-import gangway.plan.catalog.QualifiedName;
-import gangway.columnar.Vector;
-import gangway.columnar.Dictionary;
-import java.lang.management.ManagementFactory;
 import com.sun.management.ThreadMXBean;
+import gangway.columnar.Batch;
+import gangway.columnar.DataType;
+import gangway.columnar.Dictionary;
+import gangway.columnar.DictionaryVector;
+import gangway.columnar.TextVector;
+import gangway.columnar.TypeKind;
+import gangway.columnar.Vector;
+import gangway.columnar.VectorBuilder;
+import gangway.expression.EvaluationContext;
+import gangway.expression.Expression;
+import gangway.expression.Expressions;
+import gangway.expression.SessionValues;
+import gangway.expression.evaluation.ConstantFolder;
+import gangway.expression.evaluation.Evaluator;
+import gangway.expression.evaluation.Filter;
+import gangway.expression.value.DateTimes;
+import gangway.plan.catalog.QualifiedName;
+import gangway.plan.catalog.Relation;
+import gangway.plan.catalog.RelationResolver;
+import gangway.planner.algebra.QueryNode;
+import gangway.planner.algebra.QueryNodes;
+import gangway.planner.analysis.Analyzer;
+import gangway.planner.syntax.SqlParser;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
 /**
  * Prints the CPU time and the allocation per row of each line of {@code benchmark_expressions.txt} that matches the optional
  * regular expression in the first argument. One thread evaluates 16 batches that stay in the cache.
@@ -47,8 +49,9 @@ final class ExpressionBenchmark {
     private static final long MEASUREMENT_NANOS = 60_000_000;
     private static final EvaluationContext CONTEXT = () -> SessionValues.DEFAULT;
     private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-    private static final List<String> COMMON_WORDS = Splitter.on(' ').splitToList(
-            "Parcel pallet arrived at the depot from Kraków Zürich Leeds and was loaded by driver on time with all papers signed for gate");
+    private static final List<String> COMMON_WORDS = Splitter.on(' ')
+            .splitToList(
+                    "Parcel pallet arrived at the depot from Kraków Zürich Leeds and was loaded by driver on time with all papers signed for gate");
     private static final List<String> RARE_WORDS = List.of("Damaged", "damaged seal", "late", "INV-2041,");
 
     private record Column(String name, DataType type, Function<Random, Object> generator) {}
@@ -56,28 +59,53 @@ final class ExpressionBenchmark {
     private static final List<Column> COLUMNS = List.of(
             new Column("id", DataType.BIGINT, random -> random.nextLong(1L << 40)),
             new Column("quantity", DataType.INTEGER, random -> random.nextLong(1, 100)),
-            new Column("amount", DataType.ofNumeric(12, 2), random -> BigDecimal.valueOf(random.nextLong(1_000_000), 2)),
-            new Column("discount", DataType.ofNumeric(12, 2), random -> random.nextInt(3) == 0 ? null : BigDecimal.valueOf(random.nextLong(100_000), 2)),
-            new Column("rate", DataType.ofNumeric(12, 6), random -> BigDecimal.valueOf(random.nextLong(100_000, 2_000_000), 6)),
+            new Column(
+                    "amount", DataType.ofNumeric(12, 2), random -> BigDecimal.valueOf(random.nextLong(1_000_000), 2)),
+            new Column(
+                    "discount",
+                    DataType.ofNumeric(12, 2),
+                    random -> random.nextInt(3) == 0 ? null : BigDecimal.valueOf(random.nextLong(100_000), 2)),
+            new Column(
+                    "rate",
+                    DataType.ofNumeric(12, 6),
+                    random -> BigDecimal.valueOf(random.nextLong(100_000, 2_000_000), 6)),
             new Column("tax", DataType.ofNumeric(4, 3), random -> BigDecimal.valueOf(random.nextLong(250), 3)),
-            new Column("price", DataType.NUMERIC, random -> random.nextInt(20) == 0 ? null : BigDecimal.valueOf(random.nextLong(100_000), random.nextInt(3))),
+            new Column(
+                    "price",
+                    DataType.NUMERIC,
+                    random -> random.nextInt(20) == 0
+                            ? null
+                            : BigDecimal.valueOf(random.nextLong(100_000), random.nextInt(3))),
             new Column("weight", DataType.DOUBLE, random -> random.nextDouble(1000)),
             new Column("ship_date", DataType.DATE, random -> random.nextLong(19_700, 20_100)),
-            new Column("scan_time", DataType.TIMESTAMP, random -> random.nextLong(19_700 * DateTimes.MICROS_PER_DAY, 20_100 * DateTimes.MICROS_PER_DAY)),
+            new Column(
+                    "scan_time",
+                    DataType.TIMESTAMP,
+                    random -> random.nextLong(19_700 * DateTimes.MICROS_PER_DAY, 20_100 * DateTimes.MICROS_PER_DAY)),
             new Column("serial", DataType.TEXT, random -> "SC-" + random.nextInt(100_000_000)),
             new Column("remark", DataType.TEXT, ExpressionBenchmark::createRemark),
-            new Column("document", DataType.of(TypeKind.JSONB), random ->
-                    "{\"note\": \"%s\", \"size\": {\"unit\": \"kg\", \"value\": %s}, \"carrier\": \"c%s\", \"priority\": false}".formatted(createRemark(random), random.nextInt(900), random.nextInt(50))),
-            new Column("category", DataType.TEXT, random -> random.nextInt(20) == 0 ? null : "type " + random.nextInt(100)));
+            new Column(
+                    "document",
+                    DataType.of(TypeKind.JSONB),
+                    random ->
+                            "{\"note\": \"%s\", \"size\": {\"unit\": \"kg\", \"value\": %s}, \"carrier\": \"c%s\", \"priority\": false}"
+                                    .formatted(createRemark(random), random.nextInt(900), random.nextInt(50))),
+            new Column(
+                    "category",
+                    DataType.TEXT,
+                    random -> random.nextInt(20) == 0 ? null : "type " + random.nextInt(100)));
 
     private ExpressionBenchmark() {}
 
     public static void main(String[] arguments) throws IOException {
-        List<String> expressions = Resources.readLines(Resources.getResource("benchmark_expressions.txt"), UTF_8).stream()
-                .filter(Pattern.compile(arguments.length == 0 ? "" : arguments[0]).asPredicate())
-                .toList();
+        List<String> expressions =
+                Resources.readLines(Resources.getResource("benchmark_expressions.txt"), UTF_8).stream()
+                        .filter(Pattern.compile(arguments.length == 0 ? "" : arguments[0])
+                                .asPredicate())
+                        .toList();
         Random random = new Random(1);
-        List<Batch> batches = Stream.generate(() -> createBatch(random)).limit(BATCH_COUNT).toList();
+        List<Batch> batches =
+                Stream.generate(() -> createBatch(random)).limit(BATCH_COUNT).toList();
         // The first rounds compile the kernels, and give their call sites the type profiles of a server.
         for (int round = 1; round <= ROUND_COUNT; round++) {
             for (String sql : expressions) {
@@ -102,7 +130,10 @@ final class ExpressionBenchmark {
             }
             rowCount += BATCH_COUNT * Batch.MAX_ROW_COUNT;
         }
-        return "%8.1f ns %6.0f B".formatted((THREADS.getCurrentThreadCpuTime() - startNanos) / rowCount, (THREADS.getCurrentThreadAllocatedBytes() - startBytes) / rowCount);
+        return "%8.1f ns %6.0f B"
+                .formatted(
+                        (THREADS.getCurrentThreadCpuTime() - startNanos) / rowCount,
+                        (THREADS.getCurrentThreadAllocatedBytes() - startBytes) / rowCount);
     }
 
     /** Analyzes the columns as parameters, which needs no table. */
@@ -111,10 +142,18 @@ final class ExpressionBenchmark {
         for (int index = 0; index < COLUMNS.size(); index++) {
             query = query.replaceAll("\\b" + COLUMNS.get(index).name + "\\b", "\\$" + (index + 1));
         }
-        QueryNode tree = Analyzer.analyzeStatement(SqlParser.parseStatement(query), null, Lists.transform(COLUMNS, Column::type), new EmptyCatalog(), List.of()).tree();
+        QueryNode tree = Analyzer.analyzeStatement(
+                        SqlParser.parseStatement(query),
+                        null,
+                        Lists.transform(COLUMNS, Column::type),
+                        new EmptyCatalog(),
+                        List.of())
+                .tree();
         Expression expression = Expressions.rewriteBottomUp(
                 QueryNodes.getExpressions(tree).getFirst(),
-                node -> node instanceof Expression.Parameter(int index, DataType type) ? new Expression.ColumnReference(index, type) : node);
+                node -> node instanceof Expression.Parameter(int index, DataType type)
+                        ? new Expression.ColumnReference(index, type)
+                        : node);
         return ConstantFolder.foldConstants(expression, List.of(), CONTEXT);
     }
 
@@ -129,7 +168,8 @@ final class ExpressionBenchmark {
             vectors[index] = builder.build();
         }
         TextVector categories = (TextVector) vectors[vectors.length - 1];
-        vectors[vectors.length - 1] = new DictionaryVector(random.ints(Batch.MAX_ROW_COUNT, 0, 8).toArray(), new Dictionary(categories, 8), categories.nulls());
+        vectors[vectors.length - 1] = new DictionaryVector(
+                random.ints(Batch.MAX_ROW_COUNT, 0, 8).toArray(), new Dictionary(categories, 8), categories.nulls());
         return new Batch(Batch.MAX_ROW_COUNT, vectors);
     }
 
