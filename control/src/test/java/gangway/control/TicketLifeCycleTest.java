@@ -152,7 +152,7 @@ final class TicketLifeCycleTest {
         assertThat(secondGrant.fences()[0]).isEqualTo(firstGrant.fences()[0]);
         assertThat(secondGrant.fences()[1]).isStrictlyBetween(firstGrant.grantIndex(), secondGrant.grantIndex());
 
-        for (int attempt = 2; attempt <= TicketRegistry.MAX_ATTEMPT_COUNT; attempt++) {
+        for (int attempt = 2; attempt <= TicketRegistry.MAX_GRANT_COUNT; attempt++) {
             first.releaseTicket(retried, List.of(), retry);
         }
         assertThat(first.getLast(CoordinatorEffect.QueryEnded.class).error()).isEqualTo(ControlFixture.WORKER_LOST);

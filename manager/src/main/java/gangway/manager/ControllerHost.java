@@ -54,7 +54,7 @@ final class ControllerHost implements RaftHost {
     }
 
     void onConnectionLost(NodeAddress peer) {
-        controller.onConnectionLost(peer.toString());
+        controller.onConnectionLost(peer.toString(), clock.getAsLong());
     }
 
     void onTick(ReplicationProgress progress) {

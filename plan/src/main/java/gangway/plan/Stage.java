@@ -15,7 +15,7 @@ import java.util.List;
  *
  * @param streamGroups the streams that leave the stage; each of {@code workers} is a producer in exactly one group
  * @param consumerStageId the stage whose {@code ExchangeSource} reads this one, or {@link #COORDINATOR}
- * @param workers at least one, in ascending order
+ * @param workers in ascending order; none only in a stage that the plan of a split omits
  * @param estimatedOutputBytes the size of all tasks' rows, before a broadcast copies them
  * @param isSleeping whether the stage calls {@code pg_sleep}, so that its duration does not follow from its work
  */

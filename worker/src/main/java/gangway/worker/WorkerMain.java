@@ -3,11 +3,13 @@ package gangway.worker;
 import gangway.rpc.node.ByteSizeConverter;
 import gangway.rpc.node.NodeCommand;
 import gangway.rpc.node.NodeConfig;
+import gangway.rpc.node.PlannedStop;
 import gangway.rpc.node.StartupException;
 import java.io.IOException;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The {@code gangway worker} command. */
@@ -37,6 +39,9 @@ public final class WorkerMain extends NodeCommand {
     @Option(names = "--audit", description = "Appends each reservation to reservations.jsonl.")
     private boolean writesAuditLog;
 
+    @Mixin
+    private final PlannedStop plannedStop = new PlannedStop();
+
     private WorkerMain() {
         super("worker", 5440);
     }
@@ -47,7 +52,8 @@ public final class WorkerMain extends NodeCommand {
 
     @Override
     protected AutoCloseable startNode(NodeConfig config) throws IOException {
-        WorkerOptions options = new WorkerOptions(threadCapacity, coreCount, memoryBytes, writesAuditLog);
+        WorkerOptions options =
+                new WorkerOptions(threadCapacity, coreCount, memoryBytes, writesAuditLog, plannedStop.getTimeout());
         long heapBytes = Runtime.getRuntime().maxMemory();
         if (memoryBytes > heapBytes) {
             throw new StartupException(

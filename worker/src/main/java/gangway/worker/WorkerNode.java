@@ -2,12 +2,14 @@ package gangway.worker;
 
 import gangway.control.catalog.WorkerIdentity;
 import gangway.control.protocol.Timeouts;
+import gangway.control.query.SilenceDetector;
 import gangway.control.worker.WorkerController;
 import gangway.rpc.RpcEndpoint;
 import gangway.rpc.node.NodeConfig;
+import gangway.rpc.node.PlannedStop;
 import gangway.rpc.node.RegistrationMonitor;
+import gangway.rpc.query.LinkMonitor;
 import gangway.rpc.query.NodeTimer;
-import gangway.rpc.query.SilenceDetector;
 import gangway.rpc.query.SpoolSpace;
 import gangway.storage.SegmentStore;
 import gangway.transport.NodeAddress;
@@ -32,6 +34,10 @@ import org.slf4j.LoggerFactory;
 public final class WorkerNode implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(WorkerNode.class);
 
+    /** The time in which all coordinators learn of a planned stop. A worker that gets no queries need not wait for it. */
+    private static final Duration STOP_NOTICE_PERIOD = Duration.ofSeconds(1);
+
+    private final Duration stopTimeout;
     private final NodeTimer timer = new NodeTimer("worker-timer");
     private final RpcEndpoint endpoint;
     private final SegmentStore store;
@@ -42,6 +48,7 @@ public final class WorkerNode implements AutoCloseable {
     private final RegistrationMonitor registrationMonitor;
 
     private WorkerNode(NodeConfig config, WorkerOptions options, Consumer<String> onFatalError) throws IOException {
+        stopTimeout = options.stopTimeout();
         Path directory = config.dataDirectory();
         MembershipFile membership = new MembershipFile(directory.resolve("membership"), config.name());
         SpoolSpace spoolSpace =
@@ -76,23 +83,29 @@ public final class WorkerNode implements AutoCloseable {
                 maintenance);
         CompletableFuture<Integer> registration = new CompletableFuture<>();
         registrationMonitor = RegistrationMonitor.start(config, registration);
-        queries = new QueryRegistry(endpoint, controller, services, threads, new QueryRegistry.MembershipListener() {
-            @Override
-            public void onRegistered(int workerIndex, long clusterId) {
-                try {
-                    membership.storeClusterId(clusterId);
-                    registration.complete(workerIndex);
-                    LOG.info("Registered with worker index {}", workerIndex);
-                } catch (IOException exception) {
-                    onFatalError.accept("could not store the cluster id: " + exception);
-                }
-            }
+        queries = new QueryRegistry(
+                endpoint,
+                new LinkMonitor(endpoint, config.managers()),
+                controller,
+                services,
+                threads,
+                new QueryRegistry.MembershipListener() {
+                    @Override
+                    public void onRegistered(int workerIndex, long clusterId) {
+                        try {
+                            membership.storeClusterId(clusterId);
+                            registration.complete(workerIndex);
+                            LOG.info("Registered with worker index {}", workerIndex);
+                        } catch (IOException exception) {
+                            onFatalError.accept("could not store the cluster id: " + exception);
+                        }
+                    }
 
-            @Override
-            public void onRefused(String reason) {
-                onFatalError.accept(reason);
-            }
-        });
+                    @Override
+                    public void onRefused(String reason) {
+                        onFatalError.accept(reason);
+                    }
+                });
     }
 
     /** Starts a worker. {@code onFatalError} receives the reason if it can't be a member of the cluster. */
@@ -109,8 +122,11 @@ public final class WorkerNode implements AutoCloseable {
         return endpoint.getLocalAddress();
     }
 
+    /** Lets the running queries finish first, for at most {@code --stop-timeout}. */
     @Override
     public void close() throws IOException {
+        queries.announceStop();
+        PlannedStop.waitUntil(() -> queries.isIdle(STOP_NOTICE_PERIOD), stopTimeout);
         registrationMonitor.close();
         timer.close();
         endpoint.close();

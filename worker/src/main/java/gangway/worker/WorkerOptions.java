@@ -1,6 +1,7 @@
 package gangway.worker;
 
 import gangway.rpc.node.StartupException;
+import java.time.Duration;
 
 /**
  * The settings of a worker.
@@ -10,7 +11,8 @@ import gangway.rpc.node.StartupException;
  * @param memoryBytes the heap memory for operators and exchange buffers
  * @param writesAuditLog whether reservations are appended to {@code reservations.jsonl}
  */
-public record WorkerOptions(int threadCapacity, int coreCount, long memoryBytes, boolean writesAuditLog) {
+public record WorkerOptions(
+        int threadCapacity, int coreCount, long memoryBytes, boolean writesAuditLog, Duration stopTimeout) {
     public WorkerOptions {
         if (threadCapacity < 1 || coreCount < 1 || memoryBytes < 1) {
             throw new StartupException("--threads, --cores and --memory must be positive, got %s, %s and %s"

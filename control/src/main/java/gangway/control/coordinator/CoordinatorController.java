@@ -193,8 +193,14 @@ public final class CoordinatorController {
     public List<CoordinatorEffect> onMessage(String sender, CoordinatorMessage message, long nowMillis) {
         switch (message) {
             case CoordinatorMessage.EventBatch batch -> onEventBatch(sender, batch, nowMillis);
-            case CoordinatorMessage.RenewalReply(String name) -> channel.onRenewalReply(sender, name, nowMillis);
+
             case CoordinatorMessage.CatalogReply reply -> onCatalogReply(reply, nowMillis);
+            case CoordinatorMessage.RenewalReply reply -> {
+                channel.onRenewalReply(sender, reply.managerName(), nowMillis);
+                if (reply.health() != null) {
+                    effects.add(new CoordinatorEffect.HealthUpdated(reply.health()));
+                }
+            }
             case CoordinatorMessage.ReadReply reply -> requests.onReadReply(reply);
         }
         return drainEffects();

@@ -2,6 +2,7 @@ package gangway.control.coordinator;
 
 import gangway.columnar.SqlError;
 import gangway.control.catalog.Catalog;
+import gangway.control.protocol.ClusterHealth;
 import gangway.control.protocol.ManagerMessage;
 import gangway.control.protocol.ReadResult;
 import gangway.control.protocol.WorkerMessage;
@@ -25,6 +26,8 @@ public sealed interface CoordinatorEffect {
 
     /** The worker has died or restarted, so attempts that still wait for it will not complete. */
     record WorkerLost(int workerIndex) implements CoordinatorEffect {}
+
+    record HealthUpdated(ClusterHealth health) implements CoordinatorEffect {}
 
     /** The ticket is committed, and its id may be given to the client. */
     record TicketAccepted(long queryId, long ticketId) implements CoordinatorEffect {}

@@ -1,6 +1,10 @@
 package gangway.control.manager;
 
+import com.google.common.collect.Sets;
+import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
+import gangway.control.health.HealthAggregator;
+import gangway.control.protocol.ClusterHealth;
 import gangway.control.protocol.Command;
 import gangway.control.protocol.CommandBatch;
 import gangway.control.protocol.CoordinatorMessage;
@@ -29,7 +33,8 @@ public final class ManagerController {
     private static final int REPLICA_CHANGE_BYTES = 1024;
     private static final int MAX_DEFERRED_RECORD_COUNT = 32;
 
-    private final CoordinatorMessage.RenewalReply renewalReply;
+    private final String name;
+    private final HealthAggregator healthAggregator = new HealthAggregator();
     private final ManagerContext context;
     private final CoordinatorMonitor coordinatorMonitor;
     private final WorkerMonitor workerMonitor;
@@ -38,6 +43,7 @@ public final class ManagerController {
     /** Cluster time minus local time. Followers track it too, so cluster time continues through an election. */
     private long clusterTimeOffsetMillis = Long.MIN_VALUE;
 
+    private ClusterHealth health = ClusterHealth.HEALTHY;
     private long nextLivenessCheckAtMillis = Long.MIN_VALUE;
     private boolean isTimerEntryDue;
 
@@ -51,7 +57,8 @@ public final class ManagerController {
         coordinatorMonitor = new CoordinatorMonitor(context);
         workerMonitor = new WorkerMonitor(context, backgroundExecutor);
         catalogServer = new CatalogServer(context);
-        renewalReply = new CoordinatorMessage.RenewalReply(name);
+
+        this.name = name;
     }
 
     /** Reports that this manager leads {@code term} and has applied every entry of earlier terms. Terms increase. */
@@ -78,7 +85,8 @@ public final class ManagerController {
                 }
             }
             case ManagerMessage.Renewal renewal -> {
-                context.messages.add(new OutboundMessage.ToCoordinator(sender, renewalReply));
+                var reply = new CoordinatorMessage.RenewalReply(name, context.isLeader() ? health : null);
+                context.messages.add(new OutboundMessage.ToCoordinator(sender, reply));
                 coordinatorMonitor.onRenewal(renewal, timeMillis);
             }
             case ManagerMessage.Read read -> {
@@ -89,14 +97,20 @@ public final class ManagerController {
                 }
             }
             case ManagerMessage.CatalogRequest request -> catalogServer.onRequest(sender, request, timeMillis);
+            case ManagerMessage.HealthReport report ->
+                healthAggregator.addReport(
+                        sender, report, context.state.getCatalog().workers(), nowMillis);
             case ManagerMessage.Heartbeat heartbeat -> workerMonitor.onHeartbeat(heartbeat, timeMillis);
             case ManagerMessage.StorageReport report -> workerMonitor.onStorageReport(report);
         }
         return drainMessages();
     }
 
-    public void onConnectionLost(String address) {
-        workerMonitor.onConnectionLost(address);
+    /** Nodes close their connections to a manager that is paused or cut off, which says nothing about those nodes. */
+    public void onConnectionLost(String address, long nowMillis) {
+        if (!context.silenceClock.hasStoppedRecently(nowMillis)) {
+            workerMonitor.onConnectionLost(address);
+        }
     }
 
     public void onTick(long nowMillis) {
@@ -106,6 +120,7 @@ public final class ManagerController {
             coordinatorMonitor.checkLeases(timeMillis);
             workerMonitor.checkWorkers(timeMillis);
             catalogServer.removeIdleTransfers(timeMillis);
+            updateHealth(nowMillis);
         }
         isTimerEntryDue = context.isLeader()
                 && (!context.proposals.isEmpty()
@@ -198,6 +213,17 @@ public final class ManagerController {
         return command instanceof Command.ReleaseGrant release
                 && release.outcome() instanceof Outcome.Succeeded
                 && release.unconfirmedWorkers().isEmpty();
+    }
+
+    private void updateHealth(long nowMillis) {
+        Catalog catalog = context.state.getCatalog();
+        ClusterHealth updated = healthAggregator.computeHealth(catalog.workers(), nowMillis);
+        if (context.isLeader()) {
+            Sets.difference(updated.unreachableWorkers(), health.unreachableWorkers())
+                    .forEach(workerIndex -> context.warnings.accept(
+                            "avoiding " + catalog.getWorkerName(workerIndex) + ": some of its links are down"));
+        }
+        health = updated;
     }
 
     private void synchronizeClusterTime(long nowMillis) {

@@ -2,6 +2,7 @@ package gangway.control.protocol;
 
 import gangway.control.catalog.CatalogChunk;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A message from a manager to a coordinator. */
 public sealed interface CoordinatorMessage {
@@ -20,8 +21,8 @@ public sealed interface CoordinatorMessage {
             List<Event> events)
             implements CoordinatorMessage {}
 
-    /** Every manager's reply to a renewal. */
-    record RenewalReply(String managerName) implements CoordinatorMessage {}
+    /** Every manager's reply to a renewal. Only the leader's has {@code health}. */
+    record RenewalReply(String managerName, @Nullable ClusterHealth health) implements CoordinatorMessage {}
 
     record CatalogReply(
             long bootId, int coordinatorId, long version, int chunkIndex, boolean isLast, CatalogChunk chunk)

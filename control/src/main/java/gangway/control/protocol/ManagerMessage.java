@@ -1,7 +1,12 @@
 package gangway.control.protocol;
 
+import com.google.common.collect.Sets;
 import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.Worker;
 import gangway.control.catalog.WorkerIdentity;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A message to a manager. A {@code clusterId} is 0 until the sender has first registered. */
@@ -11,6 +16,7 @@ public sealed interface ManagerMessage
                 ManagerMessage.Read,
                 ManagerMessage.CatalogRequest,
                 ManagerMessage.Heartbeat,
+                ManagerMessage.HealthReport,
                 ManagerMessage.StorageReport {
 
     /**
@@ -50,4 +56,28 @@ public sealed interface ManagerMessage
 
     /** The differences between a worker's disk and a {@link StorageManifest}. */
     record StorageReport(long bootId, CatalogChange.ReportFiles report) implements ManagerMessage {}
+
+    /**
+     * A node's current evidence about workers. The node repeats it for as long as it has any.
+     *
+     * @param workerIndex the sender's index, or {@link #COORDINATOR}
+     * @param unreachableWorkers the address that the sender has probed in vain, by worker index
+     */
+    record HealthReport(
+            int workerIndex, Map<Integer, String> unreachableWorkers, Set<Integer> slowWorkers, boolean isStopping)
+            implements ManagerMessage {
+        public static final int COORDINATOR = -1;
+
+        /** Omits the workers that have since registered at another address. */
+        public Set<Integer> selectUnreachableWorkers(List<Worker> workers) {
+            return Set.copyOf(Sets.filter(
+                    unreachableWorkers.keySet(),
+                    index -> index < workers.size()
+                            && workers.get(index).getAddress().equals(unreachableWorkers.get(index))));
+        }
+
+        public boolean hasEvidence() {
+            return isStopping || !unreachableWorkers.isEmpty() || !slowWorkers.isEmpty();
+        }
+    }
 }

@@ -38,7 +38,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The life cycle of tickets: submission, plans, grants, retries, write intents, deadlines and changes of owner. */
 public final class TicketRegistry {
+    /** The limit of consecutive attempts that finish no split. */
     public static final int MAX_ATTEMPT_COUNT = 8;
+
+    /** The limit of all attempts of a ticket, which bounds the wait of later tickets. */
+    public static final int MAX_GRANT_COUNT = 64;
 
     /** The replicated fields. */
     public record Snapshot(
@@ -151,7 +155,7 @@ public final class TicketRegistry {
             }
             case Outcome.Failed(SqlError error) -> finishTicket(ticket, getFinalState(error), error);
             case Outcome.Retry retry -> {
-                if (tryRequeueTicket(ticket, retry.cause())) {
+                if (tryRequeueTicket(ticket, MAX_GRANT_COUNT, retry.cause())) {
                     if (TicketErrors.isLackOfSpace(retry.cause())) {
                         ticket.admission.requireSpacePriority();
                     }
@@ -198,7 +202,7 @@ public final class TicketRegistry {
                 revokeTicket(ticket, TicketState.FAILED, TicketErrors.LEASE_EXPIRED);
             } else {
                 revokeGrant(ticket);
-                tryRequeueTicket(ticket, TicketErrors.LEASE_EXPIRED);
+                tryRequeueTicket(ticket, MAX_ATTEMPT_COUNT, TicketErrors.LEASE_EXPIRED);
             }
         }
         assignOrphans();
@@ -214,7 +218,7 @@ public final class TicketRegistry {
                 listTickets(candidate -> candidate.clientCoordinatorId == coordinator.getCoordinatorId())) {
             if (!ticket.admission.isQueued()) {
                 revokeGrant(ticket);
-                tryRequeueTicket(ticket, TicketErrors.TICKET_RETURNED);
+                tryRequeueTicket(ticket, MAX_ATTEMPT_COUNT, TicketErrors.TICKET_RETURNED);
             }
             if (ticket.admission.isQueued()) {
                 coordinators.sendEvent(
@@ -409,8 +413,8 @@ public final class TicketRegistry {
     }
 
     /** Queues a ticket whose grant has ended, or fails it with {@code cause} if it has no attempt left. */
-    private boolean tryRequeueTicket(LiveTicket ticket, SqlError cause) {
-        if (ticket.attempt >= MAX_ATTEMPT_COUNT) {
+    private boolean tryRequeueTicket(LiveTicket ticket, int maxAttemptCount, SqlError cause) {
+        if (ticket.attempt >= maxAttemptCount) {
             revokeTicket(ticket, TicketState.FAILED, cause);
             return false;
         }

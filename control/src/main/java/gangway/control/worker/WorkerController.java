@@ -48,10 +48,10 @@ public final class WorkerController {
 
     /**
      * Handles a coordinator's start message. {@code StartGrant} or {@code RejectGrant} follows, from this call or a
-     * later one. A duplicate of a waiting or running grant has no effect.
+     * later one; or {@code StartSplit}, if the grant has finished an earlier split. A duplicate has no effect.
      */
-    public List<WorkerEffect> requestStart(WorkerGrant grant, long nowMillis) {
-        ledger.requestStart(grant, nowMillis);
+    public List<WorkerEffect> requestStart(WorkerGrant grant, int splitIndex, long nowMillis) {
+        ledger.requestStart(grant, splitIndex, nowMillis);
         if (grant.fence() > Math.max(requestedFence, ledger.getRejectIndex())) {
             requestedFence = grant.fence();
             sendHeartbeat(nowMillis);
@@ -62,6 +62,12 @@ public final class WorkerController {
     /** Handles a coordinator's cancel message, which may precede the start. {@code ConfirmGrant} follows. */
     public List<WorkerEffect> cancelGrant(long grantIndex) {
         ledger.cancelGrant(grantIndex, CANCELLED);
+        return drainEffects();
+    }
+
+    /** Keeps the threads of a started grant for a further split. All of them must have exited. */
+    public List<WorkerEffect> onSplitExited(long grantIndex) {
+        ledger.onSplitExited(grantIndex);
         return drainEffects();
     }
 

@@ -18,6 +18,12 @@ public sealed interface WorkerEffect {
     /** The threads are reserved. The host runs the tasks, and calls {@code onGrantExited} when all have exited. */
     record StartGrant(WorkerGrant grant) implements WorkerEffect {}
 
+    /** Like {@link StartGrant}, for a further split on the threads that the grant has kept. */
+    record StartSplit(long grantIndex) implements WorkerEffect {}
+
+    /** The host reports the finished split to the coordinator, without confirming the grant. */
+    record ReportSplit(long grantIndex) implements WorkerEffect {}
+
     /** A requested start will never happen. A {@link ConfirmGrant} follows. */
     record RejectGrant(long grantIndex, SqlError error) implements WorkerEffect {}
 

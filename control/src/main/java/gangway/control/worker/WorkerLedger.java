@@ -1,6 +1,7 @@
 package gangway.control.worker;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
@@ -11,6 +12,7 @@ import gangway.control.protocol.Timeouts;
 import gangway.control.ticket.WorkerGrant;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -31,9 +33,14 @@ final class WorkerLedger {
         final WorkerGrant grant;
         long coordinatorHeardAtMillis;
         boolean isStopping;
+        int splitIndex;
 
-        Entry(WorkerGrant grant, long nowMillis) {
+        /** Whether the grant holds its threads between two splits. */
+        boolean isIdle;
+
+        Entry(WorkerGrant grant, int splitIndex, long nowMillis) {
             this.grant = grant;
+            this.splitIndex = splitIndex;
             coordinatorHeardAtMillis = nowMillis;
         }
     }
@@ -73,7 +80,7 @@ final class WorkerLedger {
         liveGrants = list;
         // From here on the list itself rejects these grants, and so does every newer list.
         tombstones.removeIf(list::isReleased);
-        for (Entry entry : heldGrants.values()) {
+        for (Entry entry : List.copyOf(heldGrants.values())) {
             if (isInvalid(entry.grant.grantIndex())) {
                 stopGrant(entry, RELEASED);
             }
@@ -81,12 +88,18 @@ final class WorkerLedger {
         advanceStartIndex();
     }
 
-    void requestStart(WorkerGrant grant, long nowMillis) {
+    void requestStart(WorkerGrant grant, int splitIndex, long nowMillis) {
         long grantIndex = grant.grantIndex();
-        if (heldGrants.containsKey(grantIndex) || waitingGrants.containsKey(grantIndex)) {
+        Entry held = heldGrants.get(grantIndex);
+        if (held != null && held.isIdle && splitIndex > held.splitIndex) {
+            held.isIdle = false;
+            held.splitIndex = splitIndex;
+            effects.accept(new WorkerEffect.StartSplit(grantIndex));
+        }
+        if (held != null || waitingGrants.containsKey(grantIndex)) {
             return;
         }
-        Entry entry = new Entry(grant, nowMillis);
+        Entry entry = new Entry(grant, splitIndex, nowMillis);
         if (!tryResolveStart(entry)) {
             waitingGrants.put(grantIndex, entry);
         }
@@ -108,6 +121,16 @@ final class WorkerLedger {
         confirmGrant(grantIndex);
         if (startIndex < liveGrants.stateIndex()) {
             advanceStartIndex();
+        }
+    }
+
+    void onSplitExited(long grantIndex) {
+        Entry entry = requireNonNull(heldGrants.get(grantIndex));
+        if (entry.isStopping) {
+            onGrantExited(grantIndex);
+        } else {
+            entry.isIdle = true;
+            effects.accept(new WorkerEffect.ReportSplit(grantIndex));
         }
     }
 
@@ -221,6 +244,9 @@ final class WorkerLedger {
         if (!entry.isStopping) {
             entry.isStopping = true;
             effects.accept(new WorkerEffect.StopGrant(entry.grant.grantIndex(), error));
+            if (entry.isIdle) {
+                onGrantExited(entry.grant.grantIndex());
+            }
         }
     }
 

@@ -24,8 +24,8 @@ final class WorkerControllerTest {
 
     @Test
     void startsFencedGrantOnlyAfterReleasedGrantHasExited() {
-        worker.requestStart(createGrant(11, 10), 0);
-        assertThat(worker.requestStart(createGrant(13, 12), 0)).hasExactlyElementsOfTypes(WorkerEffect.Send.class);
+        worker.requestStart(createGrant(11, 10), 0, 0);
+        assertThat(worker.requestStart(createGrant(13, 12), 0, 0)).hasExactlyElementsOfTypes(WorkerEffect.Send.class);
         assertThat(receiveLiveGrants(13, 13)).hasExactlyElementsOfTypes(WorkerEffect.StopGrant.class);
 
         assertThat(worker.onGrantExited(11))
@@ -51,7 +51,7 @@ final class WorkerControllerTest {
 
     @Test
     void stopsGrantOnlyWhenItsCoordinatorIsSilentForLease() {
-        worker.requestStart(createGrant(11, 10), 0);
+        worker.requestStart(createGrant(11, 10), 0, 0);
         worker.onMessage(new WorkerMessage.CoordinatorHeartbeat(1), 5_000);
 
         assertThat(worker.onTick(10_000)).doesNotHaveAnyElementsOfTypes(WorkerEffect.StopGrant.class);
@@ -60,7 +60,7 @@ final class WorkerControllerTest {
 
     @Test
     void countsStartAboveTeamLimitAsViolation() {
-        worker.requestStart(createGrant(11, 10), 0);
+        worker.requestStart(createGrant(11, 10), 0, 0);
         assertRejected(createGrant(12, 10));
         assertThat(worker.getViolationCount()).isOne();
     }
@@ -73,7 +73,7 @@ final class WorkerControllerTest {
     }
 
     private void assertRejected(WorkerGrant grant) {
-        assertThat(worker.requestStart(grant, 0))
+        assertThat(worker.requestStart(grant, 0, 0))
                 .hasExactlyElementsOfTypes(WorkerEffect.RejectGrant.class, WorkerEffect.ConfirmGrant.class);
     }
 

@@ -3,20 +3,24 @@ package gangway.coordinator.execution;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import gangway.columnar.SqlException;
 import gangway.control.catalog.Catalog;
+import gangway.control.health.WorkerHealth;
+import gangway.control.query.AttemptTracker;
+import gangway.control.query.FailureCause;
 import gangway.control.ticket.Grant;
 import gangway.plan.DistributedPlan;
 import gangway.plan.Stage;
 import gangway.rpc.query.InboundStream;
+import gangway.rpc.query.KeepAlive;
 import gangway.rpc.query.NodeTimer;
 import gangway.rpc.query.OutboundStream;
-import gangway.rpc.query.QueryFailure;
 import gangway.rpc.query.QueryMessage.CancelQuery;
 import gangway.rpc.query.QueryMessage.StartQuery;
 import gangway.rpc.query.QueryProgress;
 import gangway.rpc.query.QueryReport;
-import gangway.rpc.query.SilenceDetector;
 import gangway.rpc.query.StreamId;
 import gangway.rpc.query.StreamMessage;
 import gangway.rpc.query.StreamMessage.StreamClose;
@@ -28,7 +32,6 @@ import gangway.transport.NodeAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -36,14 +39,12 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One execution of a plan under one grant. It ends when every worker has reported, or, after a failure, has had time to
- * confirm the cancellation. Thread-safe; no method blocks.
+ * One execution of a plan under one grant. It performs the I/O of an {@link AttemptTracker}. Thread-safe; no method blocks.
  */
 final class Attempt {
     /** A result is withheld from the client up to this size, so that a failed attempt can still be repeated. */
     private static final long WITHHELD_RESULT_BYTES = 1 << 20;
 
-    private static final int CONFIRMATION_TIMEOUT_TICKS = 2;
     private static final Duration PROGRESS_TIMEOUT = Duration.ofMillis(400);
 
     /** Up to this cluster size, connections between all workers cost less than the extra hop of a relay. */
@@ -54,11 +55,14 @@ final class Attempt {
         /** The result has become too large to withhold. */
         void onLargeResult(Attempt attempt);
 
+        /** The listener must call {@link #startRun} again. */
+        void onSplitFinished(Attempt attempt);
+
         void onAttemptEnded(Attempt attempt, Result result);
     }
 
     /** The end of an attempt. {@code failure} is null if it succeeded. */
-    record Result(@Nullable QueryFailure failure, List<Integer> unconfirmedWorkers, List<QueryReport> reports) {}
+    record Result(@Nullable FailureCause failure, List<Integer> unconfirmedWorkers, List<QueryReport> reports) {}
 
     private final ExecutionServices services;
     private final Grant grant;
@@ -68,15 +72,21 @@ final class Attempt {
     private final Listener listener;
     private final long startMillis = NodeTimer.readClockMillis();
     private final StreamRelay relay = new StreamRelay(this::sendToWorker);
-    private final SilenceDetector silenceDetector;
+    private final AttemptTracker tracker;
     private final Map<Integer, InboundStream> resultStreams = new HashMap<>();
-    private final Set<Integer> unconfirmedWorkers = new HashSet<>();
-    private final Set<Integer> lostWorkers = new HashSet<>();
+
+    /** The workers that the plan had to use although they were unreachable. */
+    private final Set<Integer> initiallyUnreachableWorkers;
+
     private final List<QueryReport> reports = new ArrayList<>();
-    private final List<StragglerDetector.Sample> samples = new ArrayList<>();
+    private final List<WorkerHealth.Sample> samples = new ArrayList<>();
     private @Nullable InputSender inputSender;
-    private @Nullable QueryFailure failure;
-    private int ticksSinceFailure;
+
+    /** Null between two splits. */
+    private @Nullable SplitRun run;
+
+    private int firstReportIndexOfRun;
+    private boolean isFailureRecorded;
     private boolean isResultLarge;
     private boolean isEnded;
 
@@ -93,7 +103,11 @@ final class Attempt {
         this.catalog = catalog;
         this.listener = listener;
         this.spool = spool;
-        silenceDetector = new SilenceDetector(plan.vector().getWorkerCount());
+        initiallyUnreachableWorkers = services.workers().getHealth().getUnreachableWorkers();
+        tracker = new AttemptTracker(
+                grant,
+                catalog::getWorkerName,
+                workerIndex -> sendToWorker(workerIndex, new CancelQuery(grant.grantIndex(), workerIndex)));
     }
 
     Grant getGrant() {
@@ -113,42 +127,34 @@ final class Attempt {
         return spool;
     }
 
-    /** Sends the start messages. If this throws, none was sent. */
-    void start(QuerySpecification specification) {
-        spool.setRevocationListener(error -> fail(QueryFailure.fromShortage(error)));
-        InputBuffer input = specification.findInput();
-        StartMessages startMessages = new StartMessages(specification, plan, catalog);
-        if (plan.findWrite() == null && catalog.getLiveWorkers().length > MAX_FULL_MESH_WORKER_COUNT) {
+    /** Sends the start messages, unless the attempt has failed. If this throws, none was sent. */
+    void startRun(QuerySpecification specification, SplitRun next) {
+        next.spool().setRevocationListener(error -> fail(new FailureCause.SpaceShortage(error)));
+        int splitIndex = tracker.getNextSplitIndex();
+        StartMessages startMessages = new StartMessages(specification, next);
+        if (next.plan().equals(plan)
+                && splitIndex == 0
+                && plan.findWrite() == null
+                && catalog.getLiveWorkers().length > MAX_FULL_MESH_WORKER_COUNT) {
             relay.addTinyExchanges(grant.grantIndex(), plan.stages());
         }
-        List<StartQuery> messages = startMessages.createMessages(grant, services.workers(), relay);
+        List<StartQuery> messages =
+                startMessages.createMessages(grant, splitIndex, next.isLast(), this::getAddress, relay);
         synchronized (this) {
-            messages.forEach(message -> unconfirmedWorkers.add(message.grant().workerIndex()));
-            Stage root = plan.getRootStage();
-            for (int workerIndex : root.workers()) {
-                StreamId id = new StreamId(grant.grantIndex(), root.id(), workerIndex, StreamId.COORDINATOR);
-                resultStreams.put(
-                        workerIndex, new InboundStream(id, startMessages.getResultWindowBytes(), this::sendToWorker));
+            if (tracker.getFailure() != null) {
+                return;
             }
-            if (input != null) {
-                int workerIndex = requireNonNull(startMessages.findInputStage()).workers()[0];
-                StreamId id =
-                        new StreamId(grant.grantIndex(), StreamId.CLIENT_INPUT, StreamId.COORDINATOR, workerIndex);
-                inputSender = InputSender.start(
-                        input,
-                        new OutboundStream(
-                                id,
-                                StartMessages.INPUT_WINDOW_BYTES,
-                                services.spoolSpace().memory().openAccount(new ResourceOwner(grant.team(), _ -> {})),
-                                this::sendToWorker),
-                        this::fail);
-            }
+            run = next;
+            firstReportIndexOfRun = reports.size();
+            tracker.startSplit(
+                    Lists.transform(messages, message -> message.grant().workerIndex()), next.isLast());
+            openStreams(next, splitIndex, startMessages);
             services.attempts().put(grant.grantIndex(), this);
         }
         try {
             messages.forEach(message -> sendToWorker(message.grant().workerIndex(), message));
         } catch (RuntimeException exception) {
-            fail(QueryFailure.fromThrowable(exception));
+            fail(FailureCause.fromThrowable(exception));
         }
     }
 
@@ -156,7 +162,7 @@ final class Attempt {
     synchronized CompletableFuture<QueryProfile> fetchProgress(QueryProfile profile) {
         CompletableFuture<QueryProfile> sum = CompletableFuture.completedFuture(profile.addReports(reports));
         var request = new QueryProgress.ProgressRequest(grant.grantIndex());
-        for (int workerIndex : List.copyOf(unconfirmedWorkers)) {
+        for (int workerIndex : tracker.listUnconfirmedWorkers()) {
             sum = sum.thenCombine(
                     services.endpoint()
                             .request(getAddress(workerIndex), request, QueryProgress.class, PROGRESS_TIMEOUT)
@@ -167,15 +173,9 @@ final class Attempt {
     }
 
     /** Cancels the workers' tasks. Only the first failure counts. */
-    synchronized void fail(QueryFailure cause) {
-        if (failure == null && !isEnded) {
-            failure = cause;
-            cause.suspectedWorkers().forEach(services.workers()::suspectWorker);
-            for (int workerIndex : List.copyOf(unconfirmedWorkers)) {
-                sendToWorker(workerIndex, new CancelQuery(grant.grantIndex(), workerIndex));
-            }
-        }
-        endIfSettled();
+    synchronized void fail(FailureCause cause) {
+        tracker.fail(cause);
+        performTransition();
     }
 
     synchronized void onStreamMessage(StreamMessage message) {
@@ -191,60 +191,75 @@ final class Attempt {
     }
 
     synchronized void onReport(QueryReport report) {
-        if (isEnded || !unconfirmedWorkers.remove(report.workerIndex())) {
-            return;
+        if (!isEnded
+                && tracker.onReport(
+                        report.workerIndex(), report.splitIndex(), report.isConfirmation(), report.failure())) {
+            reports.add(report);
+            addSample(report);
+            if (report.failure() == null && relay.hasOpenStream(report.workerIndex())) {
+                tracker.fail(new FailureCause.NodeLoss(
+                        "a stream message from worker \"%s\" was lost"
+                                .formatted(catalog.getWorkerName(report.workerIndex())),
+                        List.of(report.workerIndex())));
+            } else if (report.resultTail() != null) {
+                spoolData(report.resultTail());
+            }
         }
-        reports.add(report);
-        addSample(report);
-        if (report.failure() != null) {
-            fail(report.failure());
-        } else if (relay.hasOpenStream(report.workerIndex())) {
-            failLostWorkers(List.of(report.workerIndex()), "a stream message from worker \"%s\" was lost");
-        } else if (report.resultTail() != null) {
-            spoolData(report.resultTail());
-        }
-        endIfSettled();
+        performTransition();
     }
 
-    void onKeepAlive(int workerIndex) {
-        silenceDetector.recordKeepAlive(workerIndex);
+    synchronized void onKeepAlive(KeepAlive keepAlive) {
+        tracker.onKeepAlive(
+                keepAlive.workerIndex(), keepAlive.stalledGrantIndexes().contains(grant.grantIndex()));
     }
 
     synchronized void onConnectionLost(NodeAddress address) {
-        failLostWorkers(
-                unconfirmedWorkers.stream()
-                        .filter(workerIndex -> getAddress(workerIndex).equals(address))
-                        .toList(),
-                "the connection to worker \"%s\" was lost");
+        tracker.onWorkersLost(
+                workerIndex -> getAddress(workerIndex).equals(address), "the connection to worker \"%s\" was lost");
+        performTransition();
     }
 
-    synchronized void onWorkerLost(int workerIndex) {
-        if (unconfirmedWorkers.contains(workerIndex)) {
-            failLostWorkers(List.of(workerIndex), "worker \"%s\" has died or restarted");
-        }
+    synchronized void onWorkerLost(int lostIndex) {
+        tracker.onWorkersLost(workerIndex -> workerIndex == lostIndex, "worker \"%s\" has died or restarted");
+        performTransition();
     }
 
     synchronized void onTick() {
-        if (failure != null) {
-            ticksSinceFailure++;
-            endIfSettled();
-        } else if (silenceDetector.advanceTick()) {
-            unconfirmedWorkers.stream()
-                    .filter(workerIndex -> services.endpoint().isInTlsHandshake(getAddress(workerIndex)))
-                    .forEach(this::onKeepAlive);
-            failLostWorkers(
-                    silenceDetector.findSilentNodes(unconfirmedWorkers),
-                    "worker \"%s\" sent no keep-alive for "
-                            + silenceDetector.getTimeout().toSeconds() + " s");
+        for (int workerIndex : tracker.onTick()) {
+            if (services.endpoint().isInTlsHandshake(getAddress(workerIndex))) {
+                tracker.onKeepAlive(workerIndex, false);
+            } else {
+                services.workers().checkLink(workerIndex);
+            }
         }
+        // The client has no rows yet, and has sent none that may be gone, so the statement is repeatable.
+        if (!isResultLarge && inputSender == null) {
+            tracker.failIfStalled(Sets.difference(
+                    services.workers().getHealth().getUnreachableWorkers(), initiallyUnreachableWorkers));
+        }
+        performTransition();
     }
 
-    private void failLostWorkers(List<Integer> workerIndexes, String messageFormat) {
-        if (!workerIndexes.isEmpty()) {
-            lostWorkers.addAll(workerIndexes);
-            workerIndexes.forEach(services.workers()::suspectWorker);
-            fail(QueryFailure.fromLostNodes(
-                    messageFormat.formatted(catalog.getWorkerName(workerIndexes.getFirst())), workerIndexes));
+    private void openStreams(SplitRun next, int splitIndex, StartMessages startMessages) {
+        resultStreams.clear();
+        Stage root = next.plan().getRootStage();
+        for (int workerIndex : root.workers()) {
+            StreamId id = new StreamId(grant.grantIndex(), splitIndex, root.id(), workerIndex, StreamId.COORDINATOR);
+            resultStreams.put(
+                    workerIndex, new InboundStream(id, startMessages.getResultWindowBytes(), this::sendToWorker));
+        }
+        if (next.input() != null) {
+            int workerIndex = requireNonNull(startMessages.findInputStage()).workers()[0];
+            StreamId id = new StreamId(
+                    grant.grantIndex(), splitIndex, StreamId.CLIENT_INPUT, StreamId.COORDINATOR, workerIndex);
+            inputSender = InputSender.start(
+                    next.input(),
+                    new OutboundStream(
+                            id,
+                            StartMessages.INPUT_WINDOW_BYTES,
+                            services.spoolSpace().memory().openAccount(new ResourceOwner(grant.team(), _ -> {})),
+                            this::sendToWorker),
+                    this::fail);
         }
     }
 
@@ -261,30 +276,30 @@ final class Attempt {
             runningNanos += task.cpuNanos() / task.driverCount();
         }
         long nowMillis = NodeTimer.readClockMillis();
-        samples.add(new StragglerDetector.Sample(report.workerIndex(), nowMillis - startMillis, rowCount));
-        // Workers run short tasks first, so the delays of narrow queries say little about their load.
-        if (plan.vector().getWorkerCount() >= StragglerDetector.MIN_SAMPLE_COUNT) {
-            long delayNanos = Math.max(0, MILLISECONDS.toNanos(nowMillis - startMillis) - runningNanos);
-            services.workers().getDelays().recordDelay(report.workerIndex(), delayNanos, nowMillis);
-        }
+        samples.add(new WorkerHealth.Sample(report.workerIndex(), nowMillis - startMillis, rowCount));
+        long delayNanos = Math.max(0, MILLISECONDS.toNanos(nowMillis - startMillis) - runningNanos);
+        services.workers()
+                .getHealth()
+                .recordDelay(report.workerIndex(), plan.vector().getWorkerCount(), delayNanos, nowMillis);
     }
 
     private void spoolData(StreamData data) {
-        if (failure != null || isEnded) {
+        if (tracker.getFailure() != null || run == null) {
             return;
         }
+        ResultSpool target = run.spool();
         InboundStream stream = requireNonNull(resultStreams.get(data.streamId().producerIndex()));
         try {
             stream.verifyData(data);
         } catch (SqlException exception) {
-            fail(QueryFailure.fromThrowable(exception));
+            fail(FailureCause.fromThrowable(exception));
             return;
         }
-        var _ = spool.appendPages(data.pages(), data.rowCount()).whenComplete((_, exception) -> {
+        var _ = target.appendPages(data.pages(), data.rowCount()).whenComplete((_, exception) -> {
             if (exception == null) {
                 stream.returnCredit(data.countBytes());
             } else {
-                fail(QueryFailure.fromThrowable(exception));
+                fail(FailureCause.fromThrowable(exception));
             }
         });
         if (!isResultLarge && spool.getByteCount() > WITHHELD_RESULT_BYTES) {
@@ -293,21 +308,45 @@ final class Attempt {
         }
     }
 
-    private void endIfSettled() {
-        if (isEnded
-                || (!lostWorkers.containsAll(unconfirmedWorkers) && ticksSinceFailure < CONFIRMATION_TIMEOUT_TICKS)) {
+    /** Acts on the tracker's state after any event. */
+    private void performTransition() {
+        if (isEnded) {
             return;
         }
+        if (run != null && tracker.getFailure() == null && tracker.getState() != AttemptTracker.State.RUNNING) {
+            FailureCause violation = CompletenessCheck.findViolation(
+                    run.plan(), reports.subList(firstReportIndexOfRun, reports.size()), resultStreams.values());
+            run = null;
+            if (violation != null) {
+                tracker.fail(violation);
+            } else if (tracker.getState() == AttemptTracker.State.SPLIT_FINISHED) {
+                listener.onSplitFinished(this);
+            }
+        }
+        FailureCause failure = tracker.getFailure();
+        if (failure != null && !isFailureRecorded) {
+            isFailureRecorded = true;
+            services.workers().recordFailure(failure);
+        }
+        if (tracker.getState() == AttemptTracker.State.ENDED) {
+            endAttempt(failure);
+        }
+    }
+
+    private void endAttempt(@Nullable FailureCause failure) {
         isEnded = true;
         services.attempts().remove(grant.grantIndex());
         if (inputSender != null) {
             inputSender.stop();
         }
-        if (failure == null) {
-            failure = CompletenessCheck.findViolation(plan, reports, resultStreams.values());
-            services.workers().getStragglerDetector().recordAttempt(samples, startMillis, NodeTimer.readClockMillis());
+        List<Integer> unconfirmedWorkers = tracker.listUnconfirmedWorkers();
+        if (failure == null && tracker.getNextSplitIndex() == 1) {
+            services.workers().getHealth().recordSuccess(samples, startMillis, NodeTimer.readClockMillis());
+        } else if (failure instanceof FailureCause.NodeLoss) {
+            // Several workers often fail together, and the cause names only the first.
+            services.workers().recordFailure(new FailureCause.NodeLoss(failure.error(), tracker.listLostWorkers()));
         }
-        listener.onAttemptEnded(this, new Result(failure, List.copyOf(unconfirmedWorkers), reports));
+        listener.onAttemptEnded(this, new Result(failure, unconfirmedWorkers, reports));
     }
 
     private void sendToWorker(int workerIndex, Object message) {

@@ -3,11 +3,11 @@ package gangway.coordinator.execution;
 import com.google.common.collect.Iterables;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlState;
+import gangway.control.query.FailureCause;
 import gangway.plan.DistributedPlan;
 import gangway.plan.ScanAssignment;
 import gangway.plan.Task;
 import gangway.rpc.query.InboundStream;
-import gangway.rpc.query.QueryFailure;
 import gangway.rpc.query.QueryReport;
 import gangway.rpc.query.TaskReport;
 import java.util.Arrays;
@@ -24,7 +24,7 @@ final class CompletenessCheck {
     private CompletenessCheck() {}
 
     /** Returns null if every result stream has ended, and every planned task read exactly its shards, once. */
-    static @Nullable QueryFailure findViolation(
+    static @Nullable FailureCause findViolation(
             DistributedPlan plan, List<QueryReport> reports, Collection<InboundStream> resultStreams) {
         for (InboundStream stream : resultStreams) {
             if (stream.isOpen()) {
@@ -60,7 +60,7 @@ final class CompletenessCheck {
         return expectedScans.size() == actualScans.size();
     }
 
-    private static QueryFailure createFailure(String cause) {
-        return new QueryFailure(new SqlError(SqlState.INTERNAL_ERROR, "the result is incomplete: " + cause));
+    private static FailureCause createFailure(String cause) {
+        return FailureCause.fromError(new SqlError(SqlState.INTERNAL_ERROR, "the result is incomplete: " + cause));
     }
 }

@@ -124,10 +124,14 @@ public final class InputBuffer {
     }
 
     /** One attempt's pass over the input. */
-    final class Reader {
-        /** Waits for the next page. Returns null at the end of the input, and throws if the reader was closed. */
-        @Nullable
-        Page readPage() {
+    final class Reader implements PageReader {
+        @Override
+        public void close() {
+            closeReader();
+        }
+
+        @Override
+        public @Nullable Page readPage() {
             synchronized (InputBuffer.this) {
                 Blocking.waitUntil(
                         InputBuffer.this,

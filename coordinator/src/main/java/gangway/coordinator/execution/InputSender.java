@@ -1,33 +1,33 @@
 package gangway.coordinator.execution;
 
+import gangway.control.query.FailureCause;
 import gangway.rpc.query.OutboundStream;
-import gangway.rpc.query.QueryFailure;
 import gangway.rpc.query.Waiter;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 
-/** A thread that sends the client's rows to the worker that reads them in one attempt. */
+/** A thread that sends the coordinator's rows to the worker that reads them in one attempt. */
 final class InputSender implements Waiter {
-    private final InputBuffer input;
+    private final PageReader input;
     private final OutboundStream stream;
     private final Semaphore wakeUps = new Semaphore(0);
 
-    private InputSender(InputBuffer input, OutboundStream stream) {
+    private InputSender(PageReader input, OutboundStream stream) {
         this.input = input;
         this.stream = stream;
     }
 
-    static InputSender start(InputBuffer input, OutboundStream stream, Consumer<QueryFailure> onFailure) {
+    static InputSender start(PageReader input, OutboundStream stream, Consumer<FailureCause> onFailure) {
         InputSender sender = new InputSender(input, stream);
-        InputBuffer.Reader reader = input.openReader();
+
         Thread.startVirtualThread(() -> {
             try {
-                for (InputBuffer.Page page = reader.readPage(); page != null; page = reader.readPage()) {
+                for (InputBuffer.Page page = input.readPage(); page != null; page = input.readPage()) {
                     stream.addPage(page.bytes(), page.rowCount(), sender);
                 }
                 stream.finish();
             } catch (RuntimeException | Error exception) {
-                onFailure.accept(QueryFailure.fromThrowable(exception));
+                onFailure.accept(FailureCause.fromThrowable(exception));
             }
         });
         return sender;
@@ -38,7 +38,7 @@ final class InputSender implements Waiter {
     }
 
     void stop() {
-        input.closeReader();
+        input.close();
         stream.close();
     }
 

@@ -3,22 +3,20 @@ package gangway.coordinator.execution;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Multiset;
-import com.google.common.collect.Sets;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.Team;
 import gangway.control.catalog.TeamSettings;
+import gangway.control.health.WorkerHealth;
 import gangway.plan.DistributedPlan;
 import gangway.plan.ResourceVector;
 import gangway.plan.node.PlanNode;
 import gangway.planner.BoundQuery;
 import gangway.planner.ExecutionTarget;
 import gangway.rpc.query.NodeTimer;
-import gangway.rpc.query.QueryFailure;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
-import java.util.function.IntFunction;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** Holds the current plan of a query, and replaces it when it can no longer run. Not thread-safe. */
@@ -27,16 +25,16 @@ final class PlanSelector {
 
     private final QuerySpecification.DistributedWork work;
     private final String team;
-    private final WorkerDirectory workers;
+    private final WorkerHealth health;
     private final Multiset<String> statementsByTeam;
-    private final FailingHosts failingHosts = new FailingHosts();
+
     private @Nullable DistributedPlan plan;
     private int suspicionReplanCount;
 
     PlanSelector(QuerySpecification.DistributedWork work, String team, ExecutionServices services) {
         this.work = work;
         this.team = team;
-        workers = services.workers();
+        health = services.workers().getHealth();
         statementsByTeam = services.statementsByTeam();
     }
 
@@ -49,10 +47,12 @@ final class PlanSelector {
                 .apply(new ExecutionTarget(
                         catalog,
                         Math.min(teamLimit, work.maxThreadsPerWorker()),
-                        Sets.union(
-                                workers.getAvoidedWorkers(statementsByTeam::size),
-                                failingHosts.findAvoidedWorkers(catalog.getLiveWorkers(), mapToHost(catalog))),
-                        workerIndex -> workers.getDelays().getDelayNanos(workerIndex, nowMillis),
+                        health.drawAvoidedWorkers(
+                                catalog.workers().size(),
+                                statementsByTeam::size,
+                                ThreadLocalRandom.current(),
+                                nowMillis),
+                        workerIndex -> health.getDelayNanos(workerIndex, nowMillis),
                         statementsByTeam.count(team)));
         return plan;
     }
@@ -69,21 +69,6 @@ final class PlanSelector {
                 .anyMatch(workerIndex -> !catalog.getWorker(workerIndex).isAlive());
         // A new plan usually costs an attempt, so changing suspicions could fail a ticket that has never run.
         return usesDeadWorker || ++suspicionReplanCount <= MAX_SUSPICION_REPLAN_COUNT ? createPlan(catalog) : plan;
-    }
-
-    /** Lets later plans avoid the hosts at both ends of the links that failed an attempt. */
-    void recordFailure(Attempt.Result result, Catalog catalog) {
-        QueryFailure failure = requireNonNull(result.failure());
-        List<Integer> workerIndexes = new ArrayList<>(failure.suspectedWorkers());
-        result.reports().stream()
-                .filter(report -> failure.equals(report.failure()))
-                .findFirst()
-                .ifPresent(report -> workerIndexes.add(report.workerIndex()));
-        failingHosts.recordFailure(workerIndexes, mapToHost(catalog));
-    }
-
-    private static IntFunction<String> mapToHost(Catalog catalog) {
-        return workerIndex -> catalog.getWorker(workerIndex).identity().host();
     }
 
     /** Returns the profile of the current plan, without progress, or null if there is no plan yet. */
@@ -106,7 +91,7 @@ final class PlanSelector {
     }
 
     boolean usesUnavailableWorker(ResourceVector vector, Catalog catalog) {
-        Set<Integer> suspectedWorkers = workers.getSuspectedWorkers();
+        Set<Integer> suspectedWorkers = health.getSuspectedWorkers();
         for (int workerIndex : vector.getWorkers()) {
             if (!catalog.getWorker(workerIndex).isAlive() || suspectedWorkers.contains(workerIndex)) {
                 return true;

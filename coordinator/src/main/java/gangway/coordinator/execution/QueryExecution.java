@@ -10,17 +10,17 @@ import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.protocol.Outcome;
-import gangway.control.state.TicketRegistry;
+import gangway.control.query.FailureCause;
+import gangway.control.query.RetryPolicy;
+import gangway.control.query.SplitProgress;
 import gangway.control.ticket.Grant;
 import gangway.control.ticket.QueryRequest;
 import gangway.plan.DistributedPlan;
 import gangway.plan.ResourceVector;
 import gangway.plan.node.PlanNode;
-import gangway.rpc.query.QueryFailure;
 import gangway.rpc.query.QueryReport;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -29,7 +29,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes one statement from its submission through any number of attempts to its end.
+ * Takes one statement from its submission through any number of attempts to its end, as its {@link RetryPolicy} decides.
  *
  * <p>Its events run one at a time on a virtual thread, which exists only while there are events. They may block, and all
  * mutable state is confined to them.
@@ -52,6 +52,7 @@ final class QueryExecution implements Attempt.Listener {
     private final Executor events;
     private final Runnable onEnded;
     private final QueryHandle handle;
+    private final RetryPolicy retries;
     private final long startNanos = System.nanoTime();
 
     private QuerySpecification specification;
@@ -59,15 +60,12 @@ final class QueryExecution implements Attempt.Listener {
     private @Nullable PlanSelector plans;
 
     private @Nullable Attempt attempt;
-    private @Nullable SqlError cancellation;
+
+    /** Set once a long attempt has been lost. */
+    private @Nullable SplitSequence splits;
+
     private @Nullable Future<?> timeout;
     private @Nullable Thread joinThread;
-
-    /** Set while the attempt of a lost ticket is being stopped. */
-    private @Nullable SqlError ticketLoss;
-
-    private boolean hasLostTicket;
-    private int attemptCount;
 
     /** The latest ticket, or 0. Other threads read it. */
     private volatile long currentTicketId;
@@ -75,7 +73,7 @@ final class QueryExecution implements Attempt.Listener {
     private long attemptStartNanos;
     private Duration runTime = Duration.ZERO;
     private long planDelayMillis;
-    private boolean isResultPublished;
+
     private boolean isEnded;
 
     QueryExecution(
@@ -91,6 +89,8 @@ final class QueryExecution implements Attempt.Listener {
         this.onEnded = onEnded;
         controlPlane = services.controlPlane();
         plans = createPlanSelector(specification, services);
+        InputBuffer input = specification.findInput();
+        retries = new RetryPolicy(specification.request(), () -> input == null || input.isReplayable());
         handle = new QueryHandle(
                 controlPlane, specification.request().isDetached(), error -> enqueueEvent(() -> cancelQuery(error)));
     }
@@ -196,7 +196,7 @@ final class QueryExecution implements Attempt.Listener {
     }
 
     void onGranted(Grant grant, Catalog committedCatalog) {
-        attemptCount = grant.attempt();
+        retries.onGranted(grant);
         attemptStartNanos = System.nanoTime();
         try {
             if (!specification.authorization().checkStatement(specification.applyTransaction(committedCatalog))) {
@@ -209,7 +209,7 @@ final class QueryExecution implements Attempt.Listener {
             Catalog catalog = specification.applyTransaction(committedCatalog);
             DistributedPlan plan = requireNonNull(plans).selectPlan(catalog);
             if (!PlanSelector.fitsGrant(plan.vector(), grant.vector())) {
-                releaseGrant(grant, List.of(), 0, new Outcome.Retry(plan.vector(), PLAN_INVALID));
+                releaseGrant(grant, List.of(), 0, retries.createRetry(plan.vector(), PLAN_INVALID));
                 return;
             }
             handle.setReadSet(new ReadSet(committedCatalog.version(), plan.tables()));
@@ -220,8 +220,12 @@ final class QueryExecution implements Attempt.Listener {
                     catalog,
                     new ResultSpool(services.spoolSpace(), specification, grant.hasSpacePriority()),
                     this);
-            next.start(specification);
+            if (splits != null) {
+                splits.startAttempt(plan, catalog);
+            }
+            startNextRun(next);
             attempt = next;
+            retries.onAttemptStarted();
         } catch (SqlException exception) {
             // A shard without a readable replica may get one before the managers' planning deadline.
             SqlError error = exception.getError();
@@ -230,7 +234,7 @@ final class QueryExecution implements Attempt.Listener {
                     List.of(),
                     0,
                     error.state() == SqlState.IO_ERROR || (plans != null && needsNewAnalysis(error))
-                            ? new Outcome.Retry(null, error)
+                            ? retries.createRetry(null, error)
                             : new Outcome.Failed(error));
         }
     }
@@ -268,43 +272,30 @@ final class QueryExecution implements Attempt.Listener {
         onTicketEnded(isOwnResultLost ? new SqlError(SqlState.SERIALIZATION_FAILURE, error.message()) : error);
     }
 
-    /** A statement that lost its ticket to a lease expiry gets one new ticket, if its client can't tell. */
     void onTicketEnded(SqlError error) {
-        boolean isLeaseExpiry =
-                error.state() == SqlState.SERIALIZATION_FAILURE && attemptCount < TicketRegistry.MAX_ATTEMPT_COUNT;
-        if (!isLeaseExpiry || hasLostTicket || specification.retainsResult() || !isRepeatable()) {
-            cancelQuery(error);
-            return;
-        }
-        hasLostTicket = true;
-        if (attempt == null) {
-            requestTicket(planVector());
-        } else {
-            ticketLoss = error;
-            attempt.fail(new QueryFailure(error));
-        }
+        performTicketAction(retries.onTicketEnded(error));
     }
 
     /** Ends the query with {@code error}. A running attempt first collects its workers' confirmations. */
     void cancelQuery(SqlError error) {
-        if (attempt == null) {
-            controlPlane.enqueueStep(controller -> controller.cancelQuery(queryId, error));
-            failQuery(error);
-        } else if (cancellation == null) {
-            cancellation = error;
-            attempt.fail(new QueryFailure(error));
-        }
+        performTicketAction(retries.onCancelled(error));
     }
 
     @Override
     public void onLargeResult(Attempt source) {
         enqueueEvent(() -> {
-            if (source.equals(attempt)
-                    && ticketLoss == null
-                    && !specification.request().isDetached()) {
-                isResultPublished = true;
+            if (source.equals(attempt) && !specification.request().isDetached() && retries.tryPublishResult()) {
                 handle.publishSpool(source.getSpool());
             }
+        });
+    }
+
+    @Override
+    public void onSplitFinished(Attempt source) {
+        enqueueEvent(() -> {
+            requireNonNull(splits).onSplitFinished(source.getGrant());
+            retries.onSplitFinished();
+            startNextRun(source);
         });
     }
 
@@ -319,41 +310,62 @@ final class QueryExecution implements Attempt.Listener {
         if (services.profiles().shouldRetainProfile(runTime)) {
             retainProfile(result.reports());
         }
-        SqlError loss = ticketLoss;
-        if (loss != null) {
-            ticketLoss = null;
-            ended.getSpool().close();
-            if (isRepeatable()) {
-                requestTicket(planVector());
-            } else {
-                failQuery(Objects.requireNonNullElse(cancellation, loss));
-            }
-            return;
-        }
-        if (result.failure() != null) {
-            Objects.requireNonNull(plans).recordFailure(result, ended.getCatalog());
-        }
-        Grant grant = ended.getGrant();
         QueryStatistics statistics = new QueryStatistics(ended.getPlan(), ended.getCatalog(), result.reports());
-        QueryFailure failure = cancellation == null ? result.failure() : new QueryFailure(cancellation);
         PlanNode.TableWrite writeNode = ended.getPlan().findWrite();
-        WriteResult write = null;
-        if (failure == null && writeNode != null) {
-            write = WriteResult.fromReports(
-                    specification, writeNode.table(), grant.grantIndex(), ended.getCatalog(), result.reports());
-            failure = findConflict(write);
+        Grant grant = ended.getGrant();
+        WriteResult write = result.failure() != null || writeNode == null
+                ? null
+                : WriteResult.fromReports(
+                        specification, writeNode.table(), grant.grantIndex(), ended.getCatalog(), result.reports());
+        RetryPolicy.Action action = retries.onAttemptEnded(write == null ? result.failure() : findConflict(write));
+        if (!(action instanceof RetryPolicy.Succeed) && !retries.isResultPublished()) {
+            ended.getSpool().close();
         }
-        if (failure != null) {
-            if (!isResultPublished) {
-                ended.getSpool().close();
+        switch (action) {
+            case RetryPolicy.Succeed() -> publishSuccess(ended, result.unconfirmedWorkers(), statistics, write);
+            case RetryPolicy.Fail(SqlError error) ->
+                releaseGrant(grant, result.unconfirmedWorkers(), statistics.getCpuMillis(), new Outcome.Failed(error));
+            case RetryPolicy.Requeue(FailureCause cause) ->
+                releaseGrant(grant, result.unconfirmedWorkers(), statistics.getCpuMillis(), planRetry(grant, cause));
+            case RetryPolicy.TicketAction ticketAction -> performTicketAction(ticketAction);
+        }
+    }
+
+    private void performTicketAction(RetryPolicy.TicketAction action) {
+        switch (action) {
+            case RetryPolicy.StopAttempt(FailureCause cause) ->
+                requireNonNull(attempt).fail(cause);
+            case RetryPolicy.SubmitTicket() -> requestTicket(planVector());
+            case RetryPolicy.EndTicket(SqlError error) -> {
+                controlPlane.enqueueStep(controller -> controller.cancelQuery(queryId, error));
+                failQuery(error);
             }
-            releaseGrant(grant, result.unconfirmedWorkers(), statistics.getCpuMillis(), chooseOutcome(grant, failure));
-            return;
         }
+    }
+
+    private void startNextRun(Attempt target) {
+        InputBuffer input = specification.findInput();
+        SplitRun wholePlan = new SplitRun(
+                target.getPlan(),
+                target.getCatalog(),
+                target.getSpool(),
+                input == null ? null : input.openReader(),
+                true);
+        target.startRun(
+                specification,
+                splits == null
+                        ? wholePlan
+                        : splits.createNextRun(
+                                wholePlan, () -> ResultSpool.createShared(services.spoolSpace(), target.getGrant())));
+    }
+
+    private void publishSuccess(
+            Attempt ended, List<Integer> unconfirmedWorkers, QueryStatistics statistics, @Nullable WriteResult write) {
+        Grant grant = ended.getGrant();
         retainResult(grant.ticketId(), ended.getSpool());
         releaseGrant(
                 grant,
-                List.of(),
+                unconfirmedWorkers,
                 statistics.getCpuMillis(),
                 new Outcome.Succeeded(write == null ? null : write.rowCount()));
         if (write != null && specification.request().isDetached()) {
@@ -385,12 +397,14 @@ final class QueryExecution implements Attempt.Listener {
     }
 
     /** Finds a write whose commit is already certain to fail, while it can still be repeated. */
-    private @Nullable QueryFailure findConflict(WriteResult write) {
+    private @Nullable FailureCause findConflict(WriteResult write) {
         try {
             var _ = controlPlane.getCatalog().applyChanges(appendToTransaction(write));
             return null;
         } catch (SqlException exception) {
-            return QueryFailure.fromThrowable(exception);
+            return exception.getState() == SqlState.SERIALIZATION_FAILURE
+                    ? new FailureCause.WriteConflict(exception.getError())
+                    : new FailureCause.StatementError(exception.getError());
         }
     }
 
@@ -399,25 +413,22 @@ final class QueryExecution implements Attempt.Listener {
                 .toList();
     }
 
-    private boolean isRepeatable() {
-        InputBuffer input = specification.findInput();
-        return cancellation == null && !isResultPublished && (input == null || input.isReplayable());
-    }
-
-    private Outcome chooseOutcome(Grant grant, QueryFailure failure) {
-        if (!failure.isRetryable() || !isRepeatable()) {
-            return new Outcome.Failed(failure.error());
+    private Outcome planRetry(Grant grant, FailureCause failure) {
+        if (splits != null) {
+            splits.onAttemptLost(failure);
+        } else if (failure instanceof FailureCause.NodeLoss && runTime.toMillis() >= SplitProgress.MIN_LOST_MILLIS) {
+            splits = new SplitSequence(runTime.toMillis());
         }
         TicketLog.logRetry(grant, failure.error());
         try {
             ResourceVector vector = planVector();
             if (!requireNonNull(plans).usesUnavailableWorker(vector, controlPlane.getCatalog())) {
-                return new Outcome.Retry(vector, failure.error());
+                return retries.createRetry(vector, failure.error());
             }
             planDelayMillis = RETRY_DELAY_MILLIS;
-            return new Outcome.Retry(null, failure.error());
+            return retries.createRetry(null, failure.error());
         } catch (SqlException exception) {
-            return new Outcome.Retry(null, exception.getError());
+            return retries.createRetry(null, exception.getError());
         }
     }
 
@@ -483,6 +494,9 @@ final class QueryExecution implements Attempt.Listener {
                     error);
         }
         isEnded = true;
+        if (splits != null) {
+            splits.close();
+        }
         if (timeout != null) {
             timeout.cancel(false);
         }

@@ -9,7 +9,9 @@ import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.Worker;
 import gangway.control.coordinator.CoordinatorEffect;
+import gangway.control.protocol.ClusterHealth;
 import gangway.control.protocol.CoordinatorMessage;
+import gangway.control.query.SilenceDetector;
 import gangway.control.ticket.Grant;
 import gangway.control.ticket.QueryRequest;
 import gangway.control.ticket.QueueStatus;
@@ -20,7 +22,6 @@ import gangway.rpc.node.NodeConfig;
 import gangway.rpc.query.KeepAlive;
 import gangway.rpc.query.NodeTimer;
 import gangway.rpc.query.QueryReport;
-import gangway.rpc.query.SilenceDetector;
 import gangway.rpc.query.SpoolSpace;
 import gangway.rpc.query.StreamMessage;
 import gangway.rpc.query.WorkerStatus;
@@ -57,7 +58,7 @@ public final class QueryService implements AutoCloseable {
         ControlPlane controlPlane = new ControlPlane(config, endpoint, this::routeEffect, this::onCommitted);
         compactor = new Compactor(controlPlane, this::submitQuery);
         RetainedResults retainedResults = new RetainedResults(endpoint, spoolSpace);
-        WorkerDirectory workers = new WorkerDirectory(endpoint, controlPlane::getCatalog);
+        WorkerDirectory workers = new WorkerDirectory(endpoint, config.managers(), controlPlane::getCatalog);
         QueryProfiles profiles = new QueryProfiles(
                 endpoint,
                 () -> mailboxesByQueryId.values().stream().flatMap(mailbox -> Stream.ofNullable(mailbox.execution)));
@@ -83,7 +84,7 @@ public final class QueryService implements AutoCloseable {
                         routeToAttempt(message.streamId().grantIndex(), attempt -> attempt.onStreamMessage(message)));
         endpoint.onMessage(KeepAlive.class, (_, keepAlive) -> {
             for (long grantIndex : keepAlive.grantIndexes()) {
-                routeToAttempt(grantIndex, attempt -> attempt.onKeepAlive(keepAlive.workerIndex()));
+                routeToAttempt(grantIndex, attempt -> attempt.onKeepAlive(keepAlive));
             }
         });
         endpoint.onBlockingRequest(RetainedResults.ReadChunk.class, (_, request) -> retainedResults.readChunk(request));
@@ -101,7 +102,7 @@ public final class QueryService implements AutoCloseable {
         services.controlPlane().start();
         timer.schedulePeriodic(SilenceDetector.TICK_INTERVAL, () -> {
             attempts.values().forEach(Attempt::onTick);
-            services.workers().checkProbes();
+            services.workers().onTick();
             services.retainedResults().dropExpiredResults();
         });
     }
@@ -194,7 +195,9 @@ public final class QueryService implements AutoCloseable {
             case CoordinatorEffect.TicketAdopted adopted ->
                 adoptTicket(adopted.queryId(), adopted.ticketId(), adopted.request());
             case CoordinatorEffect.CatalogUpdated(Catalog catalog) ->
-                services.workers().onCatalogUpdated(catalog);
+                services.workers().getHealth().updateWorkers(catalog.workers(), NodeTimer.readClockMillis());
+            case CoordinatorEffect.HealthUpdated(ClusterHealth health) ->
+                services.workers().getHealth().setClusterHealth(health);
             case CoordinatorEffect.WorkerLost(int workerIndex) ->
                 notifyAttempts(attempt -> attempt.onWorkerLost(workerIndex));
             default -> throw new IllegalArgumentException("effect does not concern a query: " + effect);

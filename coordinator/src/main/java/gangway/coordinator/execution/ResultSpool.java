@@ -2,6 +2,7 @@ package gangway.coordinator.execution;
 
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
+import gangway.control.ticket.Grant;
 import gangway.rpc.query.PageStore;
 import gangway.rpc.query.SpoolSpace;
 import gangway.rpc.quota.ResourceOwner;
@@ -26,9 +27,18 @@ final class ResultSpool implements AutoCloseable {
     private volatile Consumer<SqlError> revocationListener = _ -> {};
 
     ResultSpool(SpoolSpace space, QuerySpecification specification, boolean hasPriority) {
-        team = specification.request().team();
-        isShared = specification.retainsResult();
+        this(space, specification.request().team(), hasPriority, specification.retainsResult());
+    }
+
+    private ResultSpool(SpoolSpace space, String team, boolean hasPriority, boolean isShared) {
+        this.team = team;
+        this.isShared = isShared;
         store = new PageStore(space.openAccounts(new ResourceOwner(team, hasPriority, this::discardPages)));
+    }
+
+    /** Returns a spool that can be read more than once. */
+    static ResultSpool createShared(SpoolSpace space, Grant grant) {
+        return new ResultSpool(space, grant.team(), grant.hasSpacePriority(), true);
     }
 
     String getTeam() {

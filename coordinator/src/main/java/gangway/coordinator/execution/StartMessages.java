@@ -30,6 +30,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Binds a plan to the catalog version of its grant, and divides it into one start message per worker. */
@@ -45,6 +46,7 @@ final class StartMessages {
     private final QuerySpecification specification;
     private final DistributedPlan plan;
     private final Catalog catalog;
+    private final boolean hasInput;
 
     /** Indexed by stage id, and then like the stage's workers. */
     private final List<TaskStreams[]> streamsByTask = new ArrayList<>();
@@ -70,10 +72,11 @@ final class StartMessages {
         }
     }
 
-    StartMessages(QuerySpecification specification, DistributedPlan plan, Catalog catalog) {
+    StartMessages(QuerySpecification specification, SplitRun run) {
         this.specification = specification;
-        this.plan = plan;
-        this.catalog = catalog;
+        plan = run.plan();
+        catalog = run.readCatalog();
+        hasInput = run.input() != null;
         for (Stage stage : plan.stages()) {
             TaskStreams[] streams = new TaskStreams[stage.workers().length];
             Arrays.setAll(streams, _ -> new TaskStreams());
@@ -95,7 +98,7 @@ final class StartMessages {
     /** Returns the stage that reads the client's rows, if there is one. */
     @Nullable
     Stage findInputStage() {
-        if (plan.findWrite() == null) {
+        if (!hasInput) {
             return null;
         }
         return plan.stages().stream()
@@ -106,7 +109,8 @@ final class StartMessages {
     }
 
     /** Returns a message for each worker of {@code grant} that has a task. */
-    List<StartQuery> createMessages(Grant grant, WorkerDirectory workers, StreamRelay relay) {
+    List<StartQuery> createMessages(
+            Grant grant, int splitIndex, boolean isLastSplit, IntFunction<NodeAddress> workers, StreamRelay relay) {
         Map<Integer, List<TaskAssignment>> tasksByWorker = new HashMap<>();
         for (Task task : plan.tasks()) {
             tasksByWorker.computeIfAbsent(task.worker(), _ -> new ArrayList<>()).add(bindTask(task));
@@ -119,6 +123,8 @@ final class StartMessages {
             if (tasks != null) {
                 messages.add(new StartQuery(
                         workerGrant,
+                        splitIndex,
+                        isLastSplit,
                         encodedPlan,
                         tasks,
                         collectPeerAddresses(tasks, workers, relay),
@@ -221,7 +227,7 @@ final class StartMessages {
     }
 
     private Map<Integer, NodeAddress> collectPeerAddresses(
-            List<TaskAssignment> tasks, WorkerDirectory workers, StreamRelay relay) {
+            List<TaskAssignment> tasks, IntFunction<NodeAddress> workers, StreamRelay relay) {
         List<int[]> peerGroups = new ArrayList<>();
         for (TaskAssignment task : tasks) {
             for (TaskAssignment.Exchange exchange : Iterables.concat(task.inputs(), List.of(task.output()))) {
@@ -235,7 +241,7 @@ final class StartMessages {
         for (int[] peerIndexes : peerGroups) {
             for (int peerIndex : peerIndexes) {
                 if (peerIndex != StreamId.COORDINATOR) {
-                    addresses.computeIfAbsent(peerIndex, index -> workers.getAddress(catalog.getWorker(index)));
+                    addresses.computeIfAbsent(peerIndex, workers::apply);
                 }
             }
         }

@@ -49,7 +49,7 @@ final class StreamRelay {
             for (int producerIndex : producerIndexes) {
                 for (int consumerIndex : consumerIndexes) {
                     if (producerIndex != consumerIndex) {
-                        openStreams.add(new StreamId(grantIndex, producer.id(), producerIndex, consumerIndex));
+                        openStreams.add(new StreamId(grantIndex, 0, producer.id(), producerIndex, consumerIndex));
                         workersWithOpenStreams.add(producerIndex);
                         workersWithOpenStreams.add(consumerIndex);
                     }

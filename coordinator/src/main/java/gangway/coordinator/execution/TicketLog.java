@@ -24,6 +24,13 @@ final class TicketLog {
         addOutcome(event, error).log("Attempt failed");
     }
 
+    static void logSplit(Grant grant, double finishedFraction) {
+        startEvent(Level.INFO, grant.ticketId())
+                .addKeyValue("attempt", grant.attempt())
+                .addKeyValue("finished_percent", Math.round(100 * finishedFraction))
+                .log("Split finished");
+    }
+
     /** Logs a failed or slow query at level INFO and any other at DEBUG. {@code runTime} is that of the last attempt. */
     static void logEnd(
             long ticketId, QueryRequest request, Duration elapsedTime, Duration runTime, @Nullable SqlError error) {

@@ -1,48 +1,35 @@
 package gangway.coordinator.execution;
 
-import com.google.common.collect.Sets;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.Worker;
+import gangway.control.health.WorkerHealth;
+import gangway.control.query.FailureCause;
 import gangway.rpc.RpcEndpoint;
+import gangway.rpc.query.LinkMonitor;
 import gangway.rpc.query.NodeTimer;
 import gangway.rpc.query.WorkerStatus;
 import gangway.transport.NodeAddress;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Future;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
-import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
-/**
- * The addresses of workers, and the workers that new plans avoid. Thread-safe.
- *
- * <p>A coordinator learns of a dead worker seconds before the managers do, and they may never learn of a cut that affects
- * only this coordinator. A worker that fails an attempt is therefore suspected until it answers a probe.
- */
+/** The addresses of workers, and the I/O behind their {@link WorkerHealth}. Thread-safe. */
 final class WorkerDirectory {
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
 
-    /** Also the least duration of a suspicion, in which a worker that lost a file reports that to the managers. */
-    private static final Executor PROBE_DELAY =
-            CompletableFuture.delayedExecutor(3, TimeUnit.SECONDS, Thread::startVirtualThread);
-
     private final RpcEndpoint endpoint;
     private final Supplier<Catalog> catalog;
+    private final LinkMonitor links;
     private final Map<String, NodeAddress> parsedAddresses = new ConcurrentHashMap<>();
-    private final Map<Integer, CompletableFuture<?>> probesBySuspect = new ConcurrentHashMap<>();
-    private final StragglerDetector stragglerDetector = new StragglerDetector();
-    private final SlowStart slowStart = new SlowStart();
-    private final WorkerDelays delays = new WorkerDelays();
+    private final WorkerHealth health = new WorkerHealth();
 
-    WorkerDirectory(RpcEndpoint endpoint, Supplier<Catalog> catalog) {
+    WorkerDirectory(RpcEndpoint endpoint, List<NodeAddress> managers, Supplier<Catalog> catalog) {
         this.endpoint = endpoint;
         this.catalog = catalog;
+        links = new LinkMonitor(endpoint, managers);
     }
 
     NodeAddress getAddress(Worker worker) {
@@ -53,54 +40,20 @@ final class WorkerDirectory {
         return endpoint.request(getAddress(worker), new WorkerStatus.Request(), WorkerStatus.class, STATUS_TIMEOUT);
     }
 
-    Set<Integer> getSuspectedWorkers() {
-        return probesBySuspect.isEmpty() ? Set.of() : Set.copyOf(probesBySuspect.keySet());
+    WorkerHealth getHealth() {
+        return health;
     }
 
-    /** Omits slow and new workers while a worker is suspected, because a slow replica is better than an unreachable one. */
-    Set<Integer> getAvoidedWorkers(IntSupplier statementCount) {
-        Set<Integer> suspectedWorkers = getSuspectedWorkers();
-        if (!suspectedWorkers.isEmpty()) {
-            return suspectedWorkers;
-        }
-        long nowMillis = NodeTimer.readClockMillis();
-        return Sets.union(
-                stragglerDetector.findStragglers(nowMillis),
-                slowStart.drawAvoidedWorkers(
-                        catalog.get().workers().size(), statementCount, ThreadLocalRandom.current(), nowMillis));
+    void recordFailure(FailureCause cause) {
+        health.recordFailure(cause, NodeTimer.readClockMillis()).forEach(this::checkLink);
     }
 
-    void onCatalogUpdated(Catalog updated) {
-        slowStart.updateWorkers(updated.workers(), NodeTimer.readClockMillis());
+    void checkLink(int workerIndex) {
+        links.checkLink(workerIndex, getAddress(catalog.get().getWorker(workerIndex)));
     }
 
-    StragglerDetector getStragglerDetector() {
-        return stragglerDetector;
-    }
-
-    WorkerDelays getDelays() {
-        return delays;
-    }
-
-    void suspectWorker(int workerIndex) {
-        var _ = probesBySuspect.computeIfAbsent(workerIndex, this::scheduleProbe);
-    }
-
-    void checkProbes() {
-        probesBySuspect.values().removeIf(probe -> probe.state() == Future.State.SUCCESS);
-        probesBySuspect.replaceAll(
-                (workerIndex, probe) -> probe.isCompletedExceptionally() ? scheduleProbe(workerIndex) : probe);
-    }
-
-    /** The probe also succeeds if the managers know that the worker is dead, because plans then exclude it anyway. */
-    private CompletableFuture<?> scheduleProbe(int workerIndex) {
-        return CompletableFuture.runAsync(
-                () -> {
-                    Worker worker = catalog.get().getWorker(workerIndex);
-                    if (worker.isAlive()) {
-                        fetchStatus(worker).join();
-                    }
-                },
-                PROBE_DELAY);
+    void onTick() {
+        links.sendReport(health.updateEvidence(
+                links.findUnreachableWorkers(), catalog.get().workers(), NodeTimer.readClockMillis()));
     }
 }

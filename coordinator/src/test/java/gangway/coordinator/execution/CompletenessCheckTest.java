@@ -2,12 +2,12 @@ package gangway.coordinator.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gangway.control.query.FailureCause;
 import gangway.plan.DistributedPlan;
 import gangway.plan.ResourceVector;
 import gangway.plan.ScanAssignment;
 import gangway.plan.Task;
 import gangway.rpc.query.InboundStream;
-import gangway.rpc.query.QueryFailure;
 import gangway.rpc.query.QueryReport;
 import gangway.rpc.query.StreamId;
 import gangway.rpc.query.TaskReport;
@@ -44,7 +44,7 @@ class CompletenessCheckTest {
 
     @Test
     void refusesResultWithoutEndMarker() {
-        InboundStream stream = new InboundStream(new StreamId(7, 0, 0, StreamId.COORDINATOR), 100, (_, _) -> {});
+        InboundStream stream = new InboundStream(new StreamId(7, 0, 0, 0, StreamId.COORDINATOR), 100, (_, _) -> {});
 
         assertThat(CompletenessCheck.findViolation(PLAN, createReports(PLANNED_SCAN), List.of(stream))
                         .error()
@@ -52,12 +52,19 @@ class CompletenessCheckTest {
                 .contains("no end marker");
     }
 
-    private static QueryFailure checkScans(ScanAssignment... scans) {
+    private static FailureCause checkScans(ScanAssignment... scans) {
         return CompletenessCheck.findViolation(PLAN, createReports(scans), List.of());
     }
 
     private static List<QueryReport> createReports(ScanAssignment... scans) {
         return List.of(new QueryReport(
-                7, 0, null, 1, List.of(new TaskReport(0, 1, 0, 0, 0, 0, 0, 0, List.of(scans), null, List.of())), null));
+                7,
+                0,
+                0,
+                true,
+                null,
+                1,
+                List.of(new TaskReport(0, 1, 0, 0, 0, 0, 0, 0, List.of(scans), null, List.of())),
+                null));
     }
 }

@@ -22,7 +22,7 @@ class StreamRelayTest {
     @Test
     void tracksStreamsUntilEndMarkerOrClose() {
         relay.addTinyExchanges(GRANT_INDEX, createStages(100, 3));
-        StreamId first = new StreamId(GRANT_INDEX, 0, 1, 3);
+        StreamId first = new StreamId(GRANT_INDEX, 0, 0, 1, 3);
 
         relay.forwardMessage(new StreamData(first, 0, List.of(), 0, null));
         relay.forwardMessage(new StreamCredit(first, 10));
@@ -32,7 +32,7 @@ class StreamRelayTest {
         assertThat(relay.hasOpenStream(1)).isFalse();
         assertThat(relay.hasOpenStream(3)).isTrue();
 
-        relay.forwardMessage(new StreamClose(new StreamId(GRANT_INDEX, 0, 2, 3)));
+        relay.forwardMessage(new StreamClose(new StreamId(GRANT_INDEX, 0, 0, 2, 3)));
         assertThat(relay.hasOpenStream(3)).isFalse();
         assertThat(destinations).containsExactly(3, 1, 3, 2);
     }

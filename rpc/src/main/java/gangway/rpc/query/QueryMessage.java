@@ -10,6 +10,8 @@ public sealed interface QueryMessage {
     /**
      * Everything that one worker needs to run its part of a grant.
      *
+     * @param splitIndex counts the splits of the grant from 0
+     * @param isLastSplit whether the worker confirms the grant after these tasks, instead of keeping its threads
      * @param encodedPlan a {@link SharedPlan}, encoded once for all workers and decoded only inside a permit
      * @param peerAddresses the workers with which this one exchanges rows or segments directly. The coordinator
      *     relays the streams of any other worker, and detects their loss.
@@ -18,6 +20,8 @@ public sealed interface QueryMessage {
      */
     record StartQuery(
             WorkerGrant grant,
+            int splitIndex,
+            boolean isLastSplit,
             byte[] encodedPlan,
             List<TaskAssignment> tasks,
             Map<Integer, NodeAddress> peerAddresses,

@@ -1,12 +1,14 @@
 package gangway.rpc.query;
 
+import gangway.control.query.FailureCause;
 import gangway.rpc.query.StreamMessage.StreamData;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A worker's last message for a grant. It is also the confirmation: the grant has no thread there and never will.
+ * A worker's last message for a split of a grant.
  *
+ * @param isConfirmation whether the grant has no thread on the worker and never will
  * @param failure null if all of the worker's tasks succeeded
  * @param peakThreadCount the most drivers that existed at one time
  * @param resultTail the last message of the worker's result stream, if it has one
@@ -14,7 +16,9 @@ import org.jspecify.annotations.Nullable;
 public record QueryReport(
         long grantIndex,
         int workerIndex,
-        @Nullable QueryFailure failure,
+        int splitIndex,
+        boolean isConfirmation,
+        @Nullable FailureCause failure,
         int peakThreadCount,
         List<TaskReport> tasks,
         @Nullable StreamData resultTail) {}

@@ -7,7 +7,7 @@ package gangway.rpc.query;
  * @param producerIndex a worker index, or {@link #COORDINATOR}
  * @param consumerIndex a worker index, or {@link #COORDINATOR}
  */
-public record StreamId(long grantIndex, int exchangeId, int producerIndex, int consumerIndex) {
+public record StreamId(long grantIndex, int splitIndex, int exchangeId, int producerIndex, int consumerIndex) {
     /** The node index of the query's coordinator. */
     public static final int COORDINATOR = -1;
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gangway.columnar.SqlException;
+import gangway.control.query.SilenceDetector;
 import gangway.rpc.query.StreamMessage.EndMarker;
 import gangway.rpc.query.StreamMessage.StreamCredit;
 import gangway.rpc.query.StreamMessage.StreamData;
@@ -15,7 +16,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class StreamTest {
-    private static final StreamId ID = new StreamId(7, 0, 1, 2);
+    private static final StreamId ID = new StreamId(7, 0, 0, 1, 2);
     private static final int WINDOW_BYTES = 400;
 
     private final List<StreamData> sentData = new ArrayList<>();

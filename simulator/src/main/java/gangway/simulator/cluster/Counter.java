@@ -10,6 +10,7 @@ public enum Counter {
     TICKETS,
     GRANTS,
     RETRIES,
+    SPLIT_QUERIES,
     LEASE_EXPIRIES,
     ADOPTIONS,
     JOINS,

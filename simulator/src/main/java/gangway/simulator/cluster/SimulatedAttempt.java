@@ -1,40 +1,61 @@
 package gangway.simulator.cluster;
 
+import com.google.common.primitives.Ints;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.FileId;
 import gangway.control.catalog.ShardWrite;
 import gangway.control.coordinator.CoordinatorEffect;
+import gangway.control.query.AttemptTracker;
 import gangway.control.ticket.Grant;
 import gangway.control.ticket.WorkerGrant;
+import gangway.plan.Split;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** One attempt of a query, from its grant to its release. */
 final class SimulatedAttempt {
-    final long queryId;
-    final Grant grant;
-    /** The index of each worker that has not confirmed, by address. */
-    final Map<String, Integer> unconfirmedWorkers = new LinkedHashMap<>();
 
-    boolean hasFailed;
+    final Grant grant;
+    final AttemptTracker tracker;
+    final long startMillis;
+    final List<TaskMessage.Report> splitReports = new ArrayList<>();
+    long splitStartMillis;
+
+    private final BiConsumer<String, TaskMessage> sender;
 
     private final QueryModel model;
     private final QueryModel.Plan plan;
     private final Catalog catalog;
 
-    SimulatedAttempt(CoordinatorEffect.TicketGranted granted, QueryModel model, QueryModel.Plan plan) {
+    SimulatedAttempt(
+            CoordinatorEffect.TicketGranted granted,
+            QueryModel model,
+            QueryModel.Plan plan,
+            BiConsumer<String, TaskMessage> sender,
+            long nowMillis) {
         this.model = model;
         this.plan = plan;
-        queryId = granted.queryId();
+        this.sender = sender;
+        startMillis = nowMillis;
         grant = granted.grant();
         catalog = granted.catalog();
+        tracker = new AttemptTracker(
+                grant,
+                catalog::getWorkerName,
+                workerIndex -> sendMessage(workerIndex, new TaskMessage.Cancel(grant.grantIndex())));
     }
 
-    void sendStarts(BiConsumer<String, TaskMessage> sender) {
+    /** Starts {@code split} or, if that is null, the last tasks of the grant. */
+    void sendStarts(@Nullable Split split, long durationMillis, long nowMillis) {
+        int splitIndex = tracker.getNextSplitIndex();
+        tracker.startSplit(Ints.asList(grant.vector().getWorkers()), split == null);
+        splitReports.clear();
+        splitStartMillis = nowMillis;
+        int startCount = 0;
         for (WorkerGrant part : grant.splitByWorker()) {
             List<FileId> readFiles = new ArrayList<>();
             List<FileId> writtenFiles = new ArrayList<>();
@@ -48,12 +69,10 @@ final class SimulatedAttempt {
                     writtenFiles.add(new FileId(QueryModel.TABLE_ID, access.shard(), grant.grantIndex()));
                 }
             }
-            String address = catalog.getWorker(part.workerIndex()).getAddress();
-            unconfirmedWorkers.put(address, part.workerIndex());
-            sender.accept(
-                    address,
+            sendMessage(
+                    part.workerIndex(),
                     new TaskMessage.Start(
-                            part, model.durationMillis() / unconfirmedWorkers.size(), readFiles, writtenFiles));
+                            part, splitIndex, split, durationMillis / ++startCount, readFiles, writtenFiles));
         }
     }
 
@@ -69,5 +88,9 @@ final class SimulatedAttempt {
                         access.readWriteIds()))
                 .toList();
         return new CatalogChange.AppendWrite(QueryModel.TABLE_ID, 0, grant.grantIndex(), isCompaction, files, Map.of());
+    }
+
+    private void sendMessage(int workerIndex, TaskMessage message) {
+        sender.accept(catalog.getWorker(workerIndex).getAddress(), message);
     }
 }

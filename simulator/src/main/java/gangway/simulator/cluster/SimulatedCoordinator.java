@@ -12,40 +12,32 @@ import gangway.control.protocol.CoordinatorMessage;
 import gangway.control.protocol.Outcome;
 import gangway.control.protocol.ReadRequest;
 import gangway.control.protocol.ReadResult;
+import gangway.control.protocol.Timeouts;
+import gangway.control.query.AttemptTracker;
+import gangway.control.query.FailureCause;
+import gangway.control.query.RetryPolicy;
+import gangway.control.query.SilenceDetector;
 import gangway.control.ticket.Grant;
 import gangway.control.ticket.QueryRequest;
+import gangway.plan.Split;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Hosts a {@link CoordinatorController}, and runs the attempts of model queries. */
 final class SimulatedCoordinator extends SimulatedNode {
     private static final SqlError CANCELLED = new SqlError(SqlState.QUERY_CANCELED, "cancelled by the client");
-    private static final SqlError ATTEMPT_FAILED = new SqlError(SqlState.SERIALIZATION_FAILURE, "the attempt failed");
+    private static final SqlError PLAN_INVALID = new SqlError(SqlState.SERIALIZATION_FAILURE, "the plan is invalid");
     private static final SqlError NO_REPLICA = new SqlError(SqlState.IO_ERROR, "no readable replica");
-    private static final long WORKER_TIMEOUT_MILLIS = 1_500;
-    private static final long CONFIRMATION_TIMEOUT_MILLIS = 100;
+    static final long TICKS_PER_ATTEMPT_TICK = SilenceDetector.TICK_INTERVAL.toMillis() / Timeouts.TICK_INTERVAL_MILLIS;
 
-    private static final class Query {
-        final QueryRequest request;
-        final QueryModel model;
-        /** The rows that had been confirmed to clients at the submission, which the query must see. */
-        final long minRowCount;
-
-        Query(QueryRequest request, long minRowCount) {
-            this.request = request;
-            this.minRowCount = minRowCount;
-            model = QueryModel.parseSql(request.sql());
-        }
-    }
-
-    private final Map<Long, Query> queriesById = new LinkedHashMap<>();
-    private final Map<Long, SimulatedAttempt> attemptsByGrantIndex = new LinkedHashMap<>();
+    private final Map<Long, SimulatedQuery> queriesById = new LinkedHashMap<>();
+    private final Map<Long, SimulatedQuery> queriesByGrantIndex = new LinkedHashMap<>();
     private final Map<Long, SimulatedAttempt> commitsByRequestId = new HashMap<>();
     private final Map<Long, Long> ticketIdsByReadId = new HashMap<>();
     /** For each pending request, the committed catalog version at its start. */
@@ -53,6 +45,7 @@ final class SimulatedCoordinator extends SimulatedNode {
 
     private final Deque<CoordinatorEffect> pendingEffects = new ArrayDeque<>();
     private @Nullable CoordinatorController controller;
+    private long tickCount;
 
     SimulatedCoordinator(Simulation simulation, String name) {
         super(simulation, name);
@@ -70,22 +63,16 @@ final class SimulatedCoordinator extends SimulatedNode {
     }
 
     void submitQuery(QueryRequest request) {
-        Query query = new Query(request, simulation.storageChecker.getConfirmedRowCount());
-        QueryModel.Plan plan = query.model.createPlan(getController().getCatalog(), request.team());
-        if (plan != null) {
-            long queryId = getController().allocateId();
-            queriesById.put(queryId, query);
-            performEffects(getController().submitQuery(queryId, request, plan.vector()));
-        }
+        submitTicket(new SimulatedQuery(
+                getController().allocateId(), request, simulation.storageChecker.getConfirmedRowCount()));
     }
 
     /** Cancels a random query of this coordinator, as a client's disconnect does. */
     void cancelLocalQuery() {
         if (!queriesById.isEmpty()) {
-            long queryId = loop.drawElement(List.copyOf(queriesById.keySet()));
-            simulation.ticketChecker.onCancelRequested(requireNonNull(queriesById.get(queryId)).request);
-            removeQuery(queryId);
-            performEffects(getController().cancelQuery(queryId, CANCELLED));
+            SimulatedQuery query = loop.drawElement(List.copyOf(queriesById.values()));
+            simulation.ticketChecker.onCancelRequested(query.request);
+            performTicketAction(query, query.retries.onCancelled(CANCELLED));
         }
     }
 
@@ -113,7 +100,7 @@ final class SimulatedCoordinator extends SimulatedNode {
     void onCrash() {
         simulation.ledgerChecker.onCoordinatorCrashed(getController().getCoordinatorId());
         queriesById.clear();
-        attemptsByGrantIndex.clear();
+        queriesByGrantIndex.clear();
         commitsByRequestId.clear();
         ticketIdsByReadId.clear();
         minVersionsByRequestId.clear();
@@ -122,22 +109,25 @@ final class SimulatedCoordinator extends SimulatedNode {
     @Override
     void onTick() {
         performEffects(getController().onTick(readClockMillis()));
+        if (++tickCount % TICKS_PER_ATTEMPT_TICK == 0) {
+            notifyAttempts(AttemptTracker::onTick);
+        }
     }
 
     @Override
     void onMessage(SimulatedNode sender, Object message) {
-        if (!(message instanceof TaskMessage.Confirm confirm)) {
-            performEffects(getController().onMessage(sender.name, (CoordinatorMessage) message, readClockMillis()));
-            return;
-        }
-        SimulatedAttempt attempt = attemptsByGrantIndex.get(confirm.grantIndex());
-        if (attempt != null && attempt.unconfirmedWorkers.remove(sender.name) != null) {
-            if (!confirm.isSuccess()) {
-                failAttempt(attempt);
-            }
-            if (attempt.unconfirmedWorkers.isEmpty()) {
-                releaseAttempt(attempt);
-            }
+        switch (message) {
+            case TaskMessage.KeepAlive(long grantIndex, int workerIndex) ->
+                notifyAttempt(grantIndex, attempt -> attempt.tracker.onKeepAlive(workerIndex, false));
+            case TaskMessage.Report report ->
+                notifyAttempt(report.grantIndex(), attempt -> {
+                    if (attempt.tracker.onReport(
+                            report.workerIndex(), report.splitIndex(), report.isConfirmation(), report.failure())) {
+                        attempt.splitReports.add(report);
+                    }
+                });
+            default ->
+                performEffects(getController().onMessage(sender.name, (CoordinatorMessage) message, readClockMillis()));
         }
     }
 
@@ -158,25 +148,31 @@ final class SimulatedCoordinator extends SimulatedNode {
         switch (effect) {
             case CoordinatorEffect.SendToManager send -> sendMessage(send.address(), send.message());
             case CoordinatorEffect.SendToWorker send -> sendMessage(send.address(), send.message());
-            case CoordinatorEffect.CatalogUpdated _, CoordinatorEffect.TicketQueued _ -> {}
+
             case CoordinatorEffect.SnapshotsLost() -> {}
+            case CoordinatorEffect.CatalogUpdated _,
+                    CoordinatorEffect.HealthUpdated _,
+                    CoordinatorEffect.TicketQueued _ -> {}
             case CoordinatorEffect.WorkerLost(int workerIndex) ->
-                attemptsByGrantIndex.values().stream()
-                        .filter(attempt -> attempt.unconfirmedWorkers.containsValue(workerIndex))
-                        .forEach(this::failAttempt);
+                notifyAttempts(tracker -> tracker.onWorkersLost(index -> index == workerIndex, "%s was lost"));
             case CoordinatorEffect.TicketAccepted(long queryId, long ticketId) -> acknowledgeTicket(queryId, ticketId);
             case CoordinatorEffect.TicketJoined(long queryId, long ticketId) -> {
                 simulation.incrementCounter(Counter.JOINS);
                 acknowledgeTicket(queryId, ticketId);
-                removeQuery(queryId);
+                queriesById.remove(queryId);
             }
             case CoordinatorEffect.TicketAdopted adopted -> {
                 simulation.incrementCounter(Counter.ADOPTIONS);
-                queriesById.put(adopted.queryId(), new Query(adopted.request(), 0));
+                queriesById.put(adopted.queryId(), new SimulatedQuery(adopted.queryId(), adopted.request(), 0));
             }
             case CoordinatorEffect.PlanRequired(long queryId) -> planQuery(queryId);
             case CoordinatorEffect.TicketGranted granted -> startAttempt(granted);
-            case CoordinatorEffect.QueryEnded ended -> removeQuery(ended.queryId());
+            case CoordinatorEffect.QueryEnded ended -> {
+                SimulatedQuery query = queriesById.get(ended.queryId());
+                if (query != null) {
+                    performTicketAction(query, query.retries.onTicketEnded(ended.error()));
+                }
+            }
             case CoordinatorEffect.RequestCompleted completed -> {
                 long minVersion = requireNonNull(minVersionsByRequestId.remove(completed.requestId()));
                 if (getController().getCatalog().version() < minVersion && completed.error() == null) {
@@ -199,7 +195,7 @@ final class SimulatedCoordinator extends SimulatedNode {
 
     /** Planning takes time, so its result may be obsolete when it is reported. */
     private void planQuery(long queryId) {
-        Query query = queriesById.get(queryId);
+        SimulatedQuery query = queriesById.get(queryId);
         if (query != null) {
             QueryModel.Plan plan = query.model.createPlan(getController().getCatalog(), query.request.team());
             scheduleTask(
@@ -211,53 +207,116 @@ final class SimulatedCoordinator extends SimulatedNode {
         }
     }
 
+    private void submitTicket(SimulatedQuery query) {
+        QueryModel.Plan plan = query.model.createPlan(getController().getCatalog(), query.request.team());
+        if (plan == null) {
+            queriesById.remove(query.queryId);
+        } else {
+            queriesById.put(query.queryId, query);
+            performEffects(getController().submitQuery(query.queryId, query.request, plan.vector()));
+        }
+    }
+
     private void startAttempt(CoordinatorEffect.TicketGranted granted) {
-        Query query = requireNonNull(queriesById.get(granted.queryId()));
+        SimulatedQuery query = requireNonNull(queriesById.get(granted.queryId()));
         Grant grant = granted.grant();
+        if (query.attempt != null) {
+            throw new PromiseViolation(
+                    "P4", "ticket %s was granted while its attempt still runs".formatted(grant.ticketId()));
+        }
+        query.retries.onGranted(grant);
         simulation.storageChecker.checkFreshness(granted.catalog(), query.minRowCount);
         QueryModel.Plan plan = query.model.createPlan(granted.catalog(), grant.team());
         if (plan == null || !plan.vector().equals(grant.vector())) {
-            performEffects(getController()
-                    .releaseGrant(
-                            granted.queryId(),
-                            grant.grantIndex(),
-                            List.of(),
-                            0,
-                            new Outcome.Retry(plan == null ? null : plan.vector(), ATTEMPT_FAILED)));
+            releaseGrant(
+                    query,
+                    grant,
+                    List.of(),
+                    query.retries.createRetry(plan == null ? null : plan.vector(), PLAN_INVALID));
             return;
         }
-        SimulatedAttempt attempt = new SimulatedAttempt(granted, query.model, plan);
-        attemptsByGrantIndex.put(grant.grantIndex(), attempt);
-        attempt.sendStarts(this::sendMessage);
-        if (attempt.unconfirmedWorkers.isEmpty()) {
-            scheduleTask(0, () -> releaseAttempt(attempt));
-        } else {
-            scheduleTask(query.model.durationMillis() + WORKER_TIMEOUT_MILLIS, () -> failAttempt(attempt));
+        if (grant.vector().getWorkerCount() == 0) {
+            query.splits = null;
+        }
+        query.attempt = new SimulatedAttempt(granted, query.model, plan, this::sendMessage, readClockMillis());
+        queriesByGrantIndex.put(grant.grantIndex(), query);
+        query.retries.onAttemptStarted();
+        startNextSplit(query, query.attempt);
+    }
+
+    private void startNextSplit(SimulatedQuery query, SimulatedAttempt attempt) {
+        Split split = query.splits == null ? null : query.splits.findNextSplit();
+        long bucketCount = query.splits == null ? Split.BUCKET_COUNT : split == null ? 0 : split.countBuckets();
+        attempt.sendStarts(split, query.model.durationMillis() * bucketCount / Split.BUCKET_COUNT, readClockMillis());
+    }
+
+    private void notifyAttempts(Consumer<AttemptTracker> event) {
+        List.copyOf(queriesByGrantIndex.keySet())
+                .forEach(grantIndex -> notifyAttempt(grantIndex, attempt -> event.accept(attempt.tracker)));
+    }
+
+    private void notifyAttempt(long grantIndex, Consumer<SimulatedAttempt> event) {
+        SimulatedQuery query = queriesByGrantIndex.get(grantIndex);
+        if (query == null) {
+            return;
+        }
+        SimulatedAttempt attempt = requireNonNull(query.attempt);
+        event.accept(attempt);
+        switch (attempt.tracker.getState()) {
+            case RUNNING -> {}
+            case SPLIT_FINISHED -> {
+                var output = new SimulatedQuery.SplitOutput(
+                        attempt.grant.vector().getWorkerCount(), List.copyOf(attempt.splitReports));
+                requireNonNull(query.splits).addOutput(output, readClockMillis() - attempt.splitStartMillis);
+                query.retries.onSplitFinished();
+                startNextSplit(query, attempt);
+            }
+            case ENDED -> finishAttempt(query, attempt);
         }
     }
 
-    private void failAttempt(SimulatedAttempt attempt) {
-        if (!attempt.hasFailed && attemptsByGrantIndex.containsKey(attempt.grant.grantIndex())) {
-            attempt.hasFailed = true;
-            sendCancels(attempt);
-            scheduleTask(CONFIRMATION_TIMEOUT_MILLIS, () -> releaseAttempt(attempt));
+    private void finishAttempt(SimulatedQuery query, SimulatedAttempt attempt) {
+        queriesByGrantIndex.remove(attempt.grant.grantIndex());
+        query.attempt = null;
+        List<Integer> unconfirmedWorkers = attempt.tracker.listUnconfirmedWorkers();
+        switch (query.retries.onAttemptEnded(attempt.tracker.getFailure())) {
+            case RetryPolicy.TicketAction action -> performTicketAction(query, action);
+            case RetryPolicy.Fail(SqlError error) ->
+                releaseGrant(query, attempt.grant, unconfirmedWorkers, new Outcome.Failed(error));
+            case RetryPolicy.Requeue(FailureCause cause) -> {
+                query.onAttemptLost(readClockMillis() - attempt.startMillis);
+                releaseGrant(query, attempt.grant, unconfirmedWorkers, query.retries.createRetry(null, cause.error()));
+            }
+            case RetryPolicy.Succeed() -> {
+                releaseGrant(query, attempt.grant, unconfirmedWorkers, new Outcome.Succeeded(null));
+                if (query.splits != null) {
+                    simulation.incrementCounter(Counter.SPLIT_QUERIES);
+                    query.checkOutputs(query.splits.listOutputs());
+                } else if (query.model.isWrite()) {
+                    // The delay is the rest of the transaction.
+                    scheduleTask(loop.drawDuration(3_000), () -> commitWrite(attempt));
+                }
+            }
         }
     }
 
-    private void releaseAttempt(SimulatedAttempt attempt) {
-        long grantIndex = attempt.grant.grantIndex();
-        if (attemptsByGrantIndex.remove(grantIndex) == null) {
-            return;
+    private void performTicketAction(SimulatedQuery query, RetryPolicy.TicketAction action) {
+        switch (action) {
+            case RetryPolicy.StopAttempt(FailureCause cause) ->
+                notifyAttempt(requireNonNull(query.attempt).grant.grantIndex(), attempt -> attempt.tracker.fail(cause));
+            case RetryPolicy.SubmitTicket() -> submitTicket(query);
+            case RetryPolicy.EndTicket(SqlError error) -> {
+                queriesById.remove(query.queryId);
+                performEffects(getController().cancelQuery(query.queryId, error));
+            }
         }
-        Outcome outcome = attempt.hasFailed ? new Outcome.Retry(null, ATTEMPT_FAILED) : new Outcome.Succeeded(null);
-        performEffects(getController()
-                .releaseGrant(
-                        attempt.queryId, grantIndex, List.copyOf(attempt.unconfirmedWorkers.values()), 0, outcome));
-        if (!attempt.hasFailed
-                && requireNonNull(queriesById.remove(attempt.queryId)).model.isWrite()) {
-            // The delay is the rest of the transaction.
-            scheduleTask(loop.drawDuration(3_000), () -> commitWrite(attempt));
+    }
+
+    private void releaseGrant(SimulatedQuery query, Grant grant, List<Integer> unconfirmedWorkers, Outcome outcome) {
+        if (!(outcome instanceof Outcome.Retry)) {
+            queriesById.remove(query.queryId);
         }
+        performEffects(getController().releaseGrant(query.queryId, grant.grantIndex(), unconfirmedWorkers, 0, outcome));
     }
 
     private void commitWrite(SimulatedAttempt attempt) {
@@ -266,23 +325,6 @@ final class SimulatedCoordinator extends SimulatedNode {
         commitsByRequestId.put(requestId, attempt);
         simulation.storageChecker.onCommitRequested(attempt.grant, change);
         performEffects(getController().commitTransaction(requestId, List.of(change), List.of(change.writeId())));
-    }
-
-    private void removeQuery(long queryId) {
-        queriesById.remove(queryId);
-        for (Iterator<SimulatedAttempt> attempts = attemptsByGrantIndex.values().iterator(); attempts.hasNext(); ) {
-            SimulatedAttempt attempt = attempts.next();
-            if (attempt.queryId == queryId) {
-                attempts.remove();
-                sendCancels(attempt);
-            }
-        }
-    }
-
-    private void sendCancels(SimulatedAttempt attempt) {
-        attempt.unconfirmedWorkers
-                .keySet()
-                .forEach(address -> sendMessage(address, new TaskMessage.Cancel(attempt.grant.grantIndex())));
     }
 
     private void sendMessage(String address, Object message) {

@@ -55,7 +55,7 @@ final class SimulatedManager extends SimulatedNode {
     }
 
     void onConnectionLost(String address) {
-        runTask(() -> controller.onConnectionLost(address));
+        runTask(() -> controller.onConnectionLost(address, readClockMillis()));
     }
 
     void becomeLeader(long term) {

@@ -7,6 +7,7 @@ import gangway.control.catalog.FileId;
 import gangway.control.catalog.WorkerIdentity;
 import gangway.control.protocol.StorageManifest;
 import gangway.control.protocol.WorkerMessage;
+import gangway.control.query.FailureCause;
 import gangway.control.ticket.WorkerGrant;
 import gangway.control.worker.FileStore;
 import gangway.control.worker.StorageReconciler;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedWorker extends SimulatedNode implements FileStore {
     private static final long MAX_TIMELY_STOP_MILLIS = 200;
     private static final long MAX_STOP_MILLIS = 4_000;
+    private static final FailureCause TASK_FAILED = new FailureCause.NodeLoss("the task failed", List.of());
 
     /** The disk, which survives a crash. */
     final Set<FileId> files = new LinkedHashSet<>();
@@ -53,7 +55,7 @@ final class SimulatedWorker extends SimulatedNode implements FileStore {
 
     @Override
     void onTick() {
-        getBoot().performEffects(getBoot().controller.onTick(readClockMillis()));
+        getBoot().onTick();
     }
 
     @Override
@@ -119,14 +121,29 @@ final class SimulatedWorker extends SimulatedNode implements FileStore {
         final Map<Long, TaskMessage.Start> starts = new HashMap<>();
         final Map<Long, String> coordinatorAddresses = new HashMap<>();
         final Set<Long> stoppedGrants = new HashSet<>();
+        final Map<Long, TaskMessage.Start> runningStarts = new HashMap<>();
         final Set<Long> succeededGrants = new HashSet<>();
+        final Set<Long> idleGrants = new HashSet<>();
+        int workerIndex = -1;
+        long tickCount;
+
+        void onTick() {
+            performEffects(controller.onTick(readClockMillis()));
+            if (++tickCount % SimulatedCoordinator.TICKS_PER_ATTEMPT_TICK == 0) {
+                runningGrants
+                        .keySet()
+                        .forEach(grantIndex ->
+                                sendToCoordinator(grantIndex, new TaskMessage.KeepAlive(grantIndex, workerIndex)));
+            }
+        }
 
         void onMessage(String sender, Object message) {
             switch (message) {
                 case TaskMessage.Start start -> {
                     starts.put(start.grant().grantIndex(), start);
                     coordinatorAddresses.put(start.grant().grantIndex(), sender);
-                    List<WorkerEffect> effects = controller.requestStart(start.grant(), readClockMillis());
+                    List<WorkerEffect> effects =
+                            controller.requestStart(start.grant(), start.splitIndex(), readClockMillis());
                     if (!effects.isEmpty() && effects.getFirst() instanceof WorkerEffect.Send) {
                         simulation.incrementCounter(Counter.FENCE_WAITS);
                     }
@@ -145,11 +162,19 @@ final class SimulatedWorker extends SimulatedNode implements FileStore {
                 switch (effect) {
                     case WorkerEffect.Send send ->
                         simulation.network.sendMessage(SimulatedWorker.this, send.address(), send.message());
-                    case WorkerEffect.Registered registered -> storedClusterId = registered.clusterId();
+                    case WorkerEffect.Registered registered -> {
+                        storedClusterId = registered.clusterId();
+                        workerIndex = registered.workerIndex();
+                    }
                     case WorkerEffect.RegistrationRefused(String reason) ->
                         throw new PromiseViolation("progress", name + " was refused: " + reason);
-                    case WorkerEffect.StartGrant(WorkerGrant grant) ->
-                        startTask(requireNonNull(starts.get(grant.grantIndex())));
+                    case WorkerEffect.StartGrant(WorkerGrant grant) -> {
+                        runningGrants.put(grant.grantIndex(), grant);
+                        simulation.ledgerChecker.onThreadsStarted(SimulatedWorker.this, grant);
+                        startTask(grant.grantIndex());
+                    }
+                    case WorkerEffect.StartSplit(long grantIndex) -> startTask(grantIndex);
+                    case WorkerEffect.ReportSplit(long grantIndex) -> sendReport(grantIndex, false, null);
                     case WorkerEffect.RejectGrant reject -> {
                         simulation.incrementCounter(Counter.REJECTED_STARTS);
                         if (controller.getViolationCount() > 0) {
@@ -159,6 +184,7 @@ final class SimulatedWorker extends SimulatedNode implements FileStore {
                                             + reject.error().message());
                         }
                     }
+                    case WorkerEffect.StopGrant stop when idleGrants.contains(stop.grantIndex()) -> {}
                     case WorkerEffect.StopGrant stop -> {
                         stoppedGrants.add(stop.grantIndex());
                         scheduleTask(
@@ -166,11 +192,12 @@ final class SimulatedWorker extends SimulatedNode implements FileStore {
                                         simulation.scenario.isTimely() ? MAX_TIMELY_STOP_MILLIS : MAX_STOP_MILLIS),
                                 () -> exitTask(stop.grantIndex()));
                     }
-                    case WorkerEffect.ConfirmGrant(long grantIndex) ->
-                        simulation.network.sendMessage(
-                                SimulatedWorker.this,
-                                requireNonNull(coordinatorAddresses.get(grantIndex)),
-                                new TaskMessage.Confirm(grantIndex, succeededGrants.contains(grantIndex)));
+                    case WorkerEffect.ConfirmGrant(long grantIndex) -> {
+                        if (idleGrants.remove(grantIndex)) {
+                            runningGrants.remove(grantIndex);
+                        }
+                        sendReport(grantIndex, true, succeededGrants.contains(grantIndex) ? null : TASK_FAILED);
+                    }
                     case WorkerEffect.ReconcileStorage(StorageManifest manifest) ->
                         scheduleTask(
                                 loop.drawDuration(1_500),
@@ -186,15 +213,38 @@ final class SimulatedWorker extends SimulatedNode implements FileStore {
                     && (start == null || start.readFiles().stream().anyMatch(file -> file.tableId() == tableId));
         }
 
-        void startTask(TaskMessage.Start start) {
-            long grantIndex = start.grant().grantIndex();
-            runningGrants.put(grantIndex, start.grant());
-            simulation.ledgerChecker.onThreadsStarted(SimulatedWorker.this, start.grant());
+        void sendReport(long grantIndex, boolean isConfirmation, @Nullable FailureCause failure) {
+            TaskMessage.Start start = runningStarts.get(grantIndex);
+            sendToCoordinator(
+                    grantIndex,
+                    new TaskMessage.Report(
+                            grantIndex,
+                            workerIndex,
+                            start == null ? 0 : start.splitIndex(),
+                            start == null ? null : start.split(),
+                            isConfirmation,
+                            failure));
+        }
+
+        void sendToCoordinator(long grantIndex, TaskMessage message) {
+            simulation.network.sendMessage(
+                    SimulatedWorker.this, requireNonNull(coordinatorAddresses.get(grantIndex)), message);
+        }
+
+        void startTask(long grantIndex) {
+            TaskMessage.Start start = requireNonNull(starts.get(grantIndex));
+            runningStarts.put(grantIndex, start);
+            idleGrants.remove(grantIndex);
             scheduleTask(start.durationMillis(), () -> {
                 if (stoppedGrants.contains(grantIndex)) {
                     return;
                 }
                 if (files.containsAll(start.readFiles())) {
+                    if (start.split() != null) {
+                        idleGrants.add(grantIndex);
+                        performEffects(controller.onSplitExited(grantIndex));
+                        return;
+                    }
                     files.addAll(start.writtenFiles());
                     succeededGrants.add(grantIndex);
                 } else {

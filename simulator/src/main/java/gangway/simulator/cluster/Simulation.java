@@ -109,9 +109,9 @@ public final class Simulation {
 
     void traceEvent(String subject, Object event) {
         if (tracer != null) {
-            // An array prints its identity hash, which differs between runs.
-            tracer.accept(loop.getNowMillis() + " " + subject + " "
-                    + event.toString().replaceAll("\\[[IJ]@\\p{XDigit}+", "[...]"));
+            // Some objects print their identity hash, which differs between runs.
+            tracer.accept(
+                    loop.getNowMillis() + " " + subject + " " + event.toString().replaceAll("@\\p{XDigit}+", ""));
         }
     }
 

@@ -21,6 +21,9 @@ enum PlantedBug {
     ELECTION_RESTARTS_LEASES,
     NO_EARMARK,
     UNRESTRICTED_BACKFILL,
+    SPLIT_COUNTED_TWICE,
+    SPLIT_DROPPED,
+    CONFIRMED_GRANT_REOPENED,
     COMMIT_WITHOUT_INTENT,
     STALE_CATALOG_AFTER_EXPIRY,
     UNCOMMITTED_FILES_DELETED,
@@ -87,6 +90,17 @@ enum PlantedBug {
             case NO_EARMARK -> createEdit("admission/AdmissionScheduler", "setEarmark(head);", "");
             case UNRESTRICTED_BACKFILL ->
                 createEdit("admission/AdmissionScheduler", "head.requireVector().getThreads(workerIndex)", "0");
+            case SPLIT_COUNTED_TWICE -> createEdit("query/AttemptTracker", "reportedSplitIndex == splitIndex", "true");
+            case SPLIT_DROPPED ->
+                createEdit(
+                        "query/SplitProgress",
+                        "hasAttemptProgressed = false;",
+                        "if (findNextSplit() instanceof Split lost) finishedBucketCount = lost.endBucket();");
+            case CONFIRMED_GRANT_REOPENED ->
+                createEdit(
+                        LEDGER,
+                        "Entry entry = new Entry(",
+                        "if (splitIndex > 0) tombstones.remove(grantIndex); Entry entry = new Entry(");
             case COMMIT_WITHOUT_INTENT ->
                 createEdit("state/ClusterStateMachine", "tickets::canCommitWrite", "_ -> true");
             case STALE_CATALOG_AFTER_EXPIRY -> createEdit("coordinator/RequestTracker", "isLeaseExpired = true;", "");

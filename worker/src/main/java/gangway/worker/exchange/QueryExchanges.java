@@ -27,13 +27,18 @@ public final class QueryExchanges implements AutoCloseable {
     private final Map<Integer, ExchangeOutput> outputsById = new HashMap<>();
 
     public QueryExchanges(
-            long grantIndex, int workerIndex, List<TaskAssignment> tasks, SpoolSpace.Accounts space, StreamLink link) {
+            long grantIndex,
+            int splitIndex,
+            int workerIndex,
+            List<TaskAssignment> tasks,
+            SpoolSpace.Accounts space,
+            StreamLink link) {
         this.workerIndex = workerIndex;
         for (TaskAssignment task : tasks) {
             for (TaskAssignment.Exchange input : task.inputs()) {
                 List<InboundStream> streams = new ArrayList<>(input.peerIndexes().length);
                 for (int producerIndex : input.peerIndexes()) {
-                    StreamId id = new StreamId(grantIndex, input.exchangeId(), producerIndex, workerIndex);
+                    StreamId id = new StreamId(grantIndex, splitIndex, input.exchangeId(), producerIndex, workerIndex);
                     streams.add(new InboundStream(id, input.windowBytes(), link));
                 }
                 inputsById.put(input.exchangeId(), new ExchangeInput(streams, input.crossesPhases(), space));
@@ -41,7 +46,7 @@ public final class QueryExchanges implements AutoCloseable {
             TaskAssignment.Exchange output = task.output();
             List<OutboundStream> streams = new ArrayList<>(output.peerIndexes().length);
             for (int consumerIndex : output.peerIndexes()) {
-                StreamId id = new StreamId(grantIndex, output.exchangeId(), workerIndex, consumerIndex);
+                StreamId id = new StreamId(grantIndex, splitIndex, output.exchangeId(), workerIndex, consumerIndex);
                 streams.add(new OutboundStream(id, output.windowBytes(), space.memory(), link));
             }
             outputsById.put(output.exchangeId(), new ExchangeOutput(output.peerIndexes(), streams));

@@ -1,6 +1,6 @@
 package gangway.worker.query;
 
-import gangway.rpc.query.SilenceDetector;
+import gangway.control.query.SilenceDetector;
 import gangway.rpc.query.StreamMessage;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -4,15 +4,17 @@ import static java.util.Objects.requireNonNull;
 
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlState;
+import gangway.control.protocol.ManagerMessage;
 import gangway.control.protocol.StorageManifest;
 import gangway.control.protocol.WorkerMessage;
+import gangway.control.query.FailureCause;
 import gangway.control.ticket.WorkerGrant;
 import gangway.control.worker.WorkerController;
 import gangway.control.worker.WorkerEffect;
 import gangway.rpc.RpcEndpoint;
 import gangway.rpc.query.KeepAlive;
+import gangway.rpc.query.LinkMonitor;
 import gangway.rpc.query.NodeTimer;
-import gangway.rpc.query.QueryFailure;
 import gangway.rpc.query.QueryMessage.CancelQuery;
 import gangway.rpc.query.QueryMessage.StartQuery;
 import gangway.rpc.query.QueryProgress;
@@ -21,10 +23,13 @@ import gangway.rpc.query.StreamMessage;
 import gangway.rpc.query.WorkerStatus;
 import gangway.transport.NodeAddress;
 import gangway.worker.task.TaskServices;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -33,8 +38,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Routes messages to the worker's queries, and performs the effects of its {@link WorkerController}. Thread-safe. */
 public final class QueryRegistry {
-    private static final QueryFailure CANCELED =
-            new QueryFailure(new SqlError(SqlState.QUERY_CANCELED, "the coordinator canceled the query"));
+    private static final FailureCause CANCELED =
+            FailureCause.fromError(new SqlError(SqlState.QUERY_CANCELED, "the coordinator canceled the query"));
 
     /** Receives the managers' answer to the registration. */
     public interface MembershipListener {
@@ -44,21 +49,28 @@ public final class QueryRegistry {
     }
 
     private final RpcEndpoint endpoint;
+    private final LinkMonitor links;
     private final WorkerController controller;
     private final TaskServices services;
     private final ThreadAccounting threads;
     private final MembershipListener membershipListener;
     private final Map<Long, WorkerQuery> queriesByGrantIndex = new ConcurrentHashMap<>();
     private final EarlyMessages earlyMessages = new EarlyMessages();
+    private final Set<Long> startedGrantIndexes = new HashSet<>();
+    private volatile int ownWorkerIndex = -1;
+    private volatile long lastStartMillis = Long.MIN_VALUE;
+    private volatile boolean isStopping;
 
     /** Registers the message handlers with {@code endpoint}. */
     public QueryRegistry(
             RpcEndpoint endpoint,
+            LinkMonitor links,
             WorkerController controller,
             TaskServices services,
             ThreadAccounting threads,
             MembershipListener membershipListener) {
         this.endpoint = endpoint;
+        this.links = links;
         this.controller = controller;
         this.services = services;
         this.threads = threads;
@@ -89,14 +101,28 @@ public final class QueryRegistry {
         for (WorkerQuery query : queriesByGrantIndex.values()) {
             WorkerGrant grant = query.getGrant();
             for (NodeAddress peer : query.advanceTick()) {
-                keepAlives
-                        .computeIfAbsent(peer, _ -> new KeepAlive(grant.workerIndex(), new ArrayList<>()))
-                        .grantIndexes()
-                        .add(grant.grantIndex());
+                KeepAlive keepAlive = keepAlives.computeIfAbsent(
+                        peer, _ -> new KeepAlive(grant.workerIndex(), new ArrayList<>(), new HashSet<>()));
+                keepAlive.grantIndexes().add(grant.grantIndex());
+                if (query.isStalled()) {
+                    keepAlive.stalledGrantIndexes().add(grant.grantIndex());
+                }
             }
         }
         keepAlives.forEach(endpoint::send);
         runStep(this::dropExpiredMessages);
+        sendHealthReport();
+    }
+
+    /** Asks the coordinators, through the managers, to plan without this worker. It still runs what they send. */
+    public void announceStop() {
+        isStopping = true;
+        sendHealthReport();
+    }
+
+    /** Returns whether no query runs, and none has started within {@code period}. */
+    public boolean isIdle(Duration period) {
+        return queriesByGrantIndex.isEmpty() && lastStartMillis < NodeTimer.readClockMillis() - period.toMillis();
     }
 
     public synchronized void requestReconciliation(long tableId) {
@@ -115,18 +141,23 @@ public final class QueryRegistry {
     }
 
     public void failAllQueries() {
-        QueryFailure failure = QueryFailure.fromLostNodes("a worker is shutting down", List.of());
+        FailureCause failure = new FailureCause.NodeLoss("a worker is shutting down", List.of());
         queriesByGrantIndex.values().forEach(query -> query.fail(failure));
     }
 
     private void startQuery(NodeAddress coordinator, StartQuery start) {
         WorkerGrant grant = start.grant();
-        WorkerQuery query = new WorkerQuery(start, coordinator, endpoint, services, threads, () -> releaseGrant(grant));
+        WorkerQuery query =
+                new WorkerQuery(start, coordinator, endpoint, links, services, threads, () -> onExited(start));
+        lastStartMillis = NodeTimer.readClockMillis();
         runStep(() -> {
-            // The early messages precede the registration, after which newer ones are delivered without this lock.
-            earlyMessages.removeMessages(grant.grantIndex()).forEach(query::onStreamMessage);
-            queriesByGrantIndex.putIfAbsent(grant.grantIndex(), query);
-            return controller.requestStart(grant, NodeTimer.readClockMillis());
+            WorkerQuery previous = queriesByGrantIndex.get(grant.grantIndex());
+            if (previous == null || (previous.hasExited() && previous.getSplitIndex() < start.splitIndex())) {
+                // The early messages precede the registration, after which newer ones are delivered without this lock.
+                earlyMessages.removeMessages(grant.grantIndex()).forEach(query::onStreamMessage);
+                queriesByGrantIndex.put(grant.grantIndex(), query);
+            }
+            return controller.requestStart(grant, start.splitIndex(), NodeTimer.readClockMillis());
         });
     }
 
@@ -140,20 +171,26 @@ public final class QueryRegistry {
         if (!isKnown.get()) {
             endpoint.send(
                     coordinator,
-                    new QueryReport(cancel.grantIndex(), cancel.workerIndex(), CANCELED, 0, List.of(), null));
+                    new QueryReport(cancel.grantIndex(), cancel.workerIndex(), 0, true, CANCELED, 0, List.of(), null));
         }
     }
 
-    private void releaseGrant(WorkerGrant grant) {
-        runStep(() -> {
-            threads.recordRelease(grant);
-            return controller.onGrantExited(grant.grantIndex());
-        });
+    private void onExited(StartQuery start) {
+        long grantIndex = start.grant().grantIndex();
+        runStep(() ->
+                start.isLastSplit() ? controller.onGrantExited(grantIndex) : controller.onSplitExited(grantIndex));
+    }
+
+    private void sendHealthReport() {
+        if (ownWorkerIndex >= 0) {
+            links.sendReport(new ManagerMessage.HealthReport(
+                    ownWorkerIndex, links.findUnreachableWorkers(), Set.of(), isStopping));
+        }
     }
 
     private void routeStreamMessage(StreamMessage message) {
         WorkerQuery query = queriesByGrantIndex.get(message.streamId().grantIndex());
-        if (query == null) {
+        if (query == null || query.getSplitIndex() < message.streamId().splitIndex()) {
             query = findQueryOrRetainMessage(message);
         }
         if (query != null) {
@@ -164,7 +201,9 @@ public final class QueryRegistry {
     private synchronized @Nullable WorkerQuery findQueryOrRetainMessage(StreamMessage message) {
         long grantIndex = message.streamId().grantIndex();
         WorkerQuery query = queriesByGrantIndex.get(grantIndex);
-        if (query == null && !controller.isFinished(grantIndex)) {
+        if (query == null
+                ? !controller.isFinished(grantIndex)
+                : query.getSplitIndex() < message.streamId().splitIndex()) {
             earlyMessages.addMessage(message, NodeTimer.readClockMillis());
         }
         return query;
@@ -214,21 +253,32 @@ public final class QueryRegistry {
         switch (effect) {
             case WorkerEffect.Send send ->
                 deferredActions.add(() -> endpoint.send(NodeAddress.parse(send.address()), send.message()));
-            case WorkerEffect.Registered(int workerIndex, long clusterId) ->
+            case WorkerEffect.Registered(int workerIndex, long clusterId) -> {
+                ownWorkerIndex = workerIndex;
                 membershipListener.onRegistered(workerIndex, clusterId);
+            }
             case WorkerEffect.RegistrationRefused(String reason) -> membershipListener.onRefused(reason);
             case WorkerEffect.StartGrant(WorkerGrant grant) -> {
+                startedGrantIndexes.add(grant.grantIndex());
                 threads.recordReservation(grant);
                 deferredActions.add(getQuery(grant.grantIndex())::start);
             }
+            case WorkerEffect.StartSplit(long grantIndex) -> deferredActions.add(getQuery(grantIndex)::start);
+            case WorkerEffect.ReportSplit(long grantIndex) -> {
+                WorkerQuery query = getQuery(grantIndex);
+                deferredActions.add(() -> query.sendReport(/* isConfirmation= */ false));
+            }
             case WorkerEffect.RejectGrant(long grantIndex, SqlError error) ->
-                getQuery(grantIndex).fail(new QueryFailure(error));
+                getQuery(grantIndex).fail(FailureCause.fromError(error));
             case WorkerEffect.StopGrant(long grantIndex, SqlError error) ->
-                getQuery(grantIndex).fail(new QueryFailure(error));
+                getQuery(grantIndex).fail(FailureCause.fromError(error));
             case WorkerEffect.ConfirmGrant(long grantIndex) -> {
                 WorkerQuery query = queriesByGrantIndex.remove(grantIndex);
                 if (query != null) {
-                    deferredActions.add(query::sendReport);
+                    if (startedGrantIndexes.remove(grantIndex)) {
+                        threads.recordRelease(query.getGrant());
+                    }
+                    deferredActions.add(() -> query.sendReport(/* isConfirmation= */ true));
                 }
             }
             case WorkerEffect.ReconcileStorage(StorageManifest manifest) ->

@@ -4,20 +4,25 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
+import com.google.common.base.Throwables;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.control.query.FailureCause;
+import gangway.control.query.SilenceDetector;
 import gangway.control.ticket.WorkerGrant;
 import gangway.engine.MaterializedResults;
 import gangway.engine.context.Quota;
+import gangway.plan.node.PlanNode;
+import gangway.plan.node.PlanNodes;
 import gangway.rpc.RpcEndpoint;
-import gangway.rpc.query.QueryFailure;
+import gangway.rpc.query.LinkMonitor;
 import gangway.rpc.query.QueryMessage.StartQuery;
 import gangway.rpc.query.QueryProgress;
 import gangway.rpc.query.QueryReport;
 import gangway.rpc.query.SharedPlan;
-import gangway.rpc.query.SilenceDetector;
 import gangway.rpc.query.SpoolSpace;
 import gangway.rpc.query.StreamId;
 import gangway.rpc.query.StreamLink;
@@ -27,6 +32,7 @@ import gangway.rpc.query.TaskAssignment;
 import gangway.rpc.query.TaskReport;
 import gangway.rpc.query.Waiter;
 import gangway.rpc.quota.ResourceOwner;
+import gangway.storage.SegmentId;
 import gangway.storage.UnreadableSegmentException;
 import gangway.transport.NodeAddress;
 import gangway.worker.exchange.QueryExchanges;
@@ -37,6 +43,7 @@ import gangway.worker.task.MemoryPool;
 import gangway.worker.task.QueryContext;
 import gangway.worker.task.TaskRunner;
 import gangway.worker.task.TaskServices;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,7 +55,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One grant on this worker: it runs the tasks phase by phase inside the grant's permits. Thread-safe. */
+/** One split of a grant on this worker: it runs the tasks phase by phase inside the grant's permits. Thread-safe. */
 final class WorkerQuery implements QueryContext, StreamLink {
     private static final Logger LOG = LoggerFactory.getLogger(WorkerQuery.class);
 
@@ -56,6 +63,7 @@ final class WorkerQuery implements QueryContext, StreamLink {
     private final WorkerGrant grant;
     private final NodeAddress coordinator;
     private final RpcEndpoint endpoint;
+    private final LinkMonitor links;
     private final TaskServices services;
     private final ThreadAccounting threads;
     private final Runnable onExited;
@@ -73,19 +81,23 @@ final class WorkerQuery implements QueryContext, StreamLink {
     private final List<TaskReport> taskReports = new ArrayList<>();
     private int currentPhase = Integer.MIN_VALUE;
     private int peakDriverCount;
-    private volatile @Nullable QueryFailure failure;
+    private volatile boolean isStalled;
+    private volatile boolean hasExited;
+    private volatile @Nullable FailureCause failure;
     private volatile @Nullable StreamData resultTail;
 
     WorkerQuery(
             StartQuery start,
             NodeAddress coordinator,
             RpcEndpoint endpoint,
+            LinkMonitor links,
             TaskServices services,
             ThreadAccounting threads,
             Runnable onExited) {
         this.start = start;
         this.coordinator = coordinator;
         this.endpoint = endpoint;
+        this.links = links;
         this.services = services;
         this.threads = threads;
         this.onExited = onExited;
@@ -94,10 +106,11 @@ final class WorkerQuery implements QueryContext, StreamLink {
         plan = Suppliers.memoize(() -> SharedPlan.CODEC.decode(start.encodedPlan()));
         cpuAccount = services.scheduler().openAccount(grant.team(), grant.teamWeight(), start.estimatedCpuNanos());
         ResourceOwner owner = new ResourceOwner(
-                grant.team(), grant.hasSpacePriority(), error -> fail(QueryFailure.fromShortage(error)));
+                grant.team(), grant.hasSpacePriority(), error -> fail(new FailureCause.SpaceShortage(error)));
         memory = services.memoryPool().openQuery(owner, grant.threadCount());
         space = services.spoolSpace().openAccounts(owner);
-        exchanges = new QueryExchanges(grant.grantIndex(), grant.workerIndex(), start.tasks(), space, this);
+        exchanges = new QueryExchanges(
+                grant.grantIndex(), start.splitIndex(), grant.workerIndex(), start.tasks(), space, this);
     }
 
     /** Starts the first phase. {@code onExited} runs when the last driver has finished. */
@@ -105,8 +118,11 @@ final class WorkerQuery implements QueryContext, StreamLink {
         checkState(startNextPhase(), "grant %s has no task", grant.grantIndex());
     }
 
+    /** Discards the late messages of an earlier split. */
     void onStreamMessage(StreamMessage message) {
-        exchanges.receiveMessage(message, this::failWithException);
+        if (message.streamId().splitIndex() == start.splitIndex()) {
+            exchanges.receiveMessage(message, this::failWithException);
+        }
     }
 
     void onKeepAlive(int workerIndex) {
@@ -115,12 +131,13 @@ final class WorkerQuery implements QueryContext, StreamLink {
 
     void onConnectionLost(NodeAddress address) {
         if (address.equals(coordinator)) {
-            fail(QueryFailure.fromLostNodes("a worker lost its connection to the coordinator", List.of()));
+            fail(new FailureCause.NodeLoss("a worker lost its connection to the coordinator", List.of()));
             return;
         }
         for (int workerIndex : listDirectPeers()) {
             if (getAddress(workerIndex).equals(address)) {
-                fail(QueryFailure.fromLostNodes(
+                links.checkLink(workerIndex, address);
+                fail(new FailureCause.NodeLoss(
                         "the worker at %s lost its connection to the worker at %s"
                                 .formatted(endpoint.getLocalAddress(), address),
                         List.of(workerIndex)));
@@ -137,10 +154,13 @@ final class WorkerQuery implements QueryContext, StreamLink {
         peers.stream()
                 .filter(peer -> endpoint.isInTlsHandshake(getAddress(peer)))
                 .forEach(this::onKeepAlive);
-        List<Integer> silentPeers = silenceDetector.findSilentNodes(peers);
+        List<Integer> overduePeers = silenceDetector.findOverdueNodes(peers);
+        overduePeers.forEach(peer -> links.checkLink(peer, getAddress(peer)));
+        isStalled = !overduePeers.isEmpty();
+        List<Integer> silentPeers = silenceDetector.findSilentNodes(overduePeers);
         if (!silentPeers.isEmpty()) {
             // A worker that misses several peers at once is probably the one that is cut off.
-            fail(QueryFailure.fromLostNodes(
+            fail(new FailureCause.NodeLoss(
                     "the worker at %s received no keep-alive from the worker at %s for %s s"
                             .formatted(
                                     endpoint.getLocalAddress(),
@@ -153,7 +173,7 @@ final class WorkerQuery implements QueryContext, StreamLink {
     }
 
     /** Makes every driver throw at its next checkpoint or wait. Only the first failure counts. */
-    synchronized void fail(QueryFailure cause) {
+    synchronized void fail(FailureCause cause) {
         if (failure == null) {
             failure = cause;
             cpuAccount.expediteThreads();
@@ -171,8 +191,21 @@ final class WorkerQuery implements QueryContext, StreamLink {
         return new QueryProgress(running.stream().map(TaskRunner::createReport).toList(), finished);
     }
 
-    /** Frees the query's buffers and confirms the grant. No driver exists. */
-    void sendReport() {
+    int getSplitIndex() {
+        return start.splitIndex();
+    }
+
+    /** Returns whether the keep-alive of a peer was overdue at the latest tick. */
+    boolean isStalled() {
+        return isStalled;
+    }
+
+    boolean hasExited() {
+        return hasExited;
+    }
+
+    /** Frees the query's buffers and reports. No driver exists. A confirmation may follow the report of a split. */
+    void sendReport(boolean isConfirmation) {
         exchanges.close();
         materializedResults.close();
         memory.close();
@@ -180,7 +213,14 @@ final class WorkerQuery implements QueryContext, StreamLink {
         QueryReport report;
         synchronized (this) {
             report = new QueryReport(
-                    grant.grantIndex(), grant.workerIndex(), failure, peakDriverCount, taskReports, resultTail);
+                    grant.grantIndex(),
+                    grant.workerIndex(),
+                    start.splitIndex(),
+                    isConfirmation,
+                    failure,
+                    peakDriverCount,
+                    taskReports,
+                    resultTail);
         }
         endpoint.send(coordinator, report);
     }
@@ -191,7 +231,8 @@ final class WorkerQuery implements QueryContext, StreamLink {
     }
 
     boolean scansTable(long tableId) {
-        return scannedTableIds.get().contains(tableId);
+        // A later split may read other tables.
+        return !start.isLastSplit() || scannedTableIds.get().contains(tableId);
     }
 
     @Override
@@ -228,7 +269,15 @@ final class WorkerQuery implements QueryContext, StreamLink {
     public void failWithException(Throwable exception) {
         switch (exception) {
             case CompletionException wrapper -> failWithException(requireNonNull(wrapper.getCause()));
-            case SqlException error -> fail(new QueryFailure(error.getError()));
+            // Compiled code raises the SIGBUS of a truncated mapping some time after the access, in any method.
+            case Throwable _
+            when Throwables.getRootCause(exception) instanceof InternalError fault -> {
+                LOG.warn("A memory access failed", fault);
+                checkScannedSegments();
+                failOnLocalDisk(
+                        SqlState.IO_ERROR, new IOException("cannot read a mapped segment: " + fault.getMessage()));
+            }
+            case SqlException error -> fail(FailureCause.fromError(error.getError()));
             case UnwritableSegmentException _ -> failOnLocalDisk(SqlState.DISK_FULL, exception);
             case UnreadableSegmentException unreadable -> {
                 services.maintenance().checkSegment(unreadable.getSegmentId());
@@ -239,14 +288,14 @@ final class WorkerQuery implements QueryContext, StreamLink {
                         .addKeyValue("ticket_id", grant.ticketId())
                         .setCause(exception)
                         .log("Internal error");
-                fail(QueryFailure.fromThrowable(exception));
+                fail(FailureCause.fromThrowable(exception));
             }
         }
     }
 
     @Override
     public void throwIfFailed() {
-        QueryFailure cause = failure;
+        FailureCause cause = failure;
         if (cause != null) {
             throw new SqlException(cause.error());
         }
@@ -292,6 +341,7 @@ final class WorkerQuery implements QueryContext, StreamLink {
         }
         threads.recordDriverExit(grant, driver.getCpuNanos());
         if (removeDriver(driver)) {
+            hasExited = true;
             onExited.run();
         }
     }
@@ -310,7 +360,23 @@ final class WorkerQuery implements QueryContext, StreamLink {
     /** Fails with an error of this worker's disk, so that the next attempt uses other replicas. */
     private void failOnLocalDisk(SqlState state, Throwable cause) {
         String message = "the worker at %s %s".formatted(endpoint.getLocalAddress(), cause.getMessage());
-        fail(new QueryFailure(new SqlError(state, message), List.of(grant.workerIndex())));
+        fail(new FailureCause.DiskFault(new SqlError(state, message), grant.workerIndex()));
+    }
+
+    private void checkScannedSegments() {
+        for (TaskAssignment task : start.tasks()) {
+            List<PlanNode.TableScan> nodes =
+                    PlanNodes.findNodes(getPlan().stageRoots().get(task.stageId()), PlanNode.TableScan.class);
+            for (TaskAssignment.ShardScan scan : task.scans()) {
+                long tableId = Iterables.find(nodes, node -> node.scanId() == scan.scanId())
+                        .tableId();
+                for (int index = 0; index < scan.shards().length; index++) {
+                    for (long writeId : scan.writeIds().get(index)) {
+                        services.maintenance().checkSegment(new SegmentId(tableId, scan.shards()[index], writeId));
+                    }
+                }
+            }
+        }
     }
 
     private Set<Integer> listDirectPeers() {

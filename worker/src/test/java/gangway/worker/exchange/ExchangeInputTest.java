@@ -84,7 +84,7 @@ class ExchangeInputTest {
     }
 
     private static StreamId createId(int producerIndex) {
-        return new StreamId(7, 0, producerIndex, 9);
+        return new StreamId(7, 0, 0, producerIndex, 9);
     }
 
     private static StreamData createData(int producerIndex, EndMarker endMarker) {

@@ -28,7 +28,7 @@ class ExchangeOutputTest {
 
     private static OutboundStream createStream(int consumerIndex) {
         return new OutboundStream(
-                new StreamId(1, 0, 0, consumerIndex),
+                new StreamId(1, 0, 0, 0, consumerIndex),
                 100,
                 new SpoolSpace(100, 0, Path.of("")).memory().openAccount(new ResourceOwner("finance", _ -> {})),
                 (_, _) -> {});

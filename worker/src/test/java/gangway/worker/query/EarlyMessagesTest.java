@@ -29,6 +29,6 @@ class EarlyMessagesTest {
     }
 
     private static StreamMessage createMessage(long grantIndex) {
-        return new StreamMessage.StreamClose(new StreamId(grantIndex, 0, 0, 1));
+        return new StreamMessage.StreamClose(new StreamId(grantIndex, 0, 0, 0, 1));
     }
 }

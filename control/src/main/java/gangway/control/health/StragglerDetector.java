@@ -1,5 +1,6 @@
-package gangway.coordinator.execution;
+package gangway.control.health;
 
+import gangway.control.health.WorkerHealth.Sample;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,9 +20,6 @@ final class StragglerDetector {
     private static final long MIN_DELAY_MILLIS = 200;
     private static final long MIN_AVOIDANCE_MILLIS = 5_000;
     private static final long MAX_AVOIDANCE_MILLIS = 60_000;
-
-    /** The time from the start of an attempt to the report of a worker that waited for no other worker's rows. */
-    record Sample(int workerIndex, long durationMillis, long processedRowCount) {}
 
     /** The latest time at which a worker was late, and for how long it is avoided from then on. */
     private record Delay(long observedAtMillis, long avoidanceMillis) {}

@@ -1,4 +1,4 @@
-package gangway.coordinator.execution;
+package gangway.control.health;
 
 import gangway.control.catalog.Worker;
 import java.util.HashMap;

@@ -1,4 +1,4 @@
-package gangway.coordinator.execution;
+package gangway.control.health;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

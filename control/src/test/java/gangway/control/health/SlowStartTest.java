@@ -1,7 +1,7 @@
-package gangway.coordinator.execution;
+package gangway.control.health;
 
-import static gangway.coordinator.execution.SlowStart.DURATION_MILLIS;
-import static gangway.coordinator.execution.SlowStart.MIN_STATEMENT_COUNT;
+import static gangway.control.health.SlowStart.DURATION_MILLIS;
+import static gangway.control.health.SlowStart.MIN_STATEMENT_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gangway.control.catalog.Worker;

@@ -1,4 +1,4 @@
-package gangway.coordinator.execution;
+package gangway.control.health;
 
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;

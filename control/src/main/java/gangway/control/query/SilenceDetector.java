@@ -1,4 +1,4 @@
-package gangway.rpc.query;
+package gangway.control.query;
 
 import gangway.control.protocol.Timeouts;
 import java.time.Duration;
@@ -17,6 +17,7 @@ public final class SilenceDetector {
     public static final Duration TICK_INTERVAL = Duration.ofMillis(500);
     public static final Duration TIMEOUT = Duration.ofSeconds(6 * Timeouts.WORKER_TIMEOUT_FACTOR);
     private static final long TIMEOUT_TICKS = TIMEOUT.dividedBy(TICK_INTERVAL);
+    private static final long OVERDUE_TICKS = 2 * Timeouts.WORKER_TIMEOUT_FACTOR;
     private static final int NODES_PER_TIMEOUT = 5;
     private static final int MAX_TIMEOUT_FACTOR = 10;
     public static final Duration MAX_TIMEOUT = TIMEOUT.multipliedBy(MAX_TIMEOUT_FACTOR);
@@ -46,10 +47,19 @@ public final class SilenceDetector {
         lastKeepAliveTicks.put(nodeIndex, tickCount);
     }
 
-    public synchronized List<Integer> findSilentNodes(Collection<Integer> nodeIndexes) {
+    /** Returns the nodes that have been silent for the whole timeout. */
+    public List<Integer> findSilentNodes(Collection<Integer> nodeIndexes) {
+        return findNodes(nodeIndexes, TIMEOUT_TICKS * timeoutFactor);
+    }
+
+    /** Returns the nodes whose keep-alive is overdue, which justifies a probe of the link. */
+    public List<Integer> findOverdueNodes(Collection<Integer> nodeIndexes) {
+        return findNodes(nodeIndexes, OVERDUE_TICKS);
+    }
+
+    private synchronized List<Integer> findNodes(Collection<Integer> nodeIndexes, long maxSilentTicks) {
         return nodeIndexes.stream()
-                .filter(nodeIndex ->
-                        tickCount - lastKeepAliveTicks.getOrDefault(nodeIndex, 0) > TIMEOUT_TICKS * timeoutFactor)
+                .filter(nodeIndex -> tickCount - lastKeepAliveTicks.getOrDefault(nodeIndex, 0) > maxSilentTicks)
                 .toList();
     }
 }

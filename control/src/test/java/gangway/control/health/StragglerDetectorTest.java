@@ -1,8 +1,8 @@
-package gangway.coordinator.execution;
+package gangway.control.health;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gangway.coordinator.execution.StragglerDetector.Sample;
+import gangway.control.health.WorkerHealth.Sample;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 

@@ -1,0 +1,103 @@
+package gangway.control.health;
+
+import com.google.common.collect.Sets;
+import gangway.control.catalog.Worker;
+import gangway.control.protocol.ClusterHealth;
+import gangway.control.protocol.ManagerMessage.HealthReport;
+import gangway.control.protocol.Timeouts;
+import gangway.control.query.FailureCause;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntSupplier;
+import java.util.random.RandomGenerator;
+
+/** A coordinator's view of the workers: the managers' verdict, and its own evidence, which may be newer. Thread-safe. */
+public final class WorkerHealth {
+    /** Long enough for a probe to fail, or for a worker that has lost a file to report that to the managers. */
+    private static final long SUSPICION_MILLIS = 3_000 * Timeouts.WORKER_TIMEOUT_FACTOR;
+
+    /** The time from the start of an attempt to the report of a worker that waited for no other worker's rows. */
+    public record Sample(int workerIndex, long durationMillis, long processedRowCount) {}
+
+    private final Map<Integer, Long> suspicionExpiriesByWorker = new ConcurrentHashMap<>();
+    private final StragglerDetector stragglerDetector = new StragglerDetector();
+    private final SlowStart slowStart = new SlowStart();
+    private final WorkerDelays delays = new WorkerDelays();
+    private volatile ClusterHealth clusterHealth = ClusterHealth.HEALTHY;
+    private volatile Set<Integer> brokenLinks = Set.of();
+
+    public void setClusterHealth(ClusterHealth health) {
+        clusterHealth = health;
+    }
+
+    public void updateWorkers(List<Worker> workers, long nowMillis) {
+        slowStart.updateWorkers(workers, nowMillis);
+    }
+
+    /** Suspects the workers that {@code cause} names, and returns them. */
+    public List<Integer> recordFailure(FailureCause cause, long nowMillis) {
+        List<Integer> workerIndexes = switch (cause) {
+            case FailureCause.NodeLoss loss -> loss.suspectedWorkers();
+            case FailureCause.DiskFault fault -> List.of(fault.workerIndex());
+            default -> List.of();
+        };
+        workerIndexes.forEach(workerIndex -> suspicionExpiriesByWorker.put(workerIndex, nowMillis + SUSPICION_MILLIS));
+        return workerIndexes;
+    }
+
+    /** Records for how long a task of a query with {@code workerCount} workers was in the network or waited for a core. */
+    public void recordDelay(int workerIndex, int workerCount, long delayNanos, long nowMillis) {
+        // Workers run short tasks first, so the delays of narrow queries say little about their load.
+        if (workerCount >= StragglerDetector.MIN_SAMPLE_COUNT) {
+            delays.recordDelay(workerIndex, delayNanos, nowMillis);
+        }
+    }
+
+    public void recordSuccess(List<Sample> samples, long startMillis, long nowMillis) {
+        stragglerDetector.recordAttempt(samples, startMillis, nowMillis);
+    }
+
+    /** Takes the workers that answer no probe of this coordinator, and returns the evidence for the managers. */
+    public HealthReport updateEvidence(Map<Integer, String> unreachableWorkers, List<Worker> workers, long nowMillis) {
+        suspicionExpiriesByWorker.values().removeIf(expiryMillis -> expiryMillis <= nowMillis);
+        HealthReport report = new HealthReport(
+                HealthReport.COORDINATOR, unreachableWorkers, stragglerDetector.findStragglers(nowMillis), false);
+        brokenLinks = report.selectUnreachableWorkers(workers);
+        return report;
+    }
+
+    public Set<Integer> getUnreachableWorkers() {
+        return Sets.union(brokenLinks, clusterHealth.unreachableWorkers());
+    }
+
+    /** Returns the workers on which an attempt would probably fail. */
+    public Set<Integer> getSuspectedWorkers() {
+        Set<Integer> workerIndexes = new HashSet<>(suspicionExpiriesByWorker.keySet());
+        workerIndexes.addAll(getUnreachableWorkers());
+        workerIndexes.addAll(clusterHealth.stoppingWorkers());
+        return workerIndexes;
+    }
+
+    /**
+     * Returns the workers that one plan avoids. It omits slow and new workers while a worker is suspected, because a slow
+     * replica is better than an unreachable one.
+     */
+    public Set<Integer> drawAvoidedWorkers(
+            int workerCount, IntSupplier statementCount, RandomGenerator random, long nowMillis) {
+        Set<Integer> workerIndexes = getSuspectedWorkers();
+        if (workerIndexes.isEmpty()) {
+            workerIndexes.addAll(clusterHealth.slowWorkers());
+            workerIndexes.addAll(stragglerDetector.findStragglers(nowMillis));
+            workerIndexes.addAll(slowStart.drawAvoidedWorkers(workerCount, statementCount, random, nowMillis));
+        }
+        return workerIndexes;
+    }
+
+    /** Returns how long a task currently waits on the worker, or NaN if that is unknown. */
+    public double getDelayNanos(int workerIndex, long nowMillis) {
+        return delays.getDelayNanos(workerIndex, nowMillis);
+    }
+}

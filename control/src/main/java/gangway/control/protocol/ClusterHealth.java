@@ -1,0 +1,13 @@
+package gangway.control.protocol;
+
+import java.util.Set;
+
+/**
+ * The live workers that plans should avoid, as the leading manager sees them.
+ *
+ * @param unreachableWorkers workers that some other nodes can't reach
+ * @param stoppingWorkers workers that finish their queries before a planned exit
+ */
+public record ClusterHealth(Set<Integer> unreachableWorkers, Set<Integer> stoppingWorkers, Set<Integer> slowWorkers) {
+    public static final ClusterHealth HEALTHY = new ClusterHealth(Set.of(), Set.of(), Set.of());
+}

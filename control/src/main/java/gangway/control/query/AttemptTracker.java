@@ -1,0 +1,180 @@
+package gangway.control.query;
+
+import com.google.common.collect.Sets;
+import gangway.control.ticket.Grant;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows the workers of one grant through its splits, and decides when the attempt has failed and when it has ended. Most
+ * attempts have a single split. Not thread-safe.
+ */
+public final class AttemptTracker {
+    private static final int CONFIRMATION_TIMEOUT_TICKS = 2;
+    private static final int STALL_TICKS = 3;
+
+    /** From this attempt on, only the full timeout fails a stalled query, so that false alarms can't use up its attempts. */
+    private static final int FIRST_ATTEMPT_WITHOUT_EARLY_FAILURE = 4;
+
+    /** The progress of an attempt. */
+    public enum State {
+        RUNNING,
+        /** Every worker has finished the current split and keeps its threads. The host starts the next split. */
+        SPLIT_FINISHED,
+        /** The host releases the grant. */
+        ENDED
+    }
+
+    private final Grant grant;
+    private final IntFunction<String> workerNames;
+    private final IntConsumer cancelSender;
+    private final SilenceDetector silenceDetector;
+    private final Set<Integer> unconfirmedWorkers = new LinkedHashSet<>();
+
+    /** The workers that have not reported on the current split. */
+    private final Set<Integer> pendingWorkers = new HashSet<>();
+
+    /** The workers that have no part in the last split, so that their failure no longer matters. */
+    private final Set<Integer> dismissedWorkers = new HashSet<>();
+
+    private final Set<Integer> lostWorkers = new HashSet<>();
+    private int splitIndex = -1;
+    private boolean isLastSplit;
+    private @Nullable FailureCause failure;
+    private int confirmationTicks;
+    private int remainingStallTicks;
+
+    /** {@code cancelSender} sends a worker the message that stops and closes the grant. */
+    public AttemptTracker(Grant grant, IntFunction<String> workerNames, IntConsumer cancelSender) {
+        this.grant = grant;
+        this.workerNames = workerNames;
+        this.cancelSender = cancelSender;
+        silenceDetector = new SilenceDetector(grant.vector().getWorkerCount());
+    }
+
+    public int getNextSplitIndex() {
+        return splitIndex + 1;
+    }
+
+    /** Records that the host is about to send start messages to {@code workers}. The attempt must not have failed. */
+    public void startSplit(Collection<Integer> workers, boolean isLast) {
+        splitIndex++;
+        isLastSplit = isLast;
+        pendingWorkers.addAll(workers);
+        if (isLast) {
+            dismissedWorkers.addAll(Sets.difference(unconfirmedWorkers, pendingWorkers));
+            dismissedWorkers.stream().sorted().forEach(cancelSender::accept);
+        }
+        if (splitIndex > 0) {
+            workers.forEach(silenceDetector::recordKeepAlive);
+        }
+        unconfirmedWorkers.addAll(workers);
+    }
+
+    /**
+     * Returns whether the report is the worker's first on the current split, so that its output counts.
+     *
+     * @param isConfirmation whether the grant has no thread on the worker and never will
+     */
+    public boolean onReport(
+            int workerIndex, int reportedSplitIndex, boolean isConfirmation, @Nullable FailureCause cause) {
+        if (!unconfirmedWorkers.contains(workerIndex)) {
+            return false;
+        }
+        if (isConfirmation) {
+            unconfirmedWorkers.remove(workerIndex);
+        }
+        if (cause != null && !dismissedWorkers.contains(workerIndex)) {
+            fail(cause);
+        }
+        return reportedSplitIndex == splitIndex && pendingWorkers.remove(workerIndex);
+    }
+
+    /** {@code isStalled} tells whether the worker misses keep-alives of another worker. */
+    public void onKeepAlive(int workerIndex, boolean isStalled) {
+        silenceDetector.recordKeepAlive(workerIndex);
+        if (isStalled) {
+            remainingStallTicks = STALL_TICKS;
+        }
+    }
+
+    /** {@code messageFormat} has a placeholder for a worker's name. */
+    public void onWorkersLost(IntPredicate isLost, String messageFormat) {
+        List<Integer> workers = unconfirmedWorkers.stream().filter(isLost::test).toList();
+        lostWorkers.addAll(workers);
+        if (!dismissedWorkers.containsAll(workers)) {
+            fail(new FailureCause.NodeLoss(messageFormat.formatted(workerNames.apply(workers.getFirst())), workers));
+        }
+    }
+
+    /** Call it every {@link SilenceDetector#TICK_INTERVAL}. Returns the workers whose links the host should probe. */
+    public List<Integer> onTick() {
+        if (isOutcomeKnown()) {
+            confirmationTicks++;
+            return List.of();
+        }
+        if (!silenceDetector.advanceTick()) {
+            return List.of();
+        }
+        List<Integer> overdueWorkers = silenceDetector.findOverdueNodes(unconfirmedWorkers);
+        remainingStallTicks = overdueWorkers.isEmpty() ? remainingStallTicks - 1 : STALL_TICKS;
+        onWorkersLost(
+                silenceDetector.findSilentNodes(overdueWorkers)::contains,
+                "worker \"%s\" sent no keep-alive for "
+                        + silenceDetector.getTimeout().toSeconds() + " s");
+        return overdueWorkers;
+    }
+
+    /** Fails a stalled attempt before its timeout if it uses one of {@code unreachableWorkers}. It must be repeatable. */
+    public void failIfStalled(Set<Integer> unreachableWorkers) {
+        if (remainingStallTicks > 0 && !isOutcomeKnown() && grant.attempt() < FIRST_ATTEMPT_WITHOUT_EARLY_FAILURE) {
+            unreachableWorkers.stream()
+                    .filter(workerIndex -> grant.vector().getThreads(workerIndex) > 0)
+                    .min(Comparator.naturalOrder())
+                    .ifPresent(workerIndex -> fail(new FailureCause.NodeLoss(
+                            "some nodes cannot reach worker \"%s\"".formatted(workerNames.apply(workerIndex)),
+                            List.of())));
+        }
+    }
+
+    /** Cancels the workers' tasks. Only the first failure counts. */
+    public void fail(FailureCause cause) {
+        if (failure == null) {
+            failure = cause;
+            List.copyOf(unconfirmedWorkers).forEach(cancelSender::accept);
+        }
+    }
+
+    public State getState() {
+        if (!isOutcomeKnown()) {
+            return pendingWorkers.isEmpty() ? State.SPLIT_FINISHED : State.RUNNING;
+        }
+        return lostWorkers.containsAll(unconfirmedWorkers) || confirmationTicks >= CONFIRMATION_TIMEOUT_TICKS
+                ? State.ENDED
+                : State.RUNNING;
+    }
+
+    public @Nullable FailureCause getFailure() {
+        return failure;
+    }
+
+    public List<Integer> listUnconfirmedWorkers() {
+        return List.copyOf(unconfirmedWorkers);
+    }
+
+    public List<Integer> listLostWorkers() {
+        return List.copyOf(lostWorkers);
+    }
+
+    private boolean isOutcomeKnown() {
+        return failure != null || (isLastSplit && pendingWorkers.isEmpty());
+    }
+}

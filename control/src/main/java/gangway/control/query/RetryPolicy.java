@@ -1,0 +1,140 @@
+package gangway.control.query;
+
+import gangway.columnar.SqlError;
+import gangway.columnar.SqlState;
+import gangway.control.protocol.Outcome;
+import gangway.control.state.TicketRegistry;
+import gangway.control.ticket.Grant;
+import gangway.control.ticket.QueryRequest;
+import gangway.plan.ResourceVector;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Decides how one statement continues after a cancellation, the loss of its ticket or the end of an attempt. Not thread-safe. */
+public final class RetryPolicy {
+    /** What the host does next. */
+    public sealed interface Action {}
+
+    /** An action that releases no grant. */
+    public sealed interface TicketAction extends Action {}
+
+    /** Fails the running attempt. {@link #onAttemptEnded} follows. */
+    public record StopAttempt(FailureCause cause) implements TicketAction {}
+
+    /** Plans the statement and requests a new ticket. */
+    public record SubmitTicket() implements TicketAction {}
+
+    /** Ends the ticket, if there still is one, and gives the client {@code error}. */
+    public record EndTicket(SqlError error) implements TicketAction {}
+
+    /** Plans the statement again, and releases the grant with {@link #createRetry}. */
+    public record Requeue(FailureCause cause) implements Action {}
+
+    /** Releases the grant, and gives the client {@code error}. */
+    public record Fail(SqlError error) implements Action {}
+
+    /** Releases the grant, and gives the client the result. */
+    public record Succeed() implements Action {}
+
+    private final BooleanSupplier isInputReplayable;
+    private boolean mayReplaceTicket;
+    private boolean isAttemptRunning;
+    private boolean isResultPublished;
+    private @Nullable SqlError cancellation;
+
+    /** Set while the attempt of a lost ticket is being stopped. */
+    private @Nullable SqlError ticketLoss;
+
+    private int attempt;
+    private int lastAttemptWithProgress;
+
+    /** {@code isInputReplayable} tells whether the rows that the client has sent, if any, can be read again. */
+    public RetryPolicy(QueryRequest request, BooleanSupplier isInputReplayable) {
+        this.isInputReplayable = isInputReplayable;
+        // Only a client that can't look its ticket up is unaffected by a replacement.
+        mayReplaceTicket = !request.isDetached() && request.requestId() == null;
+    }
+
+    public void onGranted(Grant grant) {
+        attempt = grant.attempt();
+    }
+
+    public void onAttemptStarted() {
+        isAttemptRunning = true;
+    }
+
+    /** An attempt that has finished a split does not count against the limit. */
+    public void onSplitFinished() {
+        lastAttemptWithProgress = attempt;
+    }
+
+    /** Returns whether the client may read the running attempt's rows. If so, there will be no other attempt. */
+    public boolean tryPublishResult() {
+        isResultPublished |= ticketLoss == null;
+        return isResultPublished;
+    }
+
+    public boolean isResultPublished() {
+        return isResultPublished;
+    }
+
+    public TicketAction onCancelled(SqlError error) {
+        if (cancellation == null) {
+            cancellation = error;
+        }
+        return isAttemptRunning ? new StopAttempt(new FailureCause.StatementError(error)) : new EndTicket(error);
+    }
+
+    /** A statement that lost its ticket to a lease expiry gets one new ticket, if its client can't tell. */
+    public TicketAction onTicketEnded(SqlError error) {
+        if (error.state() != SqlState.SERIALIZATION_FAILURE
+                || !hasAttemptLeft()
+                || !mayReplaceTicket
+                || !isRepeatable()) {
+            return onCancelled(error);
+        }
+        mayReplaceTicket = false;
+        lastAttemptWithProgress = 0;
+        if (!isAttemptRunning) {
+            return new SubmitTicket();
+        }
+        ticketLoss = error;
+        return new StopAttempt(FailureCause.fromError(error));
+    }
+
+    /** {@code failure} is null if the attempt succeeded. */
+    public Action onAttemptEnded(@Nullable FailureCause failure) {
+        isAttemptRunning = false;
+        SqlError loss = ticketLoss;
+        if (loss != null) {
+            ticketLoss = null;
+            return isRepeatable() ? new SubmitTicket() : new EndTicket(Objects.requireNonNullElse(cancellation, loss));
+        }
+        if (cancellation != null) {
+            return new Fail(cancellation);
+        }
+        return switch (failure) {
+            case null -> new Succeed();
+            case FailureCause.StatementError(SqlError error) -> new Fail(error);
+            case FailureCause.NodeLoss _,
+                    FailureCause.DiskFault _,
+                    FailureCause.WriteConflict _,
+                    FailureCause.SpaceShortage _ -> isRepeatable() ? new Requeue(failure) : new Fail(failure.error());
+        };
+    }
+
+    /** Returns the outcome that requeues the ticket, or that fails it with {@code error} if no attempt is left. */
+    public Outcome createRetry(@Nullable ResourceVector vector, SqlError error) {
+        return hasAttemptLeft() ? new Outcome.Retry(vector, error) : new Outcome.Failed(error);
+    }
+
+    private boolean hasAttemptLeft() {
+        return attempt - lastAttemptWithProgress < TicketRegistry.MAX_ATTEMPT_COUNT
+                && attempt < TicketRegistry.MAX_GRANT_COUNT;
+    }
+
+    private boolean isRepeatable() {
+        return cancellation == null && !isResultPublished && isInputReplayable.getAsBoolean();
+    }
+}

@@ -1,0 +1,19 @@
+package gangway.coordinator.execution;
+
+import gangway.control.catalog.Catalog;
+import gangway.plan.DistributedPlan;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One set of tasks within an attempt: the whole plan, a split, or the stages that follow the splits.
+ *
+ * @param readCatalog the version whose writes the tasks read
+ * @param spool receives the output of the plan's root stage
+ * @param input the rows of the plan's {@code ClientInput}, if it has one
+ */
+record SplitRun(
+        DistributedPlan plan,
+        Catalog readCatalog,
+        ResultSpool spool,
+        @Nullable PageReader input,
+        boolean isLast) {}
