@@ -53,7 +53,7 @@ final class ArchitectureTest {
     }
 
     @ParameterizedTest(name = "{0}")
-    @CsvSource({"org.apache.calcite.., gangway.planner..", "io.microraft.., gangway.manager.raft"})
+    @CsvSource({"io.microraft.., gangway.manager.raft"})
     void libraryHasOneUser(String libraryPackage, String userPackage) {
         noClasses()
                 .that()
@@ -102,7 +102,7 @@ final class ArchitectureTest {
                 .toURI()))) {
             assertThat(jar.getManifest().getMainAttributes().getValue("Class-Path"))
                     .contains("gangway-engine")
-                    .doesNotContain("calcite", "microraft", "jackson", "gangway-coordinator");
+                    .doesNotContain("gangway-planner", "microraft", "jackson", "gangway-coordinator");
         }
     }
 }

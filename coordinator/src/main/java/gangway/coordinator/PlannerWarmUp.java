@@ -19,7 +19,7 @@ import java.util.List;
 
 /**
  * Plans statements of common shapes against an imaginary cluster, so that the first clients do not wait while the JVM
- * loads the parser, the function library and Calcite.
+ * loads the parser, the function library and the optimizer.
  */
 final class PlannerWarmUp {
     private static final int WORKER_COUNT = 4;

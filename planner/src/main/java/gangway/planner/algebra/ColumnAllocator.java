@@ -8,6 +8,16 @@ import gangway.expression.Expression.ColumnReference;
 public final class ColumnAllocator {
     private int nextId;
 
+    /** Returns an allocator whose columns do not occur in {@code tree}. */
+    public static ColumnAllocator continueAfter(QueryNode tree) {
+        ColumnAllocator allocator = new ColumnAllocator();
+        for (QueryNode node : QueryNodes.listNodes(tree)) {
+            QueryNodes.getDefinedColumns(node)
+                    .forEach(column -> allocator.nextId = Math.max(allocator.nextId, column.index() + 1));
+        }
+        return allocator;
+    }
+
     public ColumnReference createColumn(DataType type) {
         return new ColumnReference(nextId++, type);
     }

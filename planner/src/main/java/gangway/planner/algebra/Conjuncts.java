@@ -36,7 +36,7 @@ public final class Conjuncts {
         return conjuncts;
     }
 
-    static boolean usesOnly(Expression expression, BitSet columnIds) {
+    public static boolean usesOnly(Expression expression, BitSet columnIds) {
         return Expressions.getColumnIndexes(expression).stream().allMatch(columnIds::get);
     }
 }

@@ -23,6 +23,7 @@ import gangway.planner.algebra.QueryNode.Recursion;
 import gangway.planner.algebra.QueryNode.Rows;
 import gangway.planner.algebra.QueryNode.Scan;
 import gangway.planner.algebra.QueryNode.Shared;
+import gangway.planner.algebra.QueryNode.SharedScan;
 import gangway.planner.algebra.QueryNode.Sort;
 import gangway.planner.algebra.QueryNode.Union;
 import gangway.planner.algebra.QueryNode.Window;
@@ -147,7 +148,7 @@ final class Decorrelator {
         }
         rejectVolatile(node);
         return switch (node) {
-            case Scan _, WorkTable _, Shared _ ->
+            case Scan _, WorkTable _, Shared _, SharedScan _ ->
                 throw new IllegalStateException("a scan or shared query is correlated");
             case Rows _ -> evaluateForDomain(node);
             case Aggregate aggregate -> aggregate.keys().isEmpty() ? evaluateForDomain(node) : rewriteGroups(aggregate);

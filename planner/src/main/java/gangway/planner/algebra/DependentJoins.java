@@ -116,6 +116,7 @@ public final class DependentJoins {
         return switch (node) {
             case Rows rows -> rows.rows().size() == 1;
             case Extend extend -> hasOneRow(extend.input());
+            case QueryNode.Shared shared -> hasOneRow(shared.query());
             case Sort sort -> !sort.isLimited() && hasOneRow(sort.input());
             case Aggregate aggregate -> aggregate.keys().isEmpty();
             default -> false;

@@ -13,6 +13,7 @@ import gangway.planner.algebra.QueryNode.Recursion;
 import gangway.planner.algebra.QueryNode.Rows;
 import gangway.planner.algebra.QueryNode.Scan;
 import gangway.planner.algebra.QueryNode.Shared;
+import gangway.planner.algebra.QueryNode.SharedScan;
 import gangway.planner.algebra.QueryNode.Sort;
 import gangway.planner.algebra.QueryNode.Union;
 import gangway.planner.algebra.QueryNode.Window;
@@ -59,7 +60,7 @@ final class DomainSources {
                 QueryNodes.getDefinedColumns(node).stream().anyMatch(column -> ids.get(column.index()))
                         ? node
                         : reduceNode(QueryNodes.getInputs(node).getFirst(), ids);
-            case Scan _, Rows _, Aggregate _, Union _, Recursion _, WorkTable _, Shared _ -> node;
+            case Scan _, Rows _, Aggregate _, Union _, Recursion _, WorkTable _, Shared _, SharedScan _ -> node;
         };
     }
 

@@ -96,6 +96,9 @@ public sealed interface QueryNode {
      */
     record Shared(int id, QueryNode query) implements QueryNode {}
 
+    /** A {@link Shared} node after rewriting. {@code columns} hold the {@code queryColumns} of the one remaining copy of its query. */
+    record SharedScan(int id, List<ColumnReference> queryColumns, List<ColumnReference> columns) implements QueryNode {}
+
     /** {@code UNION ALL}. {@code rows} has, for each input, the values of {@code columns}. */
     record Union(List<QueryNode> inputs, List<ColumnReference> columns, List<List<Expression>> rows)
             implements QueryNode {}

@@ -1,5 +1,6 @@
 package gangway.planner.algebra;
 
+import com.google.common.collect.Streams;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.expression.Checkpoints;
@@ -18,6 +19,7 @@ import gangway.planner.algebra.QueryNode.Recursion;
 import gangway.planner.algebra.QueryNode.Rows;
 import gangway.planner.algebra.QueryNode.Scan;
 import gangway.planner.algebra.QueryNode.Shared;
+import gangway.planner.algebra.QueryNode.SharedScan;
 import gangway.planner.algebra.QueryNode.Sort;
 import gangway.planner.algebra.QueryNode.Union;
 import gangway.planner.algebra.QueryNode.Window;
@@ -25,6 +27,7 @@ import gangway.planner.algebra.QueryNode.WorkTable;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
@@ -52,7 +55,7 @@ public final class QueryNodes {
 
     public static List<QueryNode> getInputs(QueryNode node) {
         return switch (node) {
-            case Scan _, Rows _, WorkTable _ -> List.of();
+            case Scan _, Rows _, WorkTable _, SharedScan _ -> List.of();
             case QueryNode.Unary unary -> List.of(unary.input());
             case Join join -> List.of(join.left(), join.right());
             case Mark mark -> List.of(mark.left(), mark.right());
@@ -103,13 +106,14 @@ public final class QueryNodes {
             case Union union -> union.columns();
             case Recursion recursion -> recursion.terms().columns();
             case WorkTable table -> table.columns();
+            case SharedScan scan -> scan.columns();
         };
     }
 
     /** Returns a copy of {@code node} with {@code inputs} applied to each input and {@code mapper} to each of its own expressions. */
     public static QueryNode mapNode(QueryNode node, UnaryOperator<QueryNode> inputs, UnaryOperator<Expression> mapper) {
         return switch (node) {
-            case Scan _, WorkTable _ -> node;
+            case Scan _, WorkTable _, SharedScan _ -> node;
             case Rows rows -> new Rows(rows.columns(), mapRows(rows.rows(), mapper));
             case Filter filter -> new Filter(inputs.apply(filter.input()), mapper.apply(filter.condition()));
             case Extend extend ->
@@ -178,9 +182,7 @@ public final class QueryNodes {
 
     /** Returns the ids of the columns that the expressions of {@code node} itself use. */
     public static BitSet getUsedIds(QueryNode node) {
-        BitSet ids = new BitSet();
-        getExpressions(node).forEach(expression -> ids.or(Expressions.getColumnIndexes(expression)));
-        return ids;
+        return getColumnIds(getExpressions(node));
     }
 
     /** Returns the ids of the columns that {@code tree} uses but does not define: its correlated references. */
@@ -199,6 +201,43 @@ public final class QueryNodes {
         return listNodes(tree).stream()
                 .flatMap(node -> getExpressions(node).stream())
                 .anyMatch(FunctionRegistry::isVolatile);
+    }
+
+    /** Returns whether no expression of {@code node} itself is volatile. */
+    public static boolean isDeterministic(QueryNode node) {
+        return getExpressions(node).stream().noneMatch(FunctionRegistry::isVolatile);
+    }
+
+    public static BitSet getColumnIds(Iterable<? extends Expression> expressions) {
+        BitSet ids = new BitSet();
+        expressions.forEach(expression -> ids.or(Expressions.getColumnIndexes(expression)));
+        return ids;
+    }
+
+    /** Pairs {@code columns} with {@code values} by index. */
+    public static Map<ColumnReference, Expression> mapColumns(
+            List<ColumnReference> columns, List<? extends Expression> values) {
+        Map<ColumnReference, Expression> valuesByColumn = new LinkedHashMap<>();
+        Streams.forEachPair(columns.stream(), values.stream(), valuesByColumn::put);
+        return valuesByColumn;
+    }
+
+    /** Returns the columns of {@code node} that are a deterministic function of an input row, each with that function. */
+    public static Map<ColumnReference, Expression> getDerivedColumns(QueryNode node) {
+        Map<ColumnReference, Expression> values = new LinkedHashMap<>();
+        switch (node) {
+            case Extend extend -> extend.definitions().forEach(column -> values.put(column.column(), column.value()));
+            case Aggregate aggregate -> aggregate.keys().forEach(key -> values.put(key.column(), key.value()));
+            case Expand expand -> {
+                values.putAll(mapColumns(expand.columns(), expand.rows().getFirst()));
+                expand.rows()
+                        .forEach(row -> values.entrySet()
+                                .retainAll(mapColumns(expand.columns(), row).entrySet()));
+            }
+            default -> {}
+        }
+        values.values().removeIf(FunctionRegistry::isVolatile);
+        return values;
     }
 
     /** Returns the nodes of {@code tree}, parents first, or throws 54001 if there are more than {@link #MAX_NODE_COUNT}. */

@@ -12,10 +12,8 @@ import gangway.plan.node.PlanNode.TableWrite;
 import gangway.planner.OutputColumn;
 import gangway.planner.algebra.QueryNode;
 import gangway.planner.algebra.QueryNodes;
-import gangway.planner.relational.RelConverter;
 import java.util.List;
 import java.util.Set;
-import org.apache.calcite.rel.RelNode;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,10 +59,5 @@ public record AnalyzedStatement(
                                 ? new Constant(Evaluator.evaluateConstant(node, context), type)
                                 : node));
         return new AnalyzedStatement(boundTree, outputs, columns, parameterTypes, literals, readRelations, write);
-    }
-
-    /** Returns a new Calcite tree, confined to the calling thread, with one column for each of {@link #outputs}. */
-    public RelNode createRel() {
-        return RelConverter.convertQuery(tree, outputs);
     }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import gangway.columnar.SqlState;
 import gangway.planner.algebra.QueryNode;
+import gangway.planner.algebra.QueryNodes;
 import gangway.planner.algebra.Repeatability;
 import gangway.planner.syntax.Query.CommonTable;
 import gangway.planner.syntax.QueryBody;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Expands the {@code WITH} items of one statement. Each reference gets its own copy of the item's query. Copies that could give
- * different rows are {@linkplain QueryNode.Shared shared}.
+ * different rows, or that cost more to compute than to store, are {@linkplain QueryNode.Shared shared}.
  */
 final class CommonTables {
     /** What is known about one item while its clause is being analyzed. */
@@ -27,7 +28,7 @@ final class CommonTables {
 
         int referenceCount;
         int sharedId;
-        boolean isRepeatable;
+        boolean isWorthSharing;
         boolean isShared;
     }
 
@@ -66,7 +67,7 @@ final class CommonTables {
         boolean mustRepeat = false;
         for (CommonTable table : tables) {
             Usage usage = getUsage(table);
-            if (usage.referenceCount > 1 && !usage.isRepeatable && !usage.isShared) {
+            if (usage.referenceCount > 1 && usage.isWorthSharing && !usage.isShared) {
                 usage.isShared = true;
                 mustRepeat = true;
             }
@@ -105,7 +106,9 @@ final class CommonTables {
                         table.query(), requireNonNull(table.isRecursive() ? usage.clauseScope : owner.parent()));
         recursions.remove(body);
         usage.referenceCount++;
-        usage.isRepeatable = Repeatability.isRepeatable(result.node());
+        usage.isWorthSharing = !Repeatability.isRepeatable(result.node())
+                || (collectsRows(result.node())
+                        && QueryNodes.getFreeIds(result.node()).isEmpty());
         return new QueryResult(
                 usage.isShared ? new QueryNode.Shared(usage.sharedId, result.node()) : result.node(),
                 Field.renameFields(result.fields(), table.columnNames(), name),
@@ -116,6 +119,17 @@ final class CommonTables {
     @Nullable
     RecursionAnalyzer findRecursion(QueryBody body) {
         return recursions.get(body);
+    }
+
+    /** Returns whether the rows of {@code node} come from an operator that holds them all anyway. */
+    private static boolean collectsRows(QueryNode node) {
+        return switch (node) {
+            case QueryNode.Aggregate _, QueryNode.Window _ -> true;
+            case QueryNode.Unary unary -> collectsRows(unary.input());
+            case QueryNode.Join join -> collectsRows(join.left());
+            case QueryNode.Union union -> union.inputs().stream().allMatch(CommonTables::collectsRows);
+            default -> false;
+        };
     }
 
     private Usage getUsage(CommonTable table) {

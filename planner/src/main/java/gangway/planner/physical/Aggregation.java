@@ -8,12 +8,12 @@ import gangway.expression.Expression;
 import gangway.expression.Expression.ColumnReference;
 import gangway.plan.node.AggregateCall;
 import gangway.plan.node.PlanNode.Aggregate;
+import gangway.planner.algebra.QueryNodes;
 import gangway.planner.cost.Cardinality;
 import gangway.planner.cost.Costs;
-import gangway.planner.rewrite.Predicates;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntFunction;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -41,13 +41,13 @@ record Aggregation(List<Expression> keys, List<Measure> measures) {
     }
 
     /** Returns this aggregation over {@code columns}, which hold the values of {@link #getInputs}. */
-    Aggregation withInputs(List<ColumnReference> columns) {
+    Aggregation withInputs(List<? extends Expression> columns) {
         List<Expression> inputs = getInputs();
         return mapInputs(input -> columns.get(inputs.indexOf(input)));
     }
 
-    Aggregation substituteColumns(IntFunction<Expression> replacements) {
-        return mapInputs(input -> Predicates.substituteColumns(input, replacements));
+    Aggregation substituteColumns(Map<ColumnReference, Expression> replacements) {
+        return mapInputs(input -> QueryNodes.substituteColumns(input, replacements));
     }
 
     private Aggregation mapInputs(UnaryOperator<Expression> mapper) {

@@ -2,15 +2,12 @@ package gangway.planner.physical;
 
 import com.google.common.collect.Iterables;
 import gangway.expression.Expression;
-import gangway.planner.relational.ExpandRel;
-import gangway.planner.relational.RexBridge;
+import gangway.planner.algebra.QueryNode;
+import gangway.planner.algebra.QueryNodes;
 import gangway.planner.rewrite.Predicates;
-import gangway.planner.rewrite.Rels;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import org.apache.calcite.rel.RelNode;
-import org.apache.calcite.rel.logical.LogicalProject;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,21 +21,12 @@ final class GroupingSetPlanner {
      * Plans an aggregation over the fields of {@code input}. Returns null unless {@code input} is an expansion, and each
      * measure has a mergeable state and the same inputs in all copies.
      */
-    static @Nullable Subplan planIfApplicable(RelPlanner planner, RelNode input, Aggregation aggregation) {
-        if (input instanceof LogicalProject project
-                && project.getInput() instanceof ExpandRel
-                && Rels.isDeterministic(project)) {
-            return planIfApplicable(
-                    planner,
-                    project.getInput(),
-                    aggregation.substituteColumns(field ->
-                            RexBridge.toExpression(project.getProjects().get(field))));
-        }
-        if (!(input instanceof ExpandRel expand) || !aggregation.isDecomposable()) {
+    static @Nullable Subplan planIfApplicable(RelPlanner planner, QueryNode input, Aggregation aggregation) {
+        if (!(input instanceof QueryNode.Expand expand) || !aggregation.isDecomposable()) {
             return null;
         }
-        List<Aggregation> copies = expand.getProjections().stream()
-                .map(projection -> aggregation.substituteColumns(projection::get))
+        List<Aggregation> copies = expand.rows().stream()
+                .map(row -> aggregation.substituteColumns(QueryNodes.mapColumns(expand.columns(), row)))
                 .toList();
         List<Expression> allKeys = copies.stream()
                 .flatMap(copy -> copy.keys().stream())
@@ -53,7 +41,7 @@ final class GroupingSetPlanner {
             return null;
         }
         Subplan groups = planner.planAggregation(
-                expand.getInput(), new Aggregation(allKeys, copies.getFirst().getStateMeasures()));
+                expand.input(), new Aggregation(allKeys, copies.getFirst().getStateMeasures()));
 
         List<List<Expression>> valuesByColumn = new ArrayList<>();
         for (int keyIndex = 0; keyIndex < aggregation.keys().size(); keyIndex++) {

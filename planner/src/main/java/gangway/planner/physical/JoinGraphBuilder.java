@@ -2,21 +2,25 @@ package gangway.planner.physical;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import gangway.columnar.DataType;
 import gangway.expression.Expression;
+import gangway.expression.Expression.And;
 import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expression.Comparison;
 import gangway.expression.Expressions;
 import gangway.plan.node.JoinType;
+import gangway.planner.algebra.QueryNode;
+import gangway.planner.algebra.QueryNode.Extend;
+import gangway.planner.algebra.QueryNode.Filter;
+import gangway.planner.algebra.QueryNode.Join;
+import gangway.planner.algebra.QueryNode.Mark;
+import gangway.planner.algebra.QueryNodes;
 import gangway.planner.physical.JoinGraph.Attachment;
-import gangway.planner.relational.MarkJoin;
-import gangway.planner.relational.RexBridge;
-import gangway.planner.relational.TypeBridge;
+import gangway.planner.rewrite.Nullability;
 import gangway.planner.rewrite.Predicates;
-import gangway.planner.rewrite.Rels;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -25,13 +29,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-import org.apache.calcite.rel.RelNode;
-import org.apache.calcite.rel.core.JoinRelType;
-import org.apache.calcite.rel.logical.LogicalFilter;
-import org.apache.calcite.rel.logical.LogicalJoin;
-import org.apache.calcite.rel.logical.LogicalProject;
-import org.apache.calcite.rex.RexInputRef;
-import org.apache.calcite.rex.RexNode;
 
 /**
  * Flattens adjacent joins, with the filters and projections between them, into one {@link JoinGraph}. While it does so,
@@ -48,33 +45,46 @@ final class JoinGraphBuilder {
     private int slotCount;
     private int joinCount;
 
-    private record GraphInput(RelNode rel, int firstSlot) {}
+    /** An input, whose {@code fields} have consecutive slots. */
+    record GraphInput(QueryNode node, List<ColumnReference> fields, int firstSlot) {
+        BitSet getSlots() {
+            BitSet slots = new BitSet();
+            slots.set(firstSlot, firstSlot + fields.size());
+            return slots;
+        }
+
+        ColumnReference getField(int slot) {
+            return fields.get(slot - firstSlot);
+        }
+    }
 
     JoinGraphBuilder(RelPlanner planner) {
         this.planner = planner;
     }
 
-    /** Returns whether {@code rel} is a join, possibly below filters and projections, that may be reordered. */
-    static boolean isFlattenable(RelNode rel) {
-        return Rels.isDeterministic(rel)
-                && switch (rel) {
-                    case LogicalJoin join -> join.getJoinType() != JoinRelType.FULL;
-                    case MarkJoin _ -> true;
-                    case LogicalFilter _, LogicalProject _ -> isFlattenable(rel.getInput(0));
+    /** Returns whether {@code node} is a join, possibly below filters and projections, that may be reordered. */
+    static boolean isFlattenable(QueryNode node) {
+        return QueryNodes.isDeterministic(node)
+                && switch (node) {
+                    case Join join -> join.kind() != Join.Kind.FULL;
+                    case Mark _ -> true;
+                    case Filter _, Extend _ ->
+                        isFlattenable(QueryNodes.getInputs(node).getFirst());
                     default -> false;
                 };
     }
 
-    /** Plans the inputs below {@code root}, and returns a graph with one output for each of {@code fields}. */
-    JoinGraph buildGraph(RelNode root, List<Integer> fields) {
-        boolean isFixedJoin = (root instanceof LogicalJoin || root instanceof MarkJoin) && !isFlattenable(root);
-        List<Expression> rootFields =
-                isFixedJoin ? attachInput(root, addInput(root.getInput(0))) : flattenNode(root, 0);
-        List<Expression> outputs = fields.stream().map(rootFields::get).toList();
-
+    /** Plans the inputs below {@code root}, and returns a graph with one output for each of {@code expressions}. */
+    JoinGraph buildGraph(QueryNode root, List<? extends Expression> expressions) {
+        boolean isFixedJoin = (root instanceof Join || root instanceof Mark) && !isFlattenable(root);
+        List<Expression> outputs = substituteFields(
+                expressions,
+                isFixedJoin
+                        ? attachInput(root, addInput(QueryNodes.getInputs(root).getFirst()))
+                        : flattenNode(root, 0));
         convertLeftJoins();
-        BitSet usedSlots = RelPlanner.findFields(Iterables.concat(outputs, predicates));
-        attachments.values().forEach(attachment -> usedSlots.or(RelPlanner.findFields(attachment.getExpressions())));
+        BitSet usedSlots = QueryNodes.getColumnIds(Iterables.concat(outputs, predicates));
+        attachments.values().forEach(attachment -> usedSlots.or(QueryNodes.getColumnIds(attachment.getExpressions())));
         Map<Integer, ColumnReference> columnsBySlot = new HashMap<>();
         List<Subplan> plans = planInputs(usedSlots, columnsBySlot);
         // The slots that belong to no input are marks.
@@ -96,20 +106,12 @@ final class JoinGraphBuilder {
         for (int index : List.copyOf(attachments.keySet()).reversed()) {
             Attachment attachment = requireNonNull(attachments.get(index));
             if (attachment.type() == JoinType.LEFT
-                    && predicates.stream().anyMatch(predicate -> rejectsPaddedRows(predicate, inputs.get(index)))) {
+                    && Nullability.rejectsNulls(
+                            new And(predicates), inputs.get(index).getSlots())) {
                 attachments.remove(index);
                 predicates.addAll(attachment.conjuncts());
             }
         }
-    }
-
-    private static boolean rejectsPaddedRows(Expression predicate, GraphInput input) {
-        return predicate instanceof Comparison comparison
-                && comparison.operator().isStrict()
-                && Stream.of(comparison.left(), comparison.right())
-                        .anyMatch(operand -> Locality.stripCasts(operand) instanceof ColumnReference slot
-                                && slot.index() >= input.firstSlot
-                                && slot.index() < input.firstSlot + Rels.getColumnCount(input.rel));
     }
 
     /** Plans the scans first, because their estimates decide whether they restrict the other inputs. */
@@ -123,109 +125,108 @@ final class JoinGraphBuilder {
         for (boolean isScan : List.of(true, false)) {
             for (int index = 0; index < plans.length; index++) {
                 GraphInput input = inputs.get(index);
-                if (SemiJoinReducer.isRepeatable(input.rel) != isScan) {
+                if (SemiJoinReducer.isRepeatable(input.node) != isScan) {
                     continue;
                 }
-                BitSet fields = usedSlots.get(input.firstSlot, input.firstSlot + Rels.getColumnCount(input.rel));
+                List<Integer> slots =
+                        input.getSlots().stream().filter(usedSlots::get).boxed().toList();
                 Attachment attachment = attachments.get(index);
                 List<Expression> ownConjuncts =
                         attachment == null || attachment.type() == JoinType.FULL ? List.of() : attachment.conjuncts();
-                PlannedRel planned = planner.planFields(
-                        isScan ? input.rel : reducer.reduceInput(input.rel, input.firstSlot, ownConjuncts), fields);
-                planned.columnsByField().forEach((field, column) -> columnsBySlot.put(input.firstSlot + field, column));
-                plans[index] = planned.plan();
+                Subplan plan = planner.planExpressions(
+                        isScan ? input.node : reducer.reduceInput(input, ownConjuncts),
+                        Lists.transform(slots, input::getField));
+                Streams.forEachPair(slots.stream(), plan.columns().stream(), columnsBySlot::put);
+                plans[index] = plan;
                 if (isScan) {
-                    reducer.addSource(input.rel, input.firstSlot, planned);
+                    reducer.addSource(input, slots, plan);
                 }
             }
         }
         return List.of(plans);
     }
 
-    /** Returns the value of each field of {@code rel}. */
-    private List<Expression> flattenNode(RelNode rel, int inlinedCount) {
-        boolean computesColumns = rel instanceof LogicalProject project
-                && !project.getProjects().stream().allMatch(RexInputRef.class::isInstance);
-        if (!isFlattenable(rel)
+    /** Returns the value of each field of {@code node}. */
+    private Map<Integer, Expression> flattenNode(QueryNode node, int inlinedCount) {
+        boolean computesColumns = node instanceof Extend
+                && !QueryNodes.getExpressions(node).stream()
+                        .allMatch(value -> Expressions.getChildren(value).isEmpty());
+        if (!isFlattenable(node)
                 || joinCount + 1 == JoinGraph.MAX_INPUT_COUNT
                 || (computesColumns && inlinedCount == MAX_INLINED_PROJECTIONS)) {
-            return addInput(rel);
+            return addInput(node);
         }
-        if (rel instanceof LogicalProject project) {
-            List<Expression> fields = flattenNode(project.getInput(), inlinedCount + (computesColumns ? 1 : 0));
-            return substituteFields(Lists.transform(project.getProjects(), RexBridge::toExpression), fields);
+        joinCount += node instanceof QueryNode.Unary ? 0 : 1;
+        Map<Integer, Expression> fields =
+                flattenNode(QueryNodes.getInputs(node).getFirst(), inlinedCount + (computesColumns ? 1 : 0));
+        switch (node) {
+            case Extend extend ->
+                extend.definitions()
+                        .forEach(definition ->
+                                fields.put(definition.column().index(), substituteFields(definition.value(), fields)));
+            case Filter filter -> addPredicates(filter.condition(), fields);
+            case Join join
+            when join.kind() == Join.Kind.INNER -> {
+                fields.putAll(flattenNode(join.right(), inlinedCount));
+                addPredicates(join.condition(), fields);
+            }
+            default -> {
+                return attachInput(node, fields);
+            }
         }
-        if (rel instanceof LogicalFilter filter) {
-            return addPredicates(filter.getCondition(), flattenNode(filter.getInput(), inlinedCount));
-        }
-        joinCount++;
-        if (rel instanceof LogicalJoin join && join.getJoinType() == JoinRelType.INNER) {
-            return addPredicates(
-                    join.getCondition(),
-                    concatenate(flattenNode(join.getLeft(), inlinedCount), flattenNode(join.getRight(), inlinedCount)));
-        }
-        if (rel instanceof LogicalJoin join && join.getJoinType() == JoinRelType.RIGHT) {
-            List<Expression> rightFields = flattenNode(join.getRight(), inlinedCount);
-            List<Expression> fields = concatenate(addInput(join.getLeft()), rightFields);
-            attachLastInput(new Attachment(JoinType.LEFT, Rels.getConjuncts(join.getCondition()), null, null), fields);
-            return fields;
-        }
-        return attachInput(rel, flattenNode(rel.getInput(0), inlinedCount));
+        return fields;
     }
 
-    /** Adds the right input of {@code rel} as an attached input. */
-    private List<Expression> attachInput(RelNode rel, List<Expression> leftFields) {
-        List<Expression> fields = concatenate(leftFields, addInput(rel.getInput(1)));
-        if (rel instanceof LogicalJoin join) {
-            attachLastInput(
-                    new Attachment(
-                            JoinType.valueOf(join.getJoinType().name()),
-                            Rels.getConjuncts(join.getCondition()),
-                            null,
-                            null),
-                    fields);
-            return join.getJoinType().projectsRight() ? fields : leftFields;
+    /** Adds the right input of {@code node} as an attached input, and returns the fields of {@code node}. */
+    private Map<Integer, Expression> attachInput(QueryNode node, Map<Integer, Expression> leftFields) {
+        Map<Integer, Expression> fields = new HashMap<>(leftFields);
+        fields.putAll(addInput(QueryNodes.getInputs(node).getLast()));
+        Attachment attachment;
+        if (node instanceof Mark mark) {
+            ColumnReference slot = new ColumnReference(slotCount++, DataType.BOOLEAN);
+            fields.put(mark.mark().index(), slot);
+            leftFields.put(mark.mark().index(), slot);
+            KeyPair test = mark.membershipTest() instanceof Comparison comparison
+                    ? KeyPair.coerceOperands(comparison.left(), comparison.right(), false)
+                    : null;
+            attachment = new Attachment(
+                    test == null ? JoinType.MARK : JoinType.NULL_AWARE_MARK,
+                    Expressions.splitConjuncts(mark.condition()),
+                    test,
+                    mark.mark());
+        } else {
+            Join join = (Join) node;
+            attachment = new Attachment(
+                    JoinType.valueOf(join.kind().name()), Expressions.splitConjuncts(join.condition()), null, null);
         }
-        MarkJoin join = (MarkJoin) rel;
-        Comparison test = join.getMembershipTest();
-        List<Expression> mark = List.of(new ColumnReference(slotCount++, DataType.BOOLEAN));
-        attachLastInput(
-                new Attachment(
-                        test == null ? JoinType.MARK : JoinType.NULL_AWARE_MARK,
-                        Expressions.splitConjuncts(join.getCondition()),
-                        test == null ? null : KeyPair.coerceOperands(test.left(), test.right(), false),
-                        new ColumnReference(fields.size(), DataType.BOOLEAN)),
-                concatenate(fields, mark));
-        return concatenate(leftFields, mark);
-    }
-
-    private void attachLastInput(Attachment attachment, List<Expression> fields) {
         attachments.put(
-                inputs.size() - 1,
-                attachment.mapExpressions(expression -> Predicates.substituteColumns(expression, fields::get)));
+                inputs.size() - 1, attachment.mapExpressions(expression -> substituteFields(expression, fields)));
+        return node instanceof Mark || attachment.type() == JoinType.SEMI || attachment.type() == JoinType.ANTI
+                ? leftFields
+                : fields;
     }
 
-    private List<Expression> addInput(RelNode rel) {
-        inputs.add(new GraphInput(rel, slotCount));
-        List<Expression> fields = new ArrayList<>();
-        for (DataType type : TypeBridge.getColumnTypes(rel)) {
-            fields.add(new ColumnReference(slotCount++, type));
+    private Map<Integer, Expression> addInput(QueryNode node) {
+        inputs.add(new GraphInput(node, QueryNodes.getOutputColumns(node), slotCount));
+        Map<Integer, Expression> fields = new HashMap<>();
+        for (ColumnReference field : inputs.getLast().fields) {
+            fields.put(field.index(), new ColumnReference(slotCount++, field.type()));
         }
         return fields;
     }
 
-    private List<Expression> addPredicates(RexNode condition, List<Expression> fields) {
-        predicates.addAll(substituteFields(Rels.getConjuncts(condition), fields));
-        return fields;
+    private void addPredicates(Expression condition, Map<Integer, Expression> fields) {
+        predicates.addAll(Expressions.splitConjuncts(substituteFields(condition, fields)));
     }
 
-    private static List<Expression> substituteFields(List<Expression> expressions, List<Expression> fields) {
+    private static List<Expression> substituteFields(
+            List<? extends Expression> expressions, Map<Integer, Expression> fields) {
         return expressions.stream()
-                .map(expression -> Predicates.substituteColumns(expression, fields::get))
+                .map(expression -> substituteFields(expression, fields))
                 .toList();
     }
 
-    private static List<Expression> concatenate(List<Expression> first, List<Expression> second) {
-        return ImmutableList.copyOf(Iterables.concat(first, second));
+    private static Expression substituteFields(Expression expression, Map<Integer, Expression> fields) {
+        return Predicates.substituteColumns(expression, field -> requireNonNull(fields.get(field)));
     }
 }

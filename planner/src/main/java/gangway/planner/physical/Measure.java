@@ -8,9 +8,9 @@ import gangway.expression.Expression;
 import gangway.expression.Expression.Constant;
 import gangway.plan.node.AggregateCall;
 import gangway.plan.node.SortKey;
+import gangway.planner.algebra.AggregateComputation;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -28,8 +28,7 @@ record Measure(
         DataType type) {
     record Ordering(Expression expression, boolean isDescending, boolean isNullsFirst) {}
 
-    /** Converts a call whose column indexes {@code inputs} resolves. */
-    static Measure fromCall(AggregateCall call, IntFunction<Expression> inputs) {
+    static Measure fromCall(AggregateComputation call) {
         boolean ignoresDuplicates = EnumSet.of(
                         AggregateFunction.MIN,
                         AggregateFunction.MAX,
@@ -38,13 +37,13 @@ record Measure(
                 .contains(call.function());
         return new Measure(
                 call.function(),
-                call.argumentColumns().stream().map(inputs::apply).toList(),
+                call.arguments(),
                 call.isDistinct() && !ignoresDuplicates,
-                call.filterColumn() == AggregateCall.NO_FILTER ? Constant.TRUE : inputs.apply(call.filterColumn()),
+                call.filter(),
                 call.orderBy().stream()
-                        .map(key -> new Ordering(inputs.apply(key.column()), key.isDescending(), key.isNullsFirst()))
+                        .map(key -> new Ordering(key.expression(), key.isDescending(), key.isNullsFirst()))
                         .toList(),
-                call.resultType());
+                call.type());
     }
 
     /** Converts to a call over an input whose columns are {@code layout}. */

@@ -14,8 +14,10 @@ import gangway.plan.catalog.TableDefinition;
 import gangway.plan.node.PlanNode.TableWrite;
 import gangway.plan.node.WindowCall;
 import gangway.plan.node.WindowFrame;
+import gangway.planner.algebra.ColumnAllocator;
 import gangway.planner.algebra.QueryNode;
 import gangway.planner.analysis.AnalyzedStatement;
+import gangway.planner.rewrite.LogicalPlan;
 import gangway.planner.rewrite.LogicalRewriter;
 import gangway.planner.template.Bindings;
 import gangway.planner.template.PlanTemplate;
@@ -23,6 +25,7 @@ import gangway.planner.template.WriteTemplate;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 
 /** Optimizes an analyzed statement. */
 public final class PhysicalPlanner {
@@ -36,14 +39,13 @@ public final class PhysicalPlanner {
      */
     public static PlanTemplate planStatement(
             AnalyzedStatement statement, Bindings bindings, DataLayout layout, boolean assumesColocation) {
-        PlanContext context = new PlanContext(bindings, layout);
-        SourcePlanner sources = new SourcePlanner(context, assumesColocation);
         // The rows of an INSERT may be many, and there is nothing to optimize in them.
-        Subplan plan = statement.tree() instanceof QueryNode.Rows rows
-                        && statement.outputs().equals(List.<Expression>copyOf(rows.columns()))
-                ? sources.planValues(
-                        rows.columns().stream().map(Expression::type).toList(), rows.rows())
-                : new RelPlanner(context, sources).planAllFields(LogicalRewriter.rewriteTree(statement.createRel()));
+        LogicalPlan logicalPlan = statement.tree() instanceof QueryNode.Rows rows
+                ? new LogicalPlan(rows, Map.of(), ColumnAllocator.continueAfter(rows))
+                : LogicalRewriter.rewriteQuery(statement.tree(), statement.outputs());
+        PlanContext context = new PlanContext(logicalPlan, bindings, layout);
+        Subplan plan = new RelPlanner(context, new SourcePlanner(context, assumesColocation))
+                .planExpressions(logicalPlan.root(), statement.outputs());
         AnalyzedStatement.Write write = statement.write();
         if (write == null || write.operation() == TableWrite.Operation.INSERT) {
             plan.finishStage(new Partitioning.Result());

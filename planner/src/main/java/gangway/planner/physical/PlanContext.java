@@ -8,9 +8,11 @@ import gangway.plan.catalog.DataLayout;
 import gangway.plan.catalog.TableDefinition;
 import gangway.plan.node.PlanNode;
 import gangway.plan.node.ScanColumn;
+import gangway.planner.algebra.ColumnAllocator;
 import gangway.planner.cost.Cardinality;
 import gangway.planner.cost.ColumnEstimate;
 import gangway.planner.cost.Selectivity;
+import gangway.planner.rewrite.LogicalPlan;
 import gangway.planner.scan.SplitPredicate;
 import gangway.planner.template.Bindings;
 import gangway.planner.template.BoundScan;
@@ -33,19 +35,27 @@ final class PlanContext {
     private final DataLayout layout;
     private final List<ColumnEstimate> estimatesByColumn = new ArrayList<>();
     private final Selectivity selectivity = new Selectivity(estimatesByColumn::get);
-    private final SharedQueryPlanner sharedQueries = new SharedQueryPlanner();
+    private final SharedQueryPlanner sharedQueries;
+    private final ColumnAllocator allocator;
     private final List<BoundScan> scans = new ArrayList<>();
     private final Map<Expression, Integer> columnIdsOfModifiedRows = new HashMap<>();
     private final List<StageTemplate> stages = new ArrayList<>();
     private final List<PlanTemplate.PinnedValue> pinnedValues = new ArrayList<>();
 
-    PlanContext(Bindings bindings, DataLayout layout) {
+    PlanContext(LogicalPlan plan, Bindings bindings, DataLayout layout) {
+        sharedQueries = new SharedQueryPlanner(plan.sharedQueries());
+        allocator = plan.allocator();
         this.bindings = bindings;
         this.layout = layout;
     }
 
     EvaluationContext getEvaluationContext() {
         return bindings.context();
+    }
+
+    /** Returns the allocator of logical columns. */
+    ColumnAllocator getAllocator() {
+        return allocator;
     }
 
     SharedQueryPlanner getSharedQueries() {

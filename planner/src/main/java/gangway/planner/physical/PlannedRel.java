@@ -2,28 +2,29 @@ package gangway.planner.physical;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Streams;
 import gangway.expression.Expression;
 import gangway.expression.Expression.ColumnReference;
 import gangway.planner.rewrite.Predicates;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
+import java.util.function.BiConsumer;
 
 /** The plan of a logical node, with the column that holds each of the node's requested fields. */
 record PlannedRel(Subplan plan, Map<Integer, ColumnReference> columnsByField) {
     /** Pairs {@code fields} with the leading columns of {@code plan}. */
-    static PlannedRel of(Subplan plan, List<Integer> fields) {
-        Map<Integer, ColumnReference> columnsByField = new HashMap<>();
-        for (int position = 0; position < fields.size(); position++) {
-            columnsByField.put(fields.get(position), plan.columns().get(position));
-        }
-        return new PlannedRel(plan, columnsByField);
+    static PlannedRel of(Subplan plan, List<ColumnReference> fields) {
+        return of(plan, fields, List.of());
     }
 
-    /** Pairs each column of {@code plan} with the field at its position. */
-    static PlannedRel ofAllFields(Subplan plan) {
-        return of(plan, IntStream.range(0, plan.columns().size()).boxed().toList());
+    static PlannedRel of(Subplan plan, List<ColumnReference> leadingFields, List<ColumnReference> trailingFields) {
+        Map<Integer, ColumnReference> columnsByField = new HashMap<>();
+        BiConsumer<ColumnReference, ColumnReference> collector =
+                (field, column) -> columnsByField.put(field.index(), column);
+        Streams.forEachPair(leadingFields.stream(), plan.columns().stream(), collector);
+        Streams.forEachPair(trailingFields.reversed().stream(), plan.columns().reversed().stream(), collector);
+        return new PlannedRel(plan, columnsByField);
     }
 
     ColumnReference getColumn(int field) {

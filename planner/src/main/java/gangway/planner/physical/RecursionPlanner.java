@@ -1,13 +1,9 @@
 package gangway.planner.physical;
 
+import gangway.expression.Expression;
 import gangway.plan.node.PlanNode;
+import gangway.planner.algebra.QueryNode;
 import gangway.planner.cost.Costs;
-import gangway.planner.relational.RecursionRel;
-import gangway.planner.relational.SharedRel;
-import gangway.planner.relational.TypeBridge;
-import gangway.planner.relational.WorkTableRel;
-import java.util.BitSet;
-import org.apache.calcite.rel.RelNode;
 
 /**
  * Plans recursive unions. All iterations run in one task, so the resource vector does not depend on their number. The
@@ -22,32 +18,19 @@ final class RecursionPlanner {
 
     private RecursionPlanner() {}
 
-    static Subplan planRecursion(RecursionRel recursion, Subplan initial, Subplan step) {
+    static Subplan planRecursion(QueryNode.Recursion recursion, Subplan initial, Subplan step) {
         Subplan gathered = initial.gatherRows();
-        PlanNode node = new PlanNode.Recursion(
-                recursion.getRecursionId(), gathered.node(), step.node(), recursion.removesDuplicates());
+        PlanNode node = new PlanNode.Recursion(recursion.id(), gathered.node(), step.node(), recursion.isDistinct());
         double rowCount = initial.rowCount() * EXPANSION_FACTOR;
         return gathered.addNode(
                 node, initial.context().createColumns(node, rowCount), rowCount, rowCount * Costs.EXPRESSION_WORK);
     }
 
-    static Subplan planWorkTable(PlanContext context, WorkTableRel table) {
-        PlanNode node = new PlanNode.WorkTable(table.getRecursionId(), TypeBridge.getColumnTypes(table));
+    static Subplan planWorkTable(PlanContext context, QueryNode.WorkTable table) {
+        PlanNode node = new PlanNode.WorkTable(
+                table.recursionId(),
+                table.columns().stream().map(Expression::type).toList());
         return new Subplan(
                 context, node, context.createColumns(node, EXPANSION_FACTOR), Locality.SINGLE, WORK_TABLE_ROW_COUNT, 0);
-    }
-
-    /** Returns the ids of the recursions outside {@code rel} whose work tables it reads. */
-    static BitSet findEnclosingRecursions(RelNode rel) {
-        BitSet ids = new BitSet();
-        rel.getInputs().forEach(input -> ids.or(findEnclosingRecursions(input)));
-        if (rel instanceof WorkTableRel table) {
-            ids.set(table.getRecursionId());
-        } else if (rel instanceof SharedRel shared) {
-            ids.or(findEnclosingRecursions(shared.getQuery()));
-        } else if (rel instanceof RecursionRel recursion) {
-            ids.clear(recursion.getRecursionId());
-        }
-        return ids;
     }
 }

@@ -1,49 +1,53 @@
 package gangway.planner.physical;
 
 import com.google.common.collect.Iterables;
-import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.expression.Checkpoints;
 import gangway.expression.Expression;
+import gangway.expression.Expression.Call;
 import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expression.Constant;
 import gangway.expression.Expressions;
 import gangway.plan.node.PlanNode.Limit;
 import gangway.plan.node.SortKey;
-import gangway.planner.relational.ExpandRel;
-import gangway.planner.relational.ExpressionValues;
-import gangway.planner.relational.GangwayTableScan;
-import gangway.planner.relational.MarkJoin;
-import gangway.planner.relational.ProjectSetRel;
-import gangway.planner.relational.RecursionRel;
-import gangway.planner.relational.RexBridge;
-import gangway.planner.relational.SharedRel;
-import gangway.planner.relational.TypeBridge;
-import gangway.planner.relational.WindowRel;
-import gangway.planner.relational.WorkTableRel;
+import gangway.plan.node.WindowCall;
+import gangway.planner.algebra.Definition;
+import gangway.planner.algebra.QueryNode;
+import gangway.planner.algebra.QueryNode.Aggregate;
+import gangway.planner.algebra.QueryNode.Expand;
+import gangway.planner.algebra.QueryNode.Extend;
+import gangway.planner.algebra.QueryNode.Filter;
+import gangway.planner.algebra.QueryNode.Generate;
+import gangway.planner.algebra.QueryNode.Join;
+import gangway.planner.algebra.QueryNode.Mark;
+import gangway.planner.algebra.QueryNode.Recursion;
+import gangway.planner.algebra.QueryNode.Rows;
+import gangway.planner.algebra.QueryNode.Scan;
+import gangway.planner.algebra.QueryNode.Shared;
+import gangway.planner.algebra.QueryNode.SharedScan;
+import gangway.planner.algebra.QueryNode.Sort;
+import gangway.planner.algebra.QueryNode.Union;
+import gangway.planner.algebra.QueryNode.Window;
+import gangway.planner.algebra.QueryNode.WorkTable;
+import gangway.planner.algebra.QueryNodes;
 import gangway.planner.rewrite.Predicates;
-import gangway.planner.rewrite.Rels;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.calcite.rel.RelNode;
-import org.apache.calcite.rel.logical.LogicalAggregate;
-import org.apache.calcite.rel.logical.LogicalFilter;
-import org.apache.calcite.rel.logical.LogicalJoin;
-import org.apache.calcite.rel.logical.LogicalProject;
-import org.apache.calcite.rel.logical.LogicalSort;
-import org.apache.calcite.rel.logical.LogicalUnion;
-import org.apache.calcite.rex.RexNode;
-import org.apache.calcite.util.ImmutableBitSet;
 import org.jspecify.annotations.Nullable;
 
-/** Plans a logical tree bottom-up. Each node requests from its inputs only the fields that it and its parent use. */
+/**
+ * Plans a logical tree bottom-up. A <em>field</em> is the id of a logical column. Each node requests from its inputs only the
+ * fields that it and its parent use.
+ */
 final class RelPlanner {
     private final PlanContext context;
     private final SourcePlanner sources;
@@ -61,66 +65,64 @@ final class RelPlanner {
         this.isRecursiveTerm = isRecursiveTerm;
     }
 
-    static BitSet findFields(Iterable<? extends Expression> expressions) {
-        BitSet fields = new BitSet();
-        expressions.forEach(expression -> fields.or(Expressions.getColumnIndexes(expression)));
-        return fields;
+    /** Returns a plan with one column for each of {@code expressions}, which refer to the fields of {@code node}. */
+    Subplan planExpressions(QueryNode node, List<? extends Expression> expressions) {
+        PlannedRel input = planFields(node, QueryNodes.getColumnIds(expressions));
+        return input.plan()
+                .addProjection(expressions.stream().map(input::resolveFields).toList());
     }
 
-    Subplan planAllFields(RelNode rel) {
-        return planFields(rel, ImmutableBitSet.range(Rels.getColumnCount(rel)).toBitSet())
-                .plan();
-    }
-
-    /** Returns a plan whose columns are exactly the requested fields of {@code rel}, in ascending order. */
-    PlannedRel planFields(RelNode rel, BitSet requestedFields) {
+    /** Returns a plan whose columns are exactly the requested fields of {@code node}, in ascending order. */
+    PlannedRel planFields(QueryNode node, BitSet requestedFields) {
         Checkpoints.passCheckpoint();
-        if (isRecursiveTerm && RecursionPlanner.findEnclosingRecursions(rel).isEmpty()) {
-            PlannedRel invariant = new RelPlanner(context, sources).planFields(rel, requestedFields);
+        if (isRecursiveTerm
+                && context.getSharedQueries().findEnclosingRecursions(node).isEmpty()) {
+            PlannedRel invariant = new RelPlanner(context, sources).planFields(node, requestedFields);
             return invariant.withPlan(invariant.plan().gatherRows());
         }
-        List<Integer> fields = requestedFields.stream().boxed().toList();
-        PlannedRel planned = switch (rel) {
-            case GangwayTableScan scan -> sources.planScan(scan, fields, List.of());
-            case ExpressionValues values ->
-                PlannedRel.ofAllFields(sources.planValues(TypeBridge.getColumnTypes(values), values.getRows()));
-            case LogicalJoin _, MarkJoin _ -> planJoins(rel, fields);
-            case LogicalFilter filter ->
+        List<ColumnReference> fields = QueryNodes.getOutputColumns(node).stream()
+                .filter(column -> requestedFields.get(column.index()))
+                .distinct()
+                .sorted(Comparator.comparingInt(ColumnReference::index))
+                .toList();
+        PlannedRel planned = switch (node) {
+            case Scan scan -> sources.planScan(scan, requestedFields, List.of());
+            case Rows rows -> PlannedRel.of(sources.planValues(rows.columns(), rows.rows()), rows.columns());
+            case Join _, Mark _ -> planJoins(node, fields);
+            case Filter filter ->
                 JoinGraphBuilder.isFlattenable(filter)
                         ? planJoins(filter, fields)
                         : planFilter(filter, requestedFields);
-            case LogicalProject project -> planProject(project, requestedFields);
-            case LogicalAggregate aggregate -> planAggregate(aggregate);
-            case LogicalSort sort -> planSort(sort, requestedFields);
-            case LogicalUnion union -> planUnion(union, requestedFields);
-            case WindowRel window ->
-                PlannedRel.ofAllFields(planAllFields(window.getInput())
-                        .addWindow(window.getPartitionColumns(), window.getOrderBy(), window.getCalls()));
-            case RecursionRel recursion ->
-                PlannedRel.ofAllFields(RecursionPlanner.planRecursion(
-                        recursion,
-                        planAllFields(recursion.getLeft()),
-                        context.getSharedQueries()
-                                .addIterationResults(
-                                        recursion.getRecursionId(),
-                                        new RelPlanner(context, sources, /* isRecursiveTerm= */ true)
-                                                .planAllFields(recursion.getRight()))));
-            case WorkTableRel table -> PlannedRel.ofAllFields(RecursionPlanner.planWorkTable(context, table));
-            case SharedRel shared ->
-                PlannedRel.ofAllFields(context.getSharedQueries().planReference(shared, this));
-            case ExpandRel expand -> planExpand(expand);
-            case ProjectSetRel projectSet ->
-                PlannedRel.ofAllFields(
-                        sources.planSetFunctions(planAllFields(projectSet.getInput()), projectSet.getCalls()));
-            default -> throw new IllegalArgumentException("unexpected logical node " + rel.getRelTypeName());
+            case Extend extend ->
+                PlannedRel.of(
+                        planExpressions(
+                                extend.input(),
+                                selectValues(
+                                        fields,
+                                        QueryNodes.getDefinedColumns(extend),
+                                        QueryNodes.getExpressions(extend))),
+                        fields);
+            case Aggregate aggregate ->
+                PlannedRel.of(planAggregate(aggregate), QueryNodes.getDefinedColumns(aggregate));
+            case Sort sort -> planSort(sort, fields);
+            case Union union -> planUnion(union, fields);
+            case Window window -> planWindow(window, fields);
+            case Expand expand -> planExpand(expand, fields);
+            case Generate generate -> planGenerate(generate, fields);
+            case Recursion recursion ->
+                PlannedRel.of(planRecursion(recursion), recursion.terms().columns());
+            case WorkTable table -> PlannedRel.of(RecursionPlanner.planWorkTable(context, table), table.columns());
+            case SharedScan scan -> PlannedRel.of(context.getSharedQueries().planReference(scan, this), scan.columns());
+            case Shared _ -> throw new IllegalArgumentException("node is a shared query that was not rewritten");
         };
         return PlannedRel.of(
                 planned.plan()
-                        .addProjection(fields.stream().map(planned::getColumn).toList()),
+                        .addProjection(
+                                fields.stream().map(planned::resolveFields).toList()),
                 fields);
     }
 
-    private PlannedRel planJoins(RelNode root, List<Integer> fields) {
+    private PlannedRel planJoins(QueryNode root, List<ColumnReference> fields) {
         JoinGraph graph = new JoinGraphBuilder(this).buildGraph(root, fields);
         JoinTree tree = new JoinEnumerator(graph, null).findBestTree();
         return PlannedRel.of(
@@ -130,56 +132,40 @@ final class RelPlanner {
                 fields);
     }
 
-    private PlannedRel planFilter(LogicalFilter filter, BitSet requestedFields) {
-        List<Expression> conjuncts = Rels.getConjuncts(filter.getCondition());
-        BitSet inputFields = findFields(conjuncts);
+    private PlannedRel planFilter(Filter filter, BitSet requestedFields) {
+        List<Expression> conjuncts = Expressions.splitConjuncts(filter.condition());
+        BitSet inputFields = QueryNodes.getUsedIds(filter);
         inputFields.or(requestedFields);
-        if (filter.getInput() instanceof GangwayTableScan scan && Rels.isDeterministic(filter)) {
-            return sources.planScan(scan, inputFields.stream().boxed().toList(), conjuncts);
+        if (filter.input() instanceof Scan scan && QueryNodes.isDeterministic(filter)) {
+            return sources.planScan(scan, inputFields, conjuncts);
         }
-        PlannedRel input = planFields(filter.getInput(), inputFields);
+        PlannedRel input = planFields(filter.input(), inputFields);
         return input.withPlan(input.plan()
                 .addFilter(conjuncts.stream().map(input::resolveFields).toList()));
     }
 
-    private PlannedRel planProject(LogicalProject project, BitSet requestedFields) {
-        List<Integer> fields = requestedFields.stream().boxed().toList();
-        List<Expression> expressions = fields.stream()
-                .map(field -> RexBridge.toExpression(project.getProjects().get(field)))
-                .toList();
-        PlannedRel input = planFields(project.getInput(), findFields(expressions));
-        return PlannedRel.of(
-                input.plan()
-                        .addProjection(
-                                expressions.stream().map(input::resolveFields).toList()),
-                fields);
-    }
-
-    private PlannedRel planAggregate(LogicalAggregate aggregate) {
-        RelNode input = aggregate.getInput();
-        List<DataType> types = TypeBridge.getColumnTypes(input);
-        IntFunction<Expression> fields = field -> new ColumnReference(field, types.get(field));
+    private Subplan planAggregate(Aggregate aggregate) {
+        List<Expression> keys = aggregate.keys().stream().map(Definition::value).toList();
+        if (!QueryNodes.isDeterministic(aggregate)) {
+            return planAggregate(OperandList.precomputeVolatileOperands(aggregate, context.getAllocator()));
+        }
         Aggregation aggregation = new Aggregation(
-                aggregate.getGroupSet().asList().stream().map(fields::apply).toList(),
-                aggregate.getAggCallList().stream()
-                        .map(call -> Measure.fromCall(RexBridge.toAggregateCall(call, input), fields))
+                keys,
+                aggregate.aggregates().stream()
+                        .map(call -> Measure.fromCall(call.value()))
                         .toList());
-        Subplan groupingSets = GroupingSetPlanner.planIfApplicable(this, input, aggregation);
-        return PlannedRel.ofAllFields(groupingSets != null ? groupingSets : planAggregation(input, aggregation));
+        Subplan groupingSets = GroupingSetPlanner.planIfApplicable(this, aggregate.input(), aggregation);
+        return groupingSets != null ? groupingSets : planAggregation(aggregate.input(), aggregation);
     }
 
     /** Plans an aggregation whose column references are fields of {@code input}. */
-    Subplan planAggregation(RelNode input, Aggregation overFields) {
+    Subplan planAggregation(QueryNode input, Aggregation overFields) {
         Subplan separateScans = SeparateScanPlanner.planIfApplicable(this, input, overFields);
         if (separateScans != null) {
             return separateScans;
         }
-        List<Integer> fields =
-                findFields(overFields.getInputs()).stream().boxed().toList();
-        JoinGraph graph = new JoinGraphBuilder(this).buildGraph(input, fields);
-        Aggregation requested =
-                overFields.substituteColumns(field -> graph.getOutputs().get(fields.indexOf(field)));
-
+        JoinGraph graph = new JoinGraphBuilder(this).buildGraph(input, overFields.getInputs());
+        Aggregation requested = overFields.withInputs(graph.getOutputs());
         // Different fields can turn out to be the same expression.
         Aggregation computed = new Aggregation(
                 requested.keys().stream().distinct().toList(),
@@ -193,30 +179,58 @@ final class RelPlanner {
         return plan.addProjection(positions.map(plan.columns()::get).toList());
     }
 
-    private PlannedRel planSort(LogicalSort sort, BitSet requestedFields) {
-        long offset = pinRowCount(sort.offset, "OFFSET", SqlState.INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE)
-                .orElse(0);
-        long rowCount = pinRowCount(sort.fetch, "LIMIT", SqlState.INVALID_ROW_COUNT_IN_LIMIT_CLAUSE)
-                .orElse(Limit.UNLIMITED);
-        if (rowCount == 0) {
-            return PlannedRel.ofAllFields(sources.planValues(TypeBridge.getColumnTypes(sort), List.of()));
-        }
-        List<SortKey> fieldKeys = RexBridge.toSortKeys(sort.getCollation());
-        BitSet inputFields = (BitSet) requestedFields.clone();
-        fieldKeys.forEach(key -> inputFields.set(key.column()));
-        PlannedRel input = planFields(sort.getInput(), inputFields);
-        List<SortKey> keys = fieldKeys.stream()
-                .map(key -> new SortKey(
-                        input.plan().getPosition(input.getColumn(key.column())),
-                        key.isDescending(),
-                        key.isNullsFirst()))
+    private PlannedRel planWindow(Window window, List<ColumnReference> fields) {
+        List<ColumnReference> retained = selectInputFields(window, fields);
+        OperandList operands = new OperandList(retained);
+        List<Integer> partitionColumns =
+                operands.addOperands(window.partitionBy().stream().distinct().toList());
+        List<SortKey> orderBy = operands.addSortKeys(window.orderBy());
+        List<WindowCall> calls = window.functions().stream()
+                .map(call -> operands.addWindowCall(call.value()))
                 .toList();
-
-        return input.withPlan(SortPlanner.planSort(input.plan(), keys, offset, rowCount));
+        Subplan input = planExpressions(window.input(), operands.getExpressions());
+        return PlannedRel.of(
+                input.addWindow(partitionColumns, orderBy, calls), retained, QueryNodes.getDefinedColumns(window));
     }
 
-    private OptionalLong pinRowCount(@Nullable RexNode argument, String clause, SqlState negativeState) {
-        if (argument == null || !(context.pinValue(RexBridge.toExpression(argument)) instanceof Long rowCount)) {
+    private PlannedRel planGenerate(Generate generate, List<ColumnReference> fields) {
+        List<ColumnReference> retained = List.copyOf(Predicates.findColumns(
+                Iterables.concat(selectInputFields(generate, fields), QueryNodes.getExpressions(generate))));
+        List<Call> calls = generate.calls().stream()
+                .map(call -> (Call) Subplan.toPositional(call.value(), retained))
+                .toList();
+        return PlannedRel.of(
+                sources.planSetFunctions(planExpressions(generate.input(), retained), calls),
+                retained,
+                QueryNodes.getDefinedColumns(generate));
+    }
+
+    private Subplan planRecursion(Recursion recursion) {
+        Union terms = recursion.terms();
+        Subplan initial =
+                planExpressions(terms.inputs().getFirst(), terms.rows().getFirst());
+        Subplan step = new RelPlanner(context, sources, /* isRecursiveTerm= */ true)
+                .planExpressions(terms.inputs().getLast(), terms.rows().getLast());
+        return RecursionPlanner.planRecursion(
+                recursion, initial, context.getSharedQueries().addIterationResults(recursion.id(), step));
+    }
+
+    private PlannedRel planSort(Sort sort, List<ColumnReference> fields) {
+        long offset = pinRowCount(sort.offset(), "OFFSET", SqlState.INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE)
+                .orElse(0);
+        long rowCount = pinRowCount(sort.limit(), "LIMIT", SqlState.INVALID_ROW_COUNT_IN_LIMIT_CLAUSE)
+                .orElse(Limit.UNLIMITED);
+        if (rowCount == 0) {
+            return PlannedRel.of(sources.planValues(fields, List.of()), fields);
+        }
+        OperandList operands = new OperandList(fields);
+        List<SortKey> keys = operands.addSortKeys(sort.keys());
+        Subplan input = planExpressions(sort.input(), operands.getExpressions());
+        return PlannedRel.of(SortPlanner.planSort(input, keys, offset, rowCount), fields);
+    }
+
+    private OptionalLong pinRowCount(@Nullable Expression argument, String clause, SqlState negativeState) {
+        if (argument == null || !(context.pinValue(argument) instanceof Long rowCount)) {
             return OptionalLong.empty();
         }
         if (rowCount < 0) {
@@ -225,22 +239,18 @@ final class RelPlanner {
         return OptionalLong.of(rowCount);
     }
 
-    private PlannedRel planUnion(LogicalUnion union, BitSet requestedFields) {
-        List<Integer> fields = requestedFields.stream().boxed().toList();
+    private PlannedRel planUnion(Union union, List<ColumnReference> fields) {
         List<Subplan> branches = new ArrayList<>();
-        for (RelNode input : union.getInputs()) {
-            if (!isEmpty(input)) {
-                Subplan branch = planFields(input, requestedFields).plan();
-                branches.add(fields.isEmpty() ? branch.addProjection(List.of(Constant.TRUE)) : branch);
+        for (int index = 0; index < union.inputs().size(); index++) {
+            if (!isEmpty(union.inputs().get(index))) {
+                List<Expression> values =
+                        selectValues(fields, union.columns(), union.rows().get(index));
+                branches.add(
+                        planExpressions(union.inputs().get(index), values.isEmpty() ? List.of(Constant.TRUE) : values));
             }
         }
         Subplan plan = switch (branches.size()) {
-            case 0 ->
-                sources.planValues(
-                        fields.stream()
-                                .map(TypeBridge.getColumnTypes(union)::get)
-                                .toList(),
-                        List.of());
+            case 0 -> sources.planValues(fields, List.of());
             case 1 -> branches.getFirst();
             default -> UnionPlanner.planUnion(branches);
         };
@@ -248,28 +258,48 @@ final class RelPlanner {
     }
 
     /** Detects a branch that a predicate on a constant column excludes, and pins the value of that predicate. */
-    private boolean isEmpty(RelNode rel) {
-        return switch (rel) {
-            case LogicalFilter filter ->
-                isEmpty(filter.getInput())
-                        || Rels.getConjuncts(filter.getCondition()).stream()
+    private boolean isEmpty(QueryNode node) {
+        return switch (node) {
+            case Filter filter ->
+                isEmpty(filter.input())
+                        || Expressions.splitConjuncts(filter.condition()).stream()
                                 .anyMatch(conjunct -> Predicates.isInvariant(conjunct)
                                         && !Objects.equals(context.pinValue(conjunct), true));
-            case LogicalProject project -> isEmpty(project.getInput());
-            case LogicalAggregate aggregate -> aggregate.getGroupCount() > 0 && isEmpty(aggregate.getInput());
-            case LogicalJoin join -> !join.getJoinType().generatesNullsOnLeft() && isEmpty(join.getLeft());
-            case LogicalUnion union -> union.getInputs().stream().allMatch(this::isEmpty);
+            case Extend extend -> isEmpty(extend.input());
+            case Aggregate aggregate -> !aggregate.keys().isEmpty() && isEmpty(aggregate.input());
+            case Join join -> join.kind() != Join.Kind.FULL && isEmpty(join.left());
+            case Union union -> union.inputs().stream().allMatch(this::isEmpty);
             default -> false;
         };
     }
 
-    private PlannedRel planExpand(ExpandRel expand) {
-        PlannedRel input = planFields(expand.getInput(), findFields(Iterables.concat(expand.getProjections())));
-        List<List<Expression>> valuesByColumn = IntStream.range(0, Rels.getColumnCount(expand))
-                .mapToObj(field -> expand.getProjections().stream()
-                        .map(projection -> input.resolveFields(projection.get(field)))
+    private PlannedRel planExpand(Expand expand, List<ColumnReference> requestedFields) {
+        List<ColumnReference> fields =
+                QueryNodes.concatenate(selectInputFields(expand, requestedFields), expand.columns());
+        List<List<Expression>> rows = expand.rows().stream()
+                .map(row -> selectValues(fields, expand.columns(), row))
+                .toList();
+        PlannedRel input = planFields(expand.input(), QueryNodes.getColumnIds(Iterables.concat(rows)));
+        List<List<Expression>> valuesByColumn = IntStream.range(0, fields.size())
+                .mapToObj(index -> rows.stream()
+                        .map(row -> input.resolveFields(row.get(index)))
                         .toList())
                 .toList();
-        return PlannedRel.ofAllFields(input.plan().addExpansion(valuesByColumn));
+        return PlannedRel.of(input.plan().addExpansion(valuesByColumn), fields);
+    }
+
+    private static List<ColumnReference> selectInputFields(QueryNode.Unary node, List<ColumnReference> fields) {
+        return fields.stream()
+                .filter(Predicate.not(QueryNodes.getDefinedColumns(node)::contains))
+                .toList();
+    }
+
+    /** Returns {@code fields}, with each of {@code columns} replaced by the element of {@code values} at its index. */
+    private static List<Expression> selectValues(
+            List<ColumnReference> fields, List<ColumnReference> columns, List<Expression> values) {
+        Map<ColumnReference, Expression> valuesByColumn = QueryNodes.mapColumns(columns, values);
+        return fields.stream()
+                .map(field -> valuesByColumn.getOrDefault(field, field))
+                .toList();
     }
 }

@@ -1,5 +1,6 @@
 package gangway.planner.physical;
 
+import com.google.common.collect.Streams;
 import com.google.common.graph.GraphBuilder;
 import com.google.common.graph.Graphs;
 import com.google.common.graph.MutableGraph;
@@ -8,21 +9,19 @@ import gangway.expression.Expression;
 import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expression.Comparison;
 import gangway.plan.catalog.TableDefinition;
-import gangway.planner.relational.GangwayTableScan;
-import gangway.planner.relational.RexBridge;
-import gangway.planner.relational.TypeBridge;
-import gangway.planner.rewrite.Rels;
+import gangway.planner.algebra.QueryNode;
+import gangway.planner.algebra.QueryNode.Aggregate;
+import gangway.planner.algebra.QueryNode.Extend;
+import gangway.planner.algebra.QueryNode.Filter;
+import gangway.planner.algebra.QueryNode.Join;
+import gangway.planner.algebra.QueryNode.Scan;
+import gangway.planner.algebra.QueryNode.Union;
+import gangway.planner.algebra.QueryNode.Window;
+import gangway.planner.algebra.QueryNodes;
+import gangway.planner.physical.JoinGraphBuilder.GraphInput;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Stream;
-import org.apache.calcite.rel.RelNode;
-import org.apache.calcite.rel.core.JoinRelType;
-import org.apache.calcite.rel.logical.LogicalAggregate;
-import org.apache.calcite.rel.logical.LogicalFilter;
-import org.apache.calcite.rel.logical.LogicalJoin;
-import org.apache.calcite.rel.logical.LogicalProject;
 
 /**
  * Restricts a grouped input of a join graph to the keys of a selective input, so that it does not compute groups which
@@ -31,7 +30,7 @@ import org.apache.calcite.rel.logical.LogicalProject;
  */
 final class SemiJoinReducer {
     /** The greatest fraction of a key's values that the selective input may have. */
-    private static final double MAX_KEY_FRACTION = 0.1;
+    private static final double MAX_KEY_FRACTION = 0.2;
 
     /** The work that discarding one row early is taken to save, against which a second scan is weighed. */
     private static final double SAVED_ROW_WORK = 5;
@@ -39,7 +38,7 @@ final class SemiJoinReducer {
     private final List<Expression> graphConjuncts;
     private final Map<Integer, KeySource> sourcesBySlot = new LinkedHashMap<>();
 
-    private record KeySource(RelNode rel, int field, Subplan plan) {}
+    private record KeySource(QueryNode node, ColumnReference field, Subplan plan) {}
 
     /** Creates a reducer for a graph in which each result row stems from rows that satisfy {@code conjuncts}. */
     SemiJoinReducer(List<Expression> conjuncts) {
@@ -59,74 +58,75 @@ final class SemiJoinReducer {
         return slots;
     }
 
-    /** Returns whether {@code rel} is a filtered scan, which gives the same rows when it is evaluated again. */
-    static boolean isRepeatable(RelNode rel) {
-        return rel instanceof GangwayTableScan
-                || ((rel instanceof LogicalFilter || rel instanceof LogicalProject)
-                        && Rels.isDeterministic(rel)
-                        && isRepeatable(rel.getInput(0)));
+    /** Returns whether {@code node} is a filtered scan, which gives the same rows when it is evaluated again. */
+    static boolean isRepeatable(QueryNode node) {
+        return node instanceof Scan
+                || ((node instanceof Filter || node instanceof Extend)
+                        && QueryNodes.isDeterministic(node)
+                        && isRepeatable(QueryNodes.getInputs(node).getFirst()));
     }
 
     /** Offers the columns of a repeatable input in which only a small part of the possible values occurs. */
-    void addSource(RelNode rel, int firstSlot, PlannedRel planned) {
-        Subplan plan = planned.plan();
-        planned.columnsByField().forEach((field, column) -> {
+    void addSource(GraphInput input, List<Integer> slots, Subplan plan) {
+        Streams.forEachPair(slots.stream(), plan.columns().stream(), (slot, column) -> {
             if (plan.rowCount()
                     <= MAX_KEY_FRACTION * plan.context().estimateValues(column).domainSize()) {
-                sourcesBySlot.put(firstSlot + field, new KeySource(rel, field, plan));
+                sourcesBySlot.put(slot, new KeySource(input.node(), input.getField(slot), plan));
             }
         });
     }
 
     /**
-     * Returns {@code rel} with a semi join below its aggregation for each source that pays off.
+     * Returns the node of {@code input} with a semi join below its aggregation or window for each source that pays off.
      *
-     * @param ownConjuncts further conjuncts without which a row of {@code rel} has no effect on the result
+     * @param ownConjuncts further conjuncts without which a row of {@code input} has no effect on the result
      */
-    RelNode reduceInput(RelNode rel, int firstSlot, List<Expression> ownConjuncts) {
-        MutableGraph<Integer> equalSlots = connectSlots(
-                Stream.concat(graphConjuncts.stream(), ownConjuncts.stream()).toList());
-        RelNode reduced = rel;
+    QueryNode reduceInput(GraphInput input, List<Expression> ownConjuncts) {
+        MutableGraph<Integer> equalSlots = connectSlots(QueryNodes.concatenate(graphConjuncts, ownConjuncts));
+        QueryNode reduced = input.node();
         for (Map.Entry<Integer, KeySource> entry : sourcesBySlot.entrySet()) {
             equalSlots.addNode(entry.getKey());
             for (int slot : Graphs.reachableNodes(equalSlots, entry.getKey())) {
-                if (slot >= firstSlot && slot < firstSlot + Rels.getColumnCount(rel)) {
-                    reduced = addSemiJoin(reduced, slot - firstSlot, entry.getValue());
+                if (input.getSlots().get(slot)) {
+                    reduced = addSemiJoin(reduced, input.getField(slot), entry.getValue());
                 }
             }
         }
         return reduced;
     }
 
-    private static RelNode addSemiJoin(RelNode rel, int field, KeySource source) {
-        int inputField = Rels.findSourceColumn(rel, field);
-        if (inputField == Rels.NO_SOURCE) {
-            return rel;
+    private static QueryNode addSemiJoin(QueryNode node, ColumnReference field, KeySource source) {
+        Expression value = QueryNodes.getDefinedColumns(node).contains(field)
+                ? QueryNodes.getDerivedColumns(node).get(field)
+                : field;
+        if (!(node instanceof QueryNode.Unary unary && value instanceof ColumnReference inputField)) {
+            return node;
         }
-        RelNode input = rel.getInput(0);
-        if (rel instanceof LogicalFilter || rel instanceof LogicalProject) {
-            return rel.copy(rel.getTraitSet(), List.of(addSemiJoin(input, inputField, source)));
+        if (node instanceof Filter || node instanceof Extend) {
+            return QueryNodes.replaceInput(unary, addSemiJoin(unary.input(), inputField, source));
         }
-        if (!(rel instanceof LogicalAggregate)
-                || source.plan.work() > SAVED_ROW_WORK * countStoredRows(input, source.plan.context())) {
-            return rel;
+        PlanContext context = source.plan.context();
+        boolean isGroupKey = node instanceof Aggregate
+                || (node instanceof Window window && window.partitionBy().contains(field));
+        if (!isGroupKey || source.plan.work() > SAVED_ROW_WORK * countStoredRows(node, context)) {
+            return node;
         }
-        Expression condition = new Comparison(
-                ComparisonOperator.EQUAL,
-                new ColumnReference(inputField, TypeBridge.getColumnTypes(input).get(inputField)),
-                new ColumnReference(
-                        Rels.getColumnCount(input) + source.field,
-                        TypeBridge.getColumnTypes(source.rel).get(source.field)));
-        return rel.copy(
-                rel.getTraitSet(),
-                List.of(LogicalJoin.create(
-                        input, source.rel, List.of(), RexBridge.toRex(condition), Set.of(), JoinRelType.SEMI)));
+        // The input may hold a copy of the source, so a union of one branch gives the key a new id.
+        ColumnReference key = context.getAllocator().createColumn(source.field.type());
+        QueryNode keys = new Union(List.of(source.node), List.of(key), List.of(List.of(source.field)));
+        return QueryNodes.replaceInput(
+                unary,
+                new Join(
+                        Join.Kind.SEMI,
+                        unary.input(),
+                        keys,
+                        new Comparison(ComparisonOperator.EQUAL, inputField, key)));
     }
 
-    private static double countStoredRows(RelNode rel, PlanContext context) {
-        return rel instanceof GangwayTableScan scan && scan.getRelation() instanceof TableDefinition table
+    private static double countStoredRows(QueryNode node, PlanContext context) {
+        return node instanceof Scan scan && scan.table() instanceof TableDefinition table
                 ? (double) context.getRowCount(table)
-                : rel.getInputs().stream()
+                : QueryNodes.getInputs(node).stream()
                         .mapToDouble(input -> countStoredRows(input, context))
                         .sum();
     }

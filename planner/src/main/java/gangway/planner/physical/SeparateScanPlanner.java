@@ -7,15 +7,12 @@ import gangway.expression.AggregateFunction;
 import gangway.expression.Expression;
 import gangway.expression.Expression.Constant;
 import gangway.plan.catalog.TableDefinition;
-import gangway.planner.relational.GangwayTableScan;
-import gangway.planner.rewrite.Rels;
+import gangway.planner.algebra.QueryNode;
+import gangway.planner.algebra.QueryNodes;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
-import org.apache.calcite.rel.RelNode;
-import org.apache.calcite.rel.logical.LogicalFilter;
-import org.apache.calcite.rel.logical.LogicalProject;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +25,7 @@ final class SeparateScanPlanner {
     private SeparateScanPlanner() {}
 
     /** Plans an aggregation over the fields of {@code input}, or returns null unless it has several distinct arguments. */
-    static @Nullable Subplan planIfApplicable(RelPlanner planner, RelNode input, Aggregation aggregation) {
+    static @Nullable Subplan planIfApplicable(RelPlanner planner, QueryNode input, Aggregation aggregation) {
         if (DistinctAggregatePlanner.findDistinctArguments(aggregation).size() < 2
                 || !isTableRead(input)
                 || aggregation.measures().stream()
@@ -62,11 +59,13 @@ final class SeparateScanPlanner {
         return new Constant(state.function() == AggregateFunction.COUNT ? 0L : null, state.type());
     }
 
-    /** Returns whether {@code rel} filters and projects one stored table, with the same result each time. */
-    private static boolean isTableRead(RelNode rel) {
-        return switch (rel) {
-            case GangwayTableScan scan -> scan.getRelation() instanceof TableDefinition;
-            case LogicalFilter _, LogicalProject _ -> Rels.isDeterministic(rel) && isTableRead(rel.getInput(0));
+    /** Returns whether {@code node} filters and projects one stored table, with the same result each time. */
+    private static boolean isTableRead(QueryNode node) {
+        return switch (node) {
+            case QueryNode.Scan scan -> scan.table() instanceof TableDefinition;
+            case QueryNode.Filter _, QueryNode.Extend _ ->
+                QueryNodes.isDeterministic(node)
+                        && isTableRead(QueryNodes.getInputs(node).getFirst());
             default -> false;
         };
     }

@@ -8,9 +8,10 @@ import com.google.common.collect.Lists;
 import gangway.expression.Expression.ColumnReference;
 import gangway.plan.Partitioning;
 import gangway.plan.node.PlanNode;
+import gangway.planner.algebra.QueryNode;
+import gangway.planner.algebra.QueryNodes;
 import gangway.planner.cost.Costs;
-import gangway.planner.relational.SharedRel;
-import gangway.planner.rewrite.LogicalRewriter;
+import gangway.planner.rewrite.LogicalPlan;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -27,12 +28,34 @@ final class SharedQueryPlanner {
     /** The shared queries that read the work table of a recursion, in dependency order. */
     private final ListMultimap<Integer, Integer> idsByRecursion = ArrayListMultimap.create();
 
-    Subplan planReference(SharedRel reference, RelPlanner planner) {
-        int id = reference.getSharedId();
-        BitSet recursionIds = RecursionPlanner.findEnclosingRecursions(reference);
+    private final Map<Integer, LogicalPlan.SharedQuery> queriesById;
+
+    SharedQueryPlanner(Map<Integer, LogicalPlan.SharedQuery> queriesById) {
+        this.queriesById = queriesById;
+    }
+
+    /** Returns the ids of the recursions outside {@code node} whose work tables it reads, directly or through shared queries. */
+    BitSet findEnclosingRecursions(QueryNode node) {
+        BitSet ids = new BitSet();
+        QueryNodes.getInputs(node).forEach(input -> ids.or(findEnclosingRecursions(input)));
+        switch (node) {
+            case QueryNode.WorkTable table -> ids.set(table.recursionId());
+            case QueryNode.SharedScan scan ->
+                ids.or(findEnclosingRecursions(
+                        requireNonNull(queriesById.get(scan.id())).root()));
+            case QueryNode.Recursion recursion -> ids.clear(recursion.id());
+            default -> {}
+        }
+        return ids;
+    }
+
+    Subplan planReference(QueryNode.SharedScan reference, RelPlanner planner) {
+        int id = reference.id();
+        LogicalPlan.SharedQuery definition = requireNonNull(queriesById.get(id));
+        BitSet recursionIds = findEnclosingRecursions(reference);
         Subplan query = plansById.get(id);
         if (query == null) {
-            query = planner.planAllFields(LogicalRewriter.rewriteTree(reference.getQuery()))
+            query = planner.planExpressions(definition.root(), definition.columns())
                     .forbidReplication();
             plansById.put(id, query);
             if (recursionIds.isEmpty()) {
@@ -44,7 +67,8 @@ final class SharedQueryPlanner {
             }
         }
         Subplan scan = createScan(id, query);
-        Subplan rows = scan.addProjection(Lists.transform(reference.getQueryFields(), scan.columns()::get));
+        Subplan rows = scan.addProjection(
+                Lists.transform(reference.queryColumns(), PlannedRel.of(scan, definition.columns())::resolveFields));
         // The single task that consumes the rows may have to run on another worker.
         return rows.locality().isPartitioned() || !recursionIds.isEmpty()
                 ? rows

@@ -18,14 +18,15 @@ import gangway.plan.node.PlanNode.TableScan;
 import gangway.plan.node.PlanNode.ValuesList;
 import gangway.plan.node.PlanNode.VirtualScan;
 import gangway.plan.node.ScanColumn;
+import gangway.planner.algebra.QueryNode;
 import gangway.planner.cost.Cardinality;
-import gangway.planner.relational.GangwayTableScan;
 import gangway.planner.rewrite.Predicates;
 import gangway.planner.template.BoundScan;
 import gangway.planner.template.ScanTemplate;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -49,23 +50,25 @@ final class SourcePlanner {
         this.assumesColocation = assumesColocation;
     }
 
-    /** Plans a scan of {@code fields}, which include those of {@code conjuncts}, that emits only the matching rows. */
-    PlannedRel planScan(GangwayTableScan scan, List<Integer> fields, List<Expression> conjuncts) {
-        List<ColumnDefinition> definitions =
-                fields.stream().map(scan.getColumns()::get).toList();
-        if (scan.getRelation() instanceof VirtualTableDefinition table) {
+    /** Plans a scan of {@code fieldIds}, which include those of {@code conjuncts}, that emits only the matching rows. */
+    PlannedRel planScan(QueryNode.Scan scan, BitSet fieldIds, List<Expression> conjuncts) {
+        List<ColumnReference> fields = scan.columns().stream()
+                .filter(column -> fieldIds.get(column.index()))
+                .toList();
+        List<ColumnDefinition> definitions = fields.stream()
+                .map(field -> scan.definitions().get(scan.columns().indexOf(field)))
+                .toList();
+        if (scan.table() instanceof VirtualTableDefinition table) {
             PlanNode node = new VirtualScan(
                     table, definitions.stream().map(table.columns()::indexOf).toList());
             PlannedRel planned = PlannedRel.of(createLeaf(node, VIRTUAL_TABLE_ROW_COUNT), fields);
             return planned.withPlan(planned.plan()
                     .addFilter(conjuncts.stream().map(planned::resolveFields).toList()));
         }
-        TableDefinition table = (TableDefinition) scan.getRelation();
+        TableDefinition table = (TableDefinition) scan.table();
         Expression predicate = Expressions.combineConjuncts(conjuncts);
         BoundScan bound = context.addScan(
-                table,
-                definitions.stream().map(ScanColumn::of).toList(),
-                Expressions.remapColumns(predicate, fields::indexOf));
+                table, definitions.stream().map(ScanColumn::of).toList(), Subplan.toPositional(predicate, fields));
         ScanTemplate template = bound.template();
         List<ColumnReference> columns = context.createScanColumns(template);
         PlanNode node = new Project(
@@ -80,7 +83,8 @@ final class SourcePlanner {
         return planned;
     }
 
-    Subplan planValues(List<DataType> types, List<List<Expression>> rows) {
+    Subplan planValues(List<ColumnReference> fields, List<List<Expression>> rows) {
+        List<DataType> types = fields.stream().map(Expression::type).toList();
         return createLeaf(new ValuesList(types, rows), Math.max(1, rows.size()))
                 .prepareToEvaluate(rows.stream().flatMap(List::stream).toList());
     }

@@ -1,20 +1,17 @@
 package gangway.planner.rewrite;
 
-import static java.util.Objects.requireNonNullElse;
-
-import com.google.common.collect.Lists;
 import gangway.expression.Expression;
-import gangway.expression.Expression.Constant;
 import gangway.expression.function.RowFailures;
+import gangway.planner.algebra.QueryNode;
+import gangway.planner.algebra.QueryNode.Extend;
+import gangway.planner.algebra.QueryNode.Filter;
+import gangway.planner.algebra.QueryNode.Join;
+import gangway.planner.algebra.QueryNode.Mark;
+import gangway.planner.algebra.QueryNode.Sort;
+import gangway.planner.algebra.QueryNodes;
 import gangway.planner.algebra.ViewBarriers;
-import gangway.planner.relational.MarkJoin;
-import gangway.planner.relational.RexBridge;
 import java.util.List;
-import org.apache.calcite.rel.RelNode;
-import org.apache.calcite.rel.logical.LogicalFilter;
-import org.apache.calcite.rel.logical.LogicalJoin;
-import org.apache.calcite.rel.logical.LogicalProject;
-import org.apache.calcite.rel.logical.LogicalSort;
+import java.util.function.UnaryOperator;
 
 /** Decides which conditions pass the barriers of {@link ViewBarriers}, and which barriers are needed afterwards. */
 final class BarrierRules {
@@ -27,36 +24,27 @@ final class BarrierRules {
 
     private BarrierRules() {}
 
-    static boolean canPass(Expression conjunct, LogicalSort sort) {
+    static boolean canPass(Expression conjunct, Sort sort) {
         return isBarrier(sort) && !RowFailures.canFail(conjunct);
     }
 
     /** Removes the barriers that hold nothing back, so that the joins of a view are ordered together with its reader's. */
-    static RelNode removeUnneededBarriers(RelNode root) {
+    static QueryNode removeUnneededBarriers(QueryNode root) {
         return removeBarriers(root, Exposure.NO_CONDITION);
     }
 
-    private static RelNode removeBarriers(RelNode rel, Exposure exposure) {
-        if (rel instanceof LogicalSort sort && isBarrier(sort) && exposure != Exposure.FALLIBLE_CONDITION) {
-            return removeBarriers(sort.getInput(), exposure);
+    private static QueryNode removeBarriers(QueryNode node, Exposure exposure) {
+        if (node instanceof Sort sort && isBarrier(sort) && exposure != Exposure.FALLIBLE_CONDITION) {
+            return removeBarriers(sort.input(), exposure);
         }
-        Exposure inputExposure = switch (rel) {
-            case LogicalFilter filter -> addConditions(exposure, Rels.getConjuncts(filter.getCondition()));
-            case LogicalJoin join -> addConditions(exposure, Rels.getConjuncts(join.getCondition()));
-            case MarkJoin join ->
-                addConditions(
-                        exposure,
-                        List.of(join.getCondition(), requireNonNullElse(join.getMembershipTest(), Constant.TRUE)));
+        Exposure inputExposure = switch (node) {
+            case Filter _, Join _, Mark _ -> addConditions(exposure, QueryNodes.getExpressions(node));
             // A projection is inlined into the conditions above it.
-            case LogicalProject project
-            when exposure != Exposure.NO_CONDITION ->
-                addConditions(exposure, Lists.transform(project.getProjects(), RexBridge::toExpression));
+            case Extend _
+            when exposure != Exposure.NO_CONDITION -> addConditions(exposure, QueryNodes.getExpressions(node));
             default -> Exposure.NO_CONDITION;
         };
-        List<RelNode> inputs = rel.getInputs().stream()
-                .map(input -> removeBarriers(input, inputExposure))
-                .toList();
-        return inputs.equals(rel.getInputs()) ? rel : rel.copy(rel.getTraitSet(), inputs);
+        return QueryNodes.mapNode(node, input -> removeBarriers(input, inputExposure), UnaryOperator.identity());
     }
 
     private static Exposure addConditions(Exposure exposure, List<Expression> conditions) {
@@ -65,10 +53,7 @@ final class BarrierRules {
                 : Exposure.INFALLIBLE_CONDITION;
     }
 
-    private static boolean isBarrier(LogicalSort sort) {
-        return sort.fetch == null
-                && sort.getCollation().getFieldCollations().isEmpty()
-                && sort.offset != null
-                && RexBridge.toExpression(sort.offset).equals(ViewBarriers.BARRIER_OFFSET);
+    private static boolean isBarrier(Sort sort) {
+        return sort.limit() == null && sort.keys().isEmpty() && ViewBarriers.BARRIER_OFFSET.equals(sort.offset());
     }
 }

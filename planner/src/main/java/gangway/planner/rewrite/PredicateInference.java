@@ -7,18 +7,19 @@ import gangway.expression.Expression;
 import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expression.Comparison;
 import gangway.expression.Expressions;
+import gangway.planner.algebra.QueryNode;
+import gangway.planner.algebra.QueryNode.Join.Kind;
+import gangway.planner.algebra.QueryNodes;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import org.apache.calcite.rel.RelNode;
-import org.apache.calcite.rel.core.JoinRelType;
-import org.apache.calcite.rel.logical.LogicalFilter;
-import org.apache.calcite.rel.logical.LogicalJoin;
-import org.apache.calcite.rel.logical.LogicalUnion;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,70 +33,81 @@ final class PredicateInference {
     private boolean hasAddedFilter;
 
     /** A tree, and comparisons that all of its rows satisfy. */
-    private record Constrained(RelNode rel, Set<Expression> constraints) {}
+    private record Constrained(QueryNode node, Set<Expression> constraints) {}
 
     private PredicateInference() {}
 
     /** Returns the tree with the inferred filters on the inputs of its joins, or null if there is nothing to infer. */
-    static @Nullable RelNode inferFilters(RelNode root) {
+    static @Nullable QueryNode inferFilters(QueryNode root) {
         PredicateInference inference = new PredicateInference();
-        RelNode result = inference.visitNode(root).rel;
+        QueryNode result = inference.visitNode(root).node;
         return inference.hasAddedFilter ? result : null;
     }
 
-    private Constrained visitNode(RelNode rel) {
-        List<Constrained> inputs = rel.getInputs().stream().map(this::visitNode).toList();
-        if (inputs.isEmpty()) {
-            return new Constrained(rel, Set.of());
+    private Constrained visitNode(QueryNode original) {
+        if (original instanceof QueryNode.Join join) {
+            return visitJoin(join, visitNode(join.left()), visitNode(join.right()));
         }
-        if (rel instanceof LogicalJoin join) {
-            return visitJoin(join, inputs.get(0), inputs.get(1));
-        }
+        List<Constrained> inputs = new ArrayList<>();
+        QueryNode node = QueryNodes.mapNode(
+                original,
+                input -> {
+                    inputs.add(visitNode(input));
+                    return inputs.getLast().node;
+                },
+                UnaryOperator.identity());
         Set<Expression> constraints = new LinkedHashSet<>();
-        if (rel instanceof LogicalUnion) {
-            constraints.addAll(inputs.getFirst().constraints);
-            inputs.forEach(input -> constraints.retainAll(input.constraints));
+        if (node instanceof QueryNode.Union union) {
+            IntFunction<Set<Expression>> branchConstraints = index -> renameConstraints(
+                    inputs.get(index).constraints,
+                    QueryNodes.mapColumns(union.columns(), union.rows().get(index)));
+            constraints.addAll(branchConstraints.apply(0));
+            IntStream.range(1, inputs.size()).mapToObj(branchConstraints).forEach(constraints::retainAll);
+        } else if (node instanceof QueryNode.Unary || node instanceof QueryNode.Mark) {
+            constraints.addAll(node instanceof QueryNode.Aggregate ? Set.of() : inputs.getFirst().constraints);
+            constraints.addAll(renameConstraints(inputs.getFirst().constraints, QueryNodes.getDerivedColumns(node)));
         }
-        for (Expression constraint : inputs.getFirst().constraints) {
-            int sourceColumn = Expressions.getColumnIndexes(constraint).nextSetBit(0);
-            IntStream.range(0, Rels.getColumnCount(rel))
-                    .filter(column -> Rels.findSourceColumn(rel, column) == sourceColumn)
-                    .forEach(column -> constraints.add(Expressions.remapColumns(constraint, _ -> column)));
-        }
-        if (rel instanceof LogicalFilter filter) {
-            Rels.getConjuncts(filter.getCondition()).stream()
+        if (node instanceof QueryNode.Filter filter) {
+            Expressions.splitConjuncts(filter.condition()).stream()
                     .filter(conjunct -> Predicates.findComparedColumn(conjunct) != null)
                     .forEach(constraints::add);
         }
-        return new Constrained(
-                rel.copy(
-                        rel.getTraitSet(), inputs.stream().map(Constrained::rel).toList()),
-                constraints);
+        return new Constrained(node, constraints);
     }
 
-    private Constrained visitJoin(LogicalJoin join, Constrained left, Constrained right) {
-        int leftCount = Rels.getColumnCount(left.rel);
-        JoinRelType type = join.getJoinType();
-        Set<Expression> leftConstraints = new LinkedHashSet<>(left.constraints);
-        Set<Expression> rightConstraints = new LinkedHashSet<>(shiftColumns(right.constraints, leftCount));
+    /** Returns the constraints of the columns whose value is a constrained input column. */
+    private static Set<Expression> renameConstraints(
+            Set<Expression> constraints, Map<ColumnReference, Expression> valuesByColumn) {
+        Set<Expression> renamed = new LinkedHashSet<>();
+        valuesByColumn.forEach((column, value) -> {
+            if (value instanceof ColumnReference source) {
+                renamed.addAll(transferConstraints(constraints, source, column));
+            }
+        });
+        return renamed;
+    }
+
+    private Constrained visitJoin(QueryNode.Join join, Constrained left, Constrained right) {
+        Kind kind = join.kind();
+        BitSet rightIds = QueryNodes.getOutputIds(right.node);
+        Set<Expression> leftConstraints = new LinkedHashSet<>(kind == Kind.FULL ? Set.of() : left.constraints);
+        Set<Expression> rightConstraints = new LinkedHashSet<>(right.constraints);
         List<Expression> leftFilters = new ArrayList<>();
         List<Expression> rightFilters = new ArrayList<>();
-        for (Expression conjunct : Rels.getConjuncts(join.getCondition())) {
+        for (Expression conjunct : Expressions.splitConjuncts(join.condition())) {
             if (conjunct
                             instanceof
                             Comparison(ComparisonOperator operator, ColumnReference first, ColumnReference second)
                     && operator == ComparisonOperator.EQUAL
-                    && (first.index() < leftCount) != (second.index() < leftCount)
+                    && rightIds.get(first.index()) != rightIds.get(second.index())
                     && areInterchangeable(first.type(), second.type())) {
-                ColumnReference leftColumn = first.index() < leftCount ? first : second;
-                ColumnReference rightColumn = first.index() < leftCount ? second : first;
+                ColumnReference leftColumn = rightIds.get(first.index()) ? second : first;
+                ColumnReference rightColumn = rightIds.get(first.index()) ? first : second;
                 // A side may be filtered only if its rows without a match do not reach the output.
-                if (!type.generatesNullsOnLeft()) {
-                    transferConstraints(leftConstraints, leftColumn, rightColumn).stream()
-                            .filter(rightConstraints::add)
-                            .forEach(rightFilters::add);
-                }
-                if (!type.generatesNullsOnRight() && type != JoinRelType.ANTI) {
+                transferConstraints(leftConstraints, leftColumn, rightColumn).stream()
+                        .filter(rightConstraints::add)
+                        .forEach(rightFilters::add);
+                if (kind == Kind.INNER || kind == Kind.SEMI) {
                     transferConstraints(rightConstraints, rightColumn, leftColumn).stream()
                             .filter(leftConstraints::add)
                             .forEach(leftFilters::add);
@@ -103,15 +115,16 @@ final class PredicateInference {
             }
         }
         hasAddedFilter |= !leftFilters.isEmpty() || !rightFilters.isEmpty();
-
-        Set<Expression> constraints = new LinkedHashSet<>(type.generatesNullsOnLeft() ? Set.of() : leftConstraints);
-        if (type.projectsRight() && !type.generatesNullsOnRight()) {
-            constraints.addAll(rightConstraints);
+        if (kind == Kind.INNER) {
+            leftConstraints.addAll(rightConstraints);
         }
-        List<RelNode> inputs = List.of(
-                Rels.addFilter(left.rel, leftFilters),
-                Rels.addFilter(right.rel, shiftColumns(rightFilters, -leftCount)));
-        return new Constrained(join.copy(join.getTraitSet(), inputs), constraints);
+        return new Constrained(
+                new QueryNode.Join(
+                        kind,
+                        QueryNodes.addFilter(left.node, leftFilters),
+                        QueryNodes.addFilter(right.node, rightFilters),
+                        join.condition()),
+                leftConstraints);
     }
 
     private static List<Expression> transferConstraints(
@@ -128,11 +141,5 @@ final class PredicateInference {
         return (first.kind() == second.kind() && first.kind() != TypeKind.ARRAY)
                 || INTEGER_KINDS.containsAll(kinds)
                 || TEXT_KINDS.containsAll(kinds);
-    }
-
-    private static List<Expression> shiftColumns(Collection<Expression> expressions, int offset) {
-        return expressions.stream()
-                .map(expression -> Expressions.remapColumns(expression, column -> column + offset))
-                .toList();
     }
 }

@@ -14,12 +14,13 @@ import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.RelationResolver;
 import gangway.plan.catalog.TableDefinition;
 import gangway.plan.catalog.ViewDefinition;
+import gangway.planner.algebra.QueryNode;
+import gangway.planner.algebra.QueryNodes;
 import gangway.planner.syntax.SqlParser;
 import gangway.planner.syntax.SqlText;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.apache.calcite.plan.RelOptUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -106,10 +107,8 @@ final class AnalyzerTest {
             SELECT a, b, count(*) FROM t GROUP BY CUBE (a, b) | 1
             """)
     void repeatsScanOnlyForDomain(String sql, int expectedScanCount) {
-        String plan = RelOptUtil.toString(analyzeSql(sql).createRel());
-
-        assertThat(plan.lines().filter(line -> line.contains("GangwayTableScan")))
-                .as(plan)
+        assertThat(QueryNodes.listNodes(analyzeSql(sql).tree()))
+                .filteredOn(QueryNode.Scan.class::isInstance)
                 .hasSize(expectedScanCount);
     }
 

@@ -1,0 +1,108 @@
+package gangway.planner.rewrite;
+
+import gangway.expression.ComparisonOperator;
+import gangway.expression.Expression;
+import gangway.expression.Expression.ColumnReference;
+import gangway.expression.Expression.Comparison;
+import gangway.expression.Expressions;
+import gangway.planner.algebra.QueryNode;
+import gangway.planner.algebra.QueryNode.Aggregate;
+import gangway.planner.algebra.QueryNode.Expand;
+import gangway.planner.algebra.QueryNode.Extend;
+import gangway.planner.algebra.QueryNode.Filter;
+import gangway.planner.algebra.QueryNode.Generate;
+import gangway.planner.algebra.QueryNode.Join;
+import gangway.planner.algebra.QueryNode.Mark;
+import gangway.planner.algebra.QueryNode.Recursion;
+import gangway.planner.algebra.QueryNode.Rows;
+import gangway.planner.algebra.QueryNode.Scan;
+import gangway.planner.algebra.QueryNode.Shared;
+import gangway.planner.algebra.QueryNode.SharedScan;
+import gangway.planner.algebra.QueryNode.Sort;
+import gangway.planner.algebra.QueryNode.Union;
+import gangway.planner.algebra.QueryNode.Window;
+import gangway.planner.algebra.QueryNode.WorkTable;
+import gangway.planner.algebra.QueryNodes;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+
+/** Removes the columns that nothing uses, and the operators that only add such columns. */
+final class ColumnPruner {
+    private ColumnPruner() {}
+
+    static QueryNode pruneColumns(QueryNode original, BitSet requiredIds) {
+        QueryNode node = pruneDefinitions(original, requiredIds);
+        BitSet inputIds = QueryNodes.getUsedIds(node);
+        if (!(node instanceof Aggregate || node instanceof Union || node instanceof Recursion)) {
+            inputIds.or(requiredIds);
+        }
+        return QueryNodes.mapNode(node, input -> pruneColumns(input, inputIds), UnaryOperator.identity());
+    }
+
+    private static QueryNode pruneDefinitions(QueryNode node, BitSet requiredIds) {
+        List<ColumnReference> definedColumns = QueryNodes.getDefinedColumns(node);
+        int[] indexes = IntStream.range(0, definedColumns.size())
+                .filter(index -> requiredIds.get(definedColumns.get(index).index()))
+                .toArray();
+        List<ColumnReference> columns = selectElements(definedColumns, indexes);
+        UnaryOperator<List<List<Expression>>> rowPruner =
+                rows -> rows.stream().map(row -> selectElements(row, indexes)).toList();
+        return switch (node) {
+            case Extend _, Window _, Mark _
+            when columns.isEmpty() ->
+                pruneDefinitions(QueryNodes.getInputs(node).getFirst(), requiredIds);
+            case Join join when isRedundant(join, requiredIds) -> pruneDefinitions(join.left(), requiredIds);
+            case Scan scan -> new Scan(scan.table(), selectElements(scan.definitions(), indexes), columns);
+            case SharedScan scan -> new SharedScan(scan.id(), selectElements(scan.queryColumns(), indexes), columns);
+            case Rows rows -> new Rows(columns, rowPruner.apply(rows.rows()));
+            case Union union -> new Union(union.inputs(), columns, rowPruner.apply(union.rows()));
+            case Extend extend -> new Extend(extend.input(), selectElements(extend.definitions(), indexes));
+            case Window window ->
+                new Window(
+                        window.input(),
+                        window.partitionBy(),
+                        window.orderBy(),
+                        selectElements(window.functions(), indexes));
+            case Aggregate aggregate
+            when aggregate.keys().isEmpty() && columns.isEmpty() -> QueryNodes.createSingleRow();
+            case Aggregate aggregate ->
+                new Aggregate(
+                        aggregate.input(),
+                        aggregate.keys(),
+                        aggregate.aggregates().stream()
+                                .filter(call -> requiredIds.get(call.column().index()))
+                                .toList());
+            case Filter _, Generate _, Expand _, Sort _, Join _, Mark _, Recursion _, WorkTable _, Shared _ -> node;
+        };
+    }
+
+    /** Returns whether {@code join} is a left join that adds no required column, and at most one group matches each row. */
+    private static boolean isRedundant(Join join, BitSet requiredIds) {
+        if (join.kind() != Join.Kind.LEFT
+                || QueryNodes.getOutputIds(join.right()).intersects(requiredIds)
+                || !(pruneDefinitions(join.right(), QueryNodes.getUsedIds(join)) instanceof Aggregate groups)) {
+            return false;
+        }
+        BitSet rightIds = QueryNodes.getOutputIds(groups);
+        List<Expression> conjuncts = Expressions.splitConjuncts(join.condition());
+        return QueryNodes.isDeterministic(join)
+                && groups.keys().stream()
+                        .allMatch(key ->
+                                conjuncts.stream().anyMatch(conjunct -> fixesValue(conjunct, key.column(), rightIds)));
+    }
+
+    private static boolean fixesValue(Expression conjunct, ColumnReference key, BitSet rightIds) {
+        return conjunct instanceof Comparison(ComparisonOperator operator, Expression left, Expression right)
+                && (operator == ComparisonOperator.EQUAL || operator == ComparisonOperator.NOT_DISTINCT)
+                && (left.equals(key) || right.equals(key))
+                && !Expressions.getColumnIndexes(left.equals(key) ? right : left)
+                        .intersects(rightIds);
+    }
+
+    private static <T> List<T> selectElements(List<T> elements, int[] indexes) {
+        return Arrays.stream(indexes).mapToObj(elements::get).toList();
+    }
+}

@@ -1,0 +1,18 @@
+package gangway.planner.rewrite;
+
+import gangway.expression.Expression.ColumnReference;
+import gangway.planner.algebra.ColumnAllocator;
+import gangway.planner.algebra.QueryNode;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A statement after the logical rewrites.
+ *
+ * @param sharedQueries by the id of the {@link QueryNode.SharedScan} nodes that read them
+ * @param allocator gives column ids that no tree of the plan uses
+ */
+public record LogicalPlan(QueryNode root, Map<Integer, SharedQuery> sharedQueries, ColumnAllocator allocator) {
+    /** A query that is evaluated once, and the columns that its references read. */
+    public record SharedQuery(QueryNode root, List<ColumnReference> columns) {}
+}
