@@ -46,6 +46,8 @@ public final class BatchDecoder {
         private long[] longs = {};
         private double[] doubles = {};
         private int[] ints = {};
+        private DecimalVector decimals = DecimalVector.EMPTY;
+        private IntervalVector intervals = IntervalVector.EMPTY;
         private byte[] dictionaryBytes = {};
         private @Nullable Dictionary dictionary;
 
@@ -63,6 +65,8 @@ public final class BatchDecoder {
                     Dictionary entries = readDictionary(input);
                     yield new DictionaryVector(readCodes(input, rowCount), entries, flags);
                 }
+                case BatchEncoder.DECIMALS -> readDecimals(input, rowCount).withNulls(flags);
+                case BatchEncoder.INTERVALS -> readIntervals(input, rowCount).withNulls(flags);
                 case BatchEncoder.OBJECTS -> new ObjectVector(readObjects(input, rowCount), flags);
                 default -> throw new IllegalArgumentException("unknown column tag " + tag);
             };
@@ -85,6 +89,28 @@ public final class BatchDecoder {
             ints = Buffers.ensureCapacity(ints, rowCount);
             Codes.narrowCodes(readLongs(input, rowCount), rowCount, ints);
             return ints;
+        }
+
+        private DecimalVector readDecimals(ByteBuffer input, int rowCount) {
+            decimals = decimals.ensureCapacity(rowCount);
+            System.arraycopy(readLongs(input, rowCount), 0, decimals.lows(), 0, rowCount);
+            long[] highs = readLongs(input, rowCount);
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                decimals.highs()[rowIndex] = highs[rowIndex] + (decimals.lows()[rowIndex] >> 63);
+            }
+            long[] scales = readLongs(input, rowCount);
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                decimals.scales()[rowIndex] = (byte) scales[rowIndex];
+            }
+            return decimals;
+        }
+
+        private IntervalVector readIntervals(ByteBuffer input, int rowCount) {
+            intervals = intervals.ensureCapacity(rowCount);
+            Codes.narrowCodes(readLongs(input, rowCount), rowCount, intervals.months());
+            Codes.narrowCodes(readLongs(input, rowCount), rowCount, intervals.days());
+            System.arraycopy(readLongs(input, rowCount), 0, intervals.micros(), 0, rowCount);
+            return intervals;
         }
 
         private double[] readDoubles(ByteBuffer input, int rowCount) {

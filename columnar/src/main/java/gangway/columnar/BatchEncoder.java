@@ -14,11 +14,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * batch      = rowCount:i32 columnCount:i32 column*
- * column     = tag:u8 hasNulls:u8 [one bit per row] (longs | doubles | text | dictionary | objects)
+ * column     = tag:u8 hasNulls:u8 [one bit per row] (longs | doubles | text | dictionary | objects | decimals | intervals)
  * longs      = base:i64 fieldCount:u8 word*
  * text       = lengths:longs byte*
  * dictionary = size:i32 byteCount:i32 entries:text codes:longs
  * objects    = byteCount:i32 value*
+ * decimals   = lows:longs (high word minus the low word's sign):longs scales:longs
+ * intervals  = months:longs days:longs micros:longs
  * </pre>
  */
 @SuppressWarnings("ByteBufferBackingArray") // The buffer is allocated here, so its array starts at offset 0.
@@ -28,6 +30,8 @@ public final class BatchEncoder {
     static final byte TEXT = 2;
     static final byte DICTIONARY = 3;
     static final byte OBJECTS = 4;
+    static final byte DECIMALS = 5;
+    static final byte INTERVALS = 6;
 
     private ByteBuffer buffer = ByteBuffer.allocate(512).order(ByteOrder.LITTLE_ENDIAN);
     private long[] integers = {};
@@ -67,6 +71,16 @@ public final class BatchEncoder {
                 writeHeader(TEXT, nulls, rowCount);
                 writeDecodedText(vector, rowCount);
             }
+            case DecimalVector vector -> {
+                writeHeader(DECIMALS, nulls, rowCount);
+                writeDecimals(vector, rowCount);
+            }
+            case IntervalVector vector -> {
+                writeHeader(INTERVALS, nulls, rowCount);
+                writeInts(vector.months(), rowCount);
+                writeInts(vector.days(), rowCount);
+                writeLongs(vector.micros(), rowCount);
+            }
             case ObjectVector vector -> {
                 writeHeader(OBJECTS, nulls, rowCount);
                 writeObjects(vector, rowCount);
@@ -92,6 +106,24 @@ public final class BatchEncoder {
             maximum = Math.max(maximum, values[index]);
         }
         writePacked(values, count, minimum, maximum);
+    }
+
+    private void writeInts(int[] values, int count) {
+        Codes.widenCodes(values, 0, count, reserveIntegers(count));
+        writeLongs(integers, count);
+    }
+
+    private void writeDecimals(DecimalVector vector, int rowCount) {
+        writeLongs(vector.lows(), rowCount);
+        long[] fields = reserveIntegers(rowCount);
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            fields[rowIndex] = vector.highs()[rowIndex] - (vector.lows()[rowIndex] >> 63);
+        }
+        writeLongs(fields, rowCount);
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            fields[rowIndex] = vector.scales()[rowIndex];
+        }
+        writeLongs(fields, rowCount);
     }
 
     private void writePacked(long[] values, int count, long minimum, long maximum) {

@@ -27,7 +27,7 @@ public final class Buffers {
         return buffer.length >= length ? buffer : new double[roundCapacity(length)];
     }
 
-    private static int roundCapacity(int length) {
+    static int roundCapacity(int length) {
         return Math.max(length, Integer.highestOneBit(length - 1) << 1);
     }
 }

@@ -88,4 +88,10 @@ public final class Gatherer {
             target[targetOffset + index] = source[selection[offset + index]];
         }
     }
+
+    static void gatherBytes(byte[] source, int[] selection, int offset, int count, byte[] target, int targetOffset) {
+        for (int index = 0; index < count; index++) {
+            target[targetOffset + index] = source[selection[offset + index]];
+        }
+    }
 }

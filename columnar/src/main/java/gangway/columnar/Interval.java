@@ -6,6 +6,10 @@ public record Interval(int months, int days, long micros) implements Comparable<
     public static final int DAYS_PER_MONTH = 30;
 
     long getNormalizedDays() {
+        return normalizeDays(months, days, micros);
+    }
+
+    static long normalizeDays(int months, int days, long micros) {
         return (long) months * DAYS_PER_MONTH + days + Math.floorDiv(micros, MICROS_PER_DAY);
     }
 

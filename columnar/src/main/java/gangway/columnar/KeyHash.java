@@ -60,9 +60,15 @@ public final class KeyHash {
                     hashes[rowIndex] = hashText(entries, encoded.codes()[rowIndex]);
                 }
             }
-            case ObjectVector objects -> {
+            case DecimalVector decimals
+            when decimals.fitsInLongs(rowCount) -> {
                 for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-                    hashes[rowIndex] = hashValue(objects.values()[rowIndex]);
+                    hashes[rowIndex] = hashUnscaled(decimals.lows()[rowIndex], decimals.scales()[rowIndex]);
+                }
+            }
+            case DecimalVector _, IntervalVector _, ObjectVector _ -> {
+                for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                    hashes[rowIndex] = hashValue(Values.getValue(type, vector, rowIndex));
                 }
             }
         }

@@ -91,7 +91,7 @@ public final class StatisticsCollector {
             byteCount = text.getLength(rowIndex);
         } else if (vector instanceof DictionaryVector encoded) {
             byteCount = encoded.dictionary().getEntries().getLength(encoded.codes()[rowIndex]);
-        } else if (((ObjectVector) vector).values()[rowIndex] instanceof BigDecimal number) {
+        } else if (Values.getValue(type, vector, rowIndex) instanceof BigDecimal number) {
             extendRange(number.doubleValue());
         }
         valueBytes += byteCount;

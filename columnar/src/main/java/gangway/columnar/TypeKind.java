@@ -48,13 +48,13 @@ public enum TypeKind {
         /** {@link DoubleVector}. */
         DOUBLE,
         /**
-         * {@link ObjectVector} of {@code BigDecimal}, or, if the type has a fixed scale and every unscaled value fits
-         * in 64 bits, {@link LongVector}. The class may change from one batch of a column to the next.
+         * {@link LongVector} if the type has a fixed scale and every unscaled value fits in 64 bits; else {@link DecimalVector};
+         * or {@link ObjectVector} of {@code BigDecimal}. The class may change from one batch of a column to the next.
          */
         NUMERIC,
         /** {@link TextVector} or {@link DictionaryVector}. The class may change from one batch to the next. */
         TEXT,
-        /** {@link ObjectVector}. */
+        /** {@link IntervalVector} for intervals, and otherwise {@link ObjectVector}. */
         OBJECT
     }
 

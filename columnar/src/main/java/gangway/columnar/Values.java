@@ -35,6 +35,9 @@ public final class Values {
             case DoubleVector doubles -> doubles.values()[rowIndex];
             case TextVector text -> text.getString(rowIndex);
             case DictionaryVector encoded -> encoded.dictionary().getEntries().getString(encoded.codes()[rowIndex]);
+            case DecimalVector decimals ->
+                new Decimal().loadRow(decimals, rowIndex).toBigDecimal();
+            case IntervalVector intervals -> intervals.getInterval(rowIndex);
             case ObjectVector objects -> objects.values()[rowIndex];
         };
     }

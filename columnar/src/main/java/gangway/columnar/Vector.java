@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The value of a NULL row is unspecified but safe to read: its text offsets and dictionary code are in range.
  */
-public sealed interface Vector permits LongVector, DoubleVector, TextVector, DictionaryVector, ObjectVector {
+public sealed interface Vector
+        permits LongVector, DoubleVector, TextVector, DictionaryVector, DecimalVector, IntervalVector, ObjectVector {
     /** Returns one flag per row, set for NULL; null if no row is NULL. */
     boolean @Nullable [] nulls();
 

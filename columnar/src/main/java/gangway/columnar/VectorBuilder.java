@@ -1,9 +1,9 @@
 package gangway.columnar;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.math.BigDecimal;
-import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Accumulates copies of the values of one column. Not thread-safe.
  *
- * <p>Text is built as a {@link TextVector}. A fixed-scale numeric is built as a {@link LongVector} until a value
- * exceeds 64 bits.
+ * <p>Text is built as a {@link TextVector}. A numeric starts as a {@link LongVector} if it has a fixed scale, and
+ * moves to a {@link DecimalVector} and then to an {@link ObjectVector} when a value needs that.
  */
 public final class VectorBuilder {
     private static final int ESTIMATED_OBJECT_BYTES = 48;
@@ -27,6 +27,8 @@ public final class VectorBuilder {
         LONGS,
         DOUBLES,
         TEXT,
+        DECIMALS,
+        INTERVALS,
         OBJECTS
     }
 
@@ -36,6 +38,8 @@ public final class VectorBuilder {
     private double[] doubles = NO_DOUBLES;
     private byte[] bytes = NO_BYTES;
     private int[] offsets = NO_OFFSETS;
+    private DecimalVector decimals = DecimalVector.EMPTY;
+    private IntervalVector intervals = IntervalVector.EMPTY;
     private @Nullable Object[] objects = NO_OBJECTS;
     /** All false from {@link #rowCount} on. Covers {@link #capacity} rows only while {@link #hasNulls}. */
     private boolean[] nulls = NO_NULLS;
@@ -47,12 +51,16 @@ public final class VectorBuilder {
 
     public VectorBuilder(DataType type) {
         this.type = type;
-        layout = switch (type.getRepresentation()) {
+        layout = getInitialLayout(type);
+    }
+
+    private static Layout getInitialLayout(DataType type) {
+        return switch (type.getRepresentation()) {
             case LONG -> Layout.LONGS;
             case DOUBLE -> Layout.DOUBLES;
-            case NUMERIC -> type.hasFixedScale() ? Layout.LONGS : Layout.OBJECTS;
+            case NUMERIC -> type.hasFixedScale() ? Layout.LONGS : Layout.DECIMALS;
             case TEXT -> Layout.TEXT;
-            case OBJECT -> Layout.OBJECTS;
+            case OBJECT -> type.kind() == TypeKind.INTERVAL ? Layout.INTERVALS : Layout.OBJECTS;
         };
     }
 
@@ -70,6 +78,8 @@ public final class VectorBuilder {
                 + (long) Integer.BYTES * offsets.length
                 + (long) ESTIMATED_OBJECT_BYTES * objects.length
                 + variableObjectBytes
+                + (2L * Long.BYTES + 1) * decimals.lows().length
+                + 2L * Long.BYTES * intervals.micros().length
                 + bytes.length
                 + nulls.length;
     }
@@ -90,7 +100,22 @@ public final class VectorBuilder {
         if (layout == Layout.LONGS) {
             longs[rowCount++] = value;
         } else {
-            objects[rowCount++] = BigDecimal.valueOf(value, type.scale());
+            appendDecimal(value >> 63, value, type.scale());
+        }
+    }
+
+    /** Appends a numeric whose unscaled value is within the limit of {@link Decimal}. A fixed scale must be {@code scale}. */
+    public void appendDecimal(long high, long low, int scale) {
+        reserveRows(1);
+        if (layout == Layout.LONGS && high == low >> 63) {
+            longs[rowCount++] = low;
+        } else if (layout == Layout.OBJECTS || scale > Decimal.MAX_SCALE) {
+            appendBoxedNumeric(new Decimal().setValue(high, low, scale).toBigDecimal());
+        } else {
+            widenToDecimals();
+            decimals.highs()[rowCount] = high;
+            decimals.lows()[rowCount] = low;
+            decimals.scales()[rowCount++] = (byte) scale;
         }
     }
 
@@ -118,8 +143,12 @@ public final class VectorBuilder {
                 byte[] encoded = string.getBytes(UTF_8);
                 appendText(encoded, 0, encoded.length);
             }
-            case BigDecimal number
-            when type.hasFixedScale() -> appendFixedScale(number.setScale(type.scale(), RoundingMode.UNNECESSARY));
+            case BigDecimal number ->
+                appendNumeric(type.hasFixedScale() ? number.setScale(type.scale(), RoundingMode.UNNECESSARY) : number);
+            case Interval interval -> {
+                reserveRows(1);
+                intervals.setInterval(rowCount++, interval);
+            }
             default -> appendObject(value);
         }
     }
@@ -131,6 +160,9 @@ public final class VectorBuilder {
             case LongVector vector
             when layout == Layout.LONGS -> System.arraycopy(vector.values(), startIndex, longs, firstRow, count);
             case DoubleVector vector -> System.arraycopy(vector.values(), startIndex, doubles, firstRow, count);
+            case DecimalVector vector
+            when layout == Layout.DECIMALS -> vector.copyRange(startIndex, count, decimals, firstRow);
+            case IntervalVector vector -> vector.copyRange(startIndex, count, intervals, firstRow);
             case TextVector vector -> copyTextRange(vector, startIndex, count);
             case DictionaryVector vector ->
                 copySelectedText(vector.dictionary().getEntries(), vector.codes(), startIndex, count);
@@ -159,6 +191,9 @@ public final class VectorBuilder {
                 Gatherer.gatherLongs(vector.values(), selection, offset, count, longs, firstRow);
             case DoubleVector vector ->
                 Gatherer.gatherDoubles(vector.values(), selection, offset, count, doubles, firstRow);
+            case DecimalVector vector
+            when layout == Layout.DECIMALS -> vector.gatherRows(selection, offset, count, decimals, firstRow);
+            case IntervalVector vector -> vector.gatherRows(selection, offset, count, intervals, firstRow);
             case TextVector vector -> copySelectedText(vector, selection, offset, count);
             case DictionaryVector vector -> {
                 // The offsets that are about to be written hold the entry indexes until then.
@@ -191,8 +226,10 @@ public final class VectorBuilder {
             appendLong(vector.values()[rowIndex]);
         } else if (source instanceof DoubleVector vector) {
             appendDouble(vector.values()[rowIndex]);
+        } else if (source instanceof DecimalVector vector) {
+            appendDecimal(vector.highs()[rowIndex], vector.lows()[rowIndex], vector.scales()[rowIndex]);
         } else {
-            appendValue(((ObjectVector) source).values()[rowIndex]);
+            appendValue(Values.getValue(type, source, rowIndex));
         }
     }
 
@@ -203,6 +240,8 @@ public final class VectorBuilder {
             case LONGS -> new LongVector(longs, flags);
             case DOUBLES -> new DoubleVector(doubles, flags);
             case TEXT -> new TextVector(bytes, offsets, flags);
+            case DECIMALS -> decimals.withNulls(flags);
+            case INTERVALS -> intervals.withNulls(flags);
             case OBJECTS -> new ObjectVector(objects, flags);
         };
     }
@@ -213,10 +252,8 @@ public final class VectorBuilder {
             Arrays.fill(nulls, 0, rowCount, false);
             hasNulls = false;
         }
-        if (layout == Layout.OBJECTS && type.hasFixedScale()) {
-            layout = Layout.LONGS;
-            longs = new long[capacity];
-            objects = NO_OBJECTS;
+        if (type.kind() == TypeKind.NUMERIC && layout != getInitialLayout(type)) {
+            replaceLayout(getInitialLayout(type));
         }
         variableObjectBytes = 0;
         rowCount = 0;
@@ -231,7 +268,13 @@ public final class VectorBuilder {
 
     private void growRows(int requiredCount) {
         capacity = Math.max(requiredCount, Math.max(8, capacity * 2));
+        resizeBuffers();
+    }
+
+    private void resizeBuffers() {
         switch (layout) {
+            case DECIMALS -> decimals = decimals.copyOfRange(0, capacity);
+            case INTERVALS -> intervals = intervals.copyOfRange(0, capacity);
             case LONGS -> longs = Arrays.copyOf(longs, capacity);
             case DOUBLES -> doubles = Arrays.copyOf(doubles, capacity);
             case TEXT -> offsets = Arrays.copyOf(offsets, capacity + 1);
@@ -284,21 +327,44 @@ public final class VectorBuilder {
         }
     }
 
-    private void appendFixedScale(BigDecimal value) {
-        if (layout == Layout.LONGS) {
-            BigInteger unscaled = value.unscaledValue();
-            if (unscaled.bitLength() < Long.SIZE) {
-                appendLong(unscaled.longValue());
-                return;
-            }
-            objects = new Object[capacity];
+    private void appendNumeric(BigDecimal value) {
+        Decimal decimal = new Decimal();
+        if (decimal.setValue(value)) {
+            appendDecimal(decimal.getHigh(), decimal.getLow(), decimal.getScale());
+        } else {
+            appendBoxedNumeric(value);
+        }
+    }
+
+    private void appendBoxedNumeric(BigDecimal value) {
+        if (layout != Layout.OBJECTS) {
+            Vector unboxed = build();
+            replaceLayout(Layout.OBJECTS);
             for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-                objects[rowIndex] = BigDecimal.valueOf(longs[rowIndex], type.scale());
+                objects[rowIndex] = Values.getValue(type, unboxed, rowIndex);
             }
-            longs = NO_LONGS;
-            layout = Layout.OBJECTS;
         }
         appendObject(value);
+    }
+
+    private void widenToDecimals() {
+        if (layout == Layout.LONGS) {
+            long[] lows = longs;
+            replaceLayout(Layout.DECIMALS);
+            System.arraycopy(lows, 0, decimals.lows(), 0, rowCount);
+            DecimalVector.extendSigns(lows, rowCount, decimals.highs());
+            Arrays.fill(decimals.scales(), (byte) type.scale());
+        }
+    }
+
+    /** Replaces the buffers of a numeric by empty ones of {@code newLayout}. */
+    private void replaceLayout(Layout newLayout) {
+        checkState(type.kind() == TypeKind.NUMERIC, "a numeric value cannot have type %s", type);
+        layout = newLayout;
+        longs = NO_LONGS;
+        decimals = DecimalVector.EMPTY;
+        objects = NO_OBJECTS;
+        resizeBuffers();
     }
 
     private void appendObject(Object value) {

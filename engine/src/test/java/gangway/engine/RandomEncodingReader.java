@@ -3,9 +3,11 @@ package gangway.engine;
 import com.google.common.collect.Lists;
 import gangway.columnar.Batch;
 import gangway.columnar.DataType;
+import gangway.columnar.DecimalVector;
 import gangway.columnar.Dictionary;
 import gangway.columnar.DictionaryVector;
 import gangway.columnar.DoubleVector;
+import gangway.columnar.IntervalVector;
 import gangway.columnar.LongVector;
 import gangway.columnar.ObjectVector;
 import gangway.columnar.TextVector;
@@ -101,6 +103,8 @@ final class RandomEncodingReader implements BatchReader {
             case DoubleVector doubles -> Arrays.fill(doubles.values(), -77);
             case TextVector text -> Arrays.fill(text.bytes(), (byte) '?');
             case DictionaryVector encoded -> Arrays.fill(encoded.codes(), 0);
+            case DecimalVector decimals -> Arrays.fill(decimals.lows(), -77);
+            case IntervalVector intervals -> Arrays.fill(intervals.micros(), -77);
             case ObjectVector objects -> Arrays.fill(objects.values(), null);
         }
         if (vector.nulls() != null) {

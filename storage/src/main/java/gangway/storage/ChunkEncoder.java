@@ -5,14 +5,18 @@ import static gangway.storage.RowGroup.BLOCK_ROW_COUNT;
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
 import gangway.columnar.DataType;
+import gangway.columnar.DecimalVector;
 import gangway.columnar.Dictionary;
 import gangway.columnar.DictionaryVector;
 import gangway.columnar.DoubleVector;
 import gangway.columnar.FloatKeys;
+import gangway.columnar.IntervalVector;
 import gangway.columnar.LongVector;
 import gangway.columnar.ObjectVector;
 import gangway.columnar.TextVector;
 import gangway.columnar.ValueCodec;
+import gangway.columnar.Values;
+import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
 import gangway.storage.Chunk.Encoding;
 import java.util.ArrayList;
@@ -40,8 +44,9 @@ final class ChunkEncoder {
                 Chunk.create(rowCount, Encoding.INTEGER, writeBlocks(longs, rowCount), List.of(), null);
             case DoubleVector doubles -> writeFloats(doubles, rowCount);
             case TextVector text -> writeText(text, rowCount);
-            case ObjectVector objects ->
-                writeVariableLength(Encoding.BOXED, serializeValues(objects, rowCount), rowCount);
+            case DecimalVector _, IntervalVector _, ObjectVector _ ->
+                writeVariableLength(
+                        Encoding.BOXED, serializeValues(column.getType(), column.build(), rowCount), rowCount);
             case DictionaryVector _ -> throw new AssertionError("VectorBuilder does not build a DictionaryVector");
         };
         if (needsIndex(chunk, rowCount, isKey)) {
@@ -139,14 +144,14 @@ final class ChunkEncoder {
         return Arrays.copyOfRange(values.bytes(), start, start + Math.min(MAX_BOUND_BYTES, values.getLength(rowIndex)));
     }
 
-    private static TextVector serializeValues(ObjectVector objects, int rowCount) {
+    private static TextVector serializeValues(DataType type, Vector objects, int rowCount) {
         VectorBuilder serialized = new VectorBuilder(DataType.TEXT);
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             if (objects.isNull(rowIndex)) {
                 serialized.appendNull();
             } else {
                 ByteArrayDataOutput output = ByteStreams.newDataOutput();
-                ValueCodec.writeValue(output, objects.values()[rowIndex]);
+                ValueCodec.writeValue(output, Values.getValue(type, objects, rowIndex));
                 byte[] bytes = output.toByteArray();
                 serialized.appendText(bytes, 0, bytes.length);
             }

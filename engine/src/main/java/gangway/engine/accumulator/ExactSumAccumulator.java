@@ -3,7 +3,6 @@ package gangway.engine.accumulator;
 import com.google.common.math.LongMath;
 import gangway.columnar.DataType;
 import gangway.columnar.LongVector;
-import gangway.columnar.ObjectVector;
 import gangway.columnar.TypeKind;
 import gangway.columnar.Vector;
 import gangway.expression.value.ValueErrors;
@@ -53,7 +52,7 @@ final class ExactSumAccumulator extends PrimitiveAccumulator {
                 startGroup,
                 count,
                 new LongVector(states.copyRange(startGroup, count), presence.getNulls(startGroup, count)));
-        if (sums instanceof ObjectVector && resultType.kind() != TypeKind.NUMERIC) {
+        if (!(sums instanceof LongVector) && resultType.kind() != TypeKind.NUMERIC) {
             throw ValueErrors.createIntegerOverflow(resultType.kind());
         }
         return sums;

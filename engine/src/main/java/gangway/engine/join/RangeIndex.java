@@ -3,7 +3,6 @@ package gangway.engine.join;
 import com.google.common.collect.Iterables;
 import com.google.common.math.IntMath;
 import gangway.columnar.Batch;
-import gangway.columnar.ObjectVector;
 import gangway.columnar.Vector;
 import gangway.engine.sort.KeyImages;
 import gangway.engine.sort.RadixSorter;
@@ -148,7 +147,7 @@ final class RangeIndex {
 
     /** A boxed numeric gets {@code wildcard}, the image that matches every other, and NULL gets its opposite. */
     private static void computeImages(Inequality inequality, Vector column, int count, long wildcard, long[] images) {
-        if (column instanceof ObjectVector) {
+        if (!KeyImages.hasImages(column)) {
             Arrays.fill(images, 0, count, wildcard);
         } else {
             KeyImages.computeImages(column, Selections.getIdentity(), 0, count, 0, inequality.inversion, images);

@@ -4,7 +4,6 @@ import com.google.common.primitives.Ints;
 import gangway.columnar.Batch;
 import gangway.columnar.DataType;
 import gangway.columnar.DictionaryVector;
-import gangway.columnar.ObjectVector;
 import gangway.columnar.TextVector;
 import gangway.columnar.Vector;
 import gangway.engine.context.BatchReader;
@@ -112,7 +111,7 @@ public final class BatchSorter {
         }
         SortKey key = keys.get(keyIndex);
         Vector column = batch.getColumn(key.column());
-        if (column instanceof ObjectVector || textDepth == MAX_TEXT_DEPTH) {
+        if (!KeyImages.hasImages(column) || textDepth == MAX_TEXT_DEPTH) {
             sortByComparison(keyIndex, start, end);
             return;
         }

@@ -1,8 +1,11 @@
 package gangway.engine.sort;
 
 import gangway.columnar.DataType;
+import gangway.columnar.DecimalVector;
 import gangway.columnar.DoubleVector;
+import gangway.columnar.IntervalVector;
 import gangway.columnar.LongVector;
+import gangway.columnar.ObjectVector;
 import gangway.columnar.Values;
 import gangway.columnar.Vector;
 import gangway.expression.text.TextRows;
@@ -73,5 +76,9 @@ public final class KeyImages {
                 : (long) WORDS.get(Arrays.copyOfRange(bytes, start, start + Long.BYTES), 0);
         long mask = ~(-1L >>> (Byte.SIZE * Math.min(end - start, TEXT_BYTE_COUNT)));
         return ((word & mask) | Math.min(end - start, TEXT_BYTE_COUNT + 1)) ^ Long.MIN_VALUE;
+    }
+
+    public static boolean hasImages(Vector column) {
+        return !(column instanceof DecimalVector || column instanceof IntervalVector || column instanceof ObjectVector);
     }
 }

@@ -3,7 +3,6 @@ package gangway.engine.sort;
 import gangway.columnar.Batch;
 import gangway.columnar.Buffers;
 import gangway.columnar.DataType;
-import gangway.columnar.ObjectVector;
 import gangway.columnar.Vector;
 import gangway.engine.vector.BatchBuffer;
 import gangway.engine.vector.Selections;
@@ -39,7 +38,7 @@ final class ThresholdFilter {
     private int selectCandidates(Batch batch, int[] selection) {
         Vector column = batch.getColumn(firstKey.column());
         Vector bound = threshold.getColumn(firstKey.column());
-        if (column instanceof ObjectVector || bound instanceof ObjectVector || bound.isNull(0)) {
+        if (!KeyImages.hasImages(column) || !KeyImages.hasImages(bound) || bound.isNull(0)) {
             System.arraycopy(Selections.getIdentity(), 0, selection, 0, batch.rowCount());
             return batch.rowCount();
         }

@@ -1,8 +1,10 @@
 package gangway.engine.vector;
 
 import gangway.columnar.Batch;
+import gangway.columnar.DecimalVector;
 import gangway.columnar.Dictionary;
 import gangway.columnar.DictionaryVector;
+import gangway.columnar.IntervalVector;
 import gangway.columnar.ObjectVector;
 import gangway.columnar.TextVector;
 import gangway.columnar.Vector;
@@ -31,6 +33,8 @@ public final class BatchSizes {
             } else if (column instanceof DictionaryVector(int[] _, Dictionary dictionary, boolean[] _)) {
                 byteCount +=
                         rowCount * countTextBytes(dictionary.getEntries(), dictionary.getSize()) / dictionary.getSize();
+            } else if (column instanceof DecimalVector || column instanceof IntervalVector) {
+                byteCount += Long.BYTES * rowCount;
             } else if (column instanceof ObjectVector) {
                 byteCount += ESTIMATED_OBJECT_BYTES * rowCount;
             }

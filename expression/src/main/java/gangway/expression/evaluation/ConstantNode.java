@@ -3,9 +3,8 @@ package gangway.expression.evaluation;
 import gangway.columnar.Batch;
 import gangway.columnar.Dictionary;
 import gangway.columnar.DictionaryVector;
-import gangway.columnar.DoubleVector;
+import gangway.columnar.Gatherer;
 import gangway.columnar.LongVector;
-import gangway.columnar.ObjectVector;
 import gangway.columnar.TextVector;
 import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
@@ -47,18 +46,9 @@ final class ConstantNode implements Node {
                 Arrays.fill(values, single.values()[0]);
                 yield new LongVector(values, nulls);
             }
-            case DoubleVector single -> {
-                double[] values = new double[capacity];
-                Arrays.fill(values, single.values()[0]);
-                yield new DoubleVector(values, nulls);
-            }
-            case ObjectVector single -> {
-                @Nullable Object[] values = new Object[capacity];
-                Arrays.fill(values, single.values()[0]);
-                yield new ObjectVector(values, nulls);
-            }
-            case Vector single ->
-                new DictionaryVector(new int[capacity], new Dictionary((TextVector) single, 1), nulls);
+
+            case TextVector single -> new DictionaryVector(new int[capacity], new Dictionary(single, 1), nulls);
+            case Vector single -> new Gatherer(constant.type()).gather(single, new int[capacity], capacity);
         };
     }
 }

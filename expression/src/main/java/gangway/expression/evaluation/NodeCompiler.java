@@ -82,9 +82,13 @@ final class NodeCompiler {
                 FunctionDefinition definition = FunctionCatalog.getDefinition(call.signature());
                 yield compileKernel(definition.createKernel(call, context), definition.isStrict(), call.arguments());
             }
-            case Cast(Call division, DataType type, boolean _)
-            when RoundedDivisionKernel.canCompute(division, type) ->
-                compileKernel(new RoundedDivisionKernel(division, type, context), true, division.arguments());
+            case Cast cast
+            when RoundedDivisionKernel.canCompute(cast) -> {
+                Call division = (Call) cast.operand();
+                Kernel kernel =
+                        FunctionCatalog.getDefinition(division.signature()).createKernel(division, context);
+                yield compileKernel(new RoundedDivisionKernel(cast, kernel, context), true, division.arguments());
+            }
             case Cast cast ->
                 CastKernels.isIdentity(cast.operand().type(), cast.type())
                         ? compileValue(cast.operand())

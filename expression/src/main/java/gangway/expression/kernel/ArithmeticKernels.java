@@ -1,9 +1,13 @@
 package gangway.expression.kernel;
 
+import gangway.columnar.Decimal;
+import gangway.columnar.DecimalVector;
 import gangway.columnar.DoubleVector;
 import gangway.columnar.LongVector;
 import gangway.columnar.TypeKind;
+import gangway.expression.Expression.Call;
 import gangway.expression.value.Integers;
+import gangway.expression.value.Numerics;
 import org.jspecify.annotations.Nullable;
 
 /** Kernels for {@code + - * /}. */
@@ -20,9 +24,12 @@ public final class ArithmeticKernels {
                     case ADD -> LongLoops.add(left.values(), right.values(), results, rowCount);
                     case SUBTRACT -> LongLoops.subtract(left.values(), right.values(), results, rowCount);
                     case MULTIPLY -> LongLoops.multiply(left.values(), right.values(), results, rowCount);
-                    case DIVIDE -> false;
+                    case DIVIDE -> LongLoops.divide(left.values(), right.values(), nulls, results, rowCount);
                 };
-                if ((isExact || applyChecked(operator, left.values(), right.values(), nulls, results, rowCount))
+                if ((isExact
+                                || (kind != TypeKind.NUMERIC
+                                        && applyChecked(
+                                                operator, left.values(), right.values(), nulls, results, rowCount)))
                         && LongLoops.areInRange(
                                 results, nulls, rowCount, Integers.getMinValue(kind), Integers.getMaxValue(kind))) {
                     return new LongVector(results, nulls);
@@ -30,6 +37,67 @@ public final class ArithmeticKernels {
             }
             return fallback.apply(arguments, rowCount, nulls);
         };
+    }
+
+    /** Creates a kernel that computes each batch with the first of 64 bits, 128 bits and {@code boxed} that suffices. */
+    public static Kernel createNumericKernel(ArithmeticOperator operator, Call call, Kernel boxed) {
+        Kernel wide = switch (operator) {
+            case ADD -> new DecimalKernel(call, Decimal::add, boxed).setBatchFunction(createAlignedSum(operator));
+            case SUBTRACT ->
+                new DecimalKernel(call, Decimal::subtract, boxed).setBatchFunction(createAlignedSum(operator));
+            case MULTIPLY ->
+                new DecimalKernel(call, Decimal::multiply, boxed).setBatchFunction(ArithmeticKernels::multiplyRows);
+            case DIVIDE -> new DecimalKernel(call, Numerics::divide, boxed);
+        };
+        return call.type().hasFixedScale() ? createLongKernel(operator, TypeKind.NUMERIC, wide) : wide;
+    }
+
+    /** Creates a kernel for {@code %} of integers, or of numerics with the same fixed scale. */
+    public static Kernel createRemainderKernel(Kernel fallback) {
+        Buffers buffers = new Buffers();
+        return (arguments, rowCount, nulls) -> {
+            long[] results = buffers.getLongs(rowCount);
+            if (!(arguments[0] instanceof LongVector(long[] dividends, boolean[] _))
+                    || !(arguments[1] instanceof LongVector(long[] divisors, boolean[] _))
+                    || !(LongLoops.divide(dividends, divisors, nulls, results, rowCount)
+                            || applyChecked(
+                                    ArithmeticOperator.DIVIDE, dividends, divisors, nulls, results, rowCount))) {
+                return fallback.apply(arguments, rowCount, nulls);
+            }
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                results[rowIndex] = dividends[rowIndex] - results[rowIndex] * divisors[rowIndex];
+            }
+            return new LongVector(results, nulls);
+        };
+    }
+
+    private static DecimalKernel.BatchFunction createAlignedSum(ArithmeticOperator operator) {
+        ScaleAligner aligner = new ScaleAligner();
+        return (first, second, rowCount, results) -> {
+            long[] left = aligner.getFirstValues(rowCount);
+            long[] right = aligner.getSecondValues(rowCount);
+            boolean isExact = aligner.alignRows(first, second, rowCount, results.scales())
+                    && (operator == ArithmeticOperator.ADD
+                            ? LongLoops.add(left, right, results.lows(), rowCount)
+                            : LongLoops.subtract(left, right, results.lows(), rowCount));
+            DecimalVector.extendSigns(results.lows(), rowCount, results.highs());
+            return isExact;
+        };
+    }
+
+    private static boolean multiplyRows(
+            DecimalVector first, DecimalVector second, int rowCount, DecimalVector results) {
+        int scaleBits = 0;
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            long left = first.lows()[rowIndex];
+            long right = second.lows()[rowIndex];
+            int scale = first.scales()[rowIndex] + second.scales()[rowIndex];
+            scaleBits |= scale;
+            results.highs()[rowIndex] = Math.multiplyHigh(left, right);
+            results.lows()[rowIndex] = left * right;
+            results.scales()[rowIndex] = (byte) (scale & Decimal.MAX_SCALE);
+        }
+        return scaleBits <= Decimal.MAX_SCALE;
     }
 
     public static Kernel createFloatKernel(ArithmeticOperator operator, TypeKind kind) {
@@ -50,8 +118,35 @@ public final class ArithmeticKernels {
         };
     }
 
-    /** Creates a kernel for {@code abs}, or else negation, of integers or the unscaled values of numerics. */
-    public static Kernel createSignKernel(boolean isAbsolute, TypeKind kind, Kernel fallback) {
+    /** Creates a kernel for {@code abs}, or else negation. */
+    public static Kernel createSignKernel(boolean isAbsolute, Call call, Kernel boxed) {
+        TypeKind kind = call.type().kind();
+        if (kind.getRepresentation() == TypeKind.Representation.DOUBLE) {
+            return createFloatSignKernel(isAbsolute);
+        }
+        DecimalKernel.DecimalFunction function = (value, _) -> {
+            if (!isAbsolute || value.getSign() < 0) {
+                value.negate();
+            }
+            return true;
+        };
+        return createLongSignKernel(
+                isAbsolute, kind, kind == TypeKind.NUMERIC ? new DecimalKernel(call, function, boxed) : boxed);
+    }
+
+    private static Kernel createFloatSignKernel(boolean isAbsolute) {
+        Buffers buffers = new Buffers();
+        return (arguments, rowCount, nulls) -> {
+            double[] values = ((DoubleVector) arguments[0]).values();
+            double[] results = buffers.getDoubles(rowCount);
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                results[rowIndex] = isAbsolute ? Math.abs(values[rowIndex]) : -values[rowIndex];
+            }
+            return new DoubleVector(results, nulls);
+        };
+    }
+
+    private static Kernel createLongSignKernel(boolean isAbsolute, TypeKind kind, Kernel fallback) {
         long max = Integers.getMaxValue(kind);
         Buffers buffers = new Buffers();
         return (arguments, rowCount, nulls) -> {

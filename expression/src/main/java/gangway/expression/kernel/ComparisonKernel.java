@@ -1,14 +1,18 @@
 package gangway.expression.kernel;
 
 import gangway.columnar.DataType;
+import gangway.columnar.Decimal;
 import gangway.columnar.DoubleVector;
+import gangway.columnar.IntervalVector;
 import gangway.columnar.LongVector;
+import gangway.columnar.TypeKind;
 import gangway.columnar.TypeKind.Representation;
 import gangway.columnar.Values;
 import gangway.columnar.Vector;
 import gangway.expression.ComparisonOperator;
 import gangway.expression.text.TextRows;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Compares two non-null operands of one family. */
@@ -20,6 +24,7 @@ public final class ComparisonKernel implements Kernel {
     private final int resultBits;
 
     private final Buffers buffers = new Buffers();
+    private @Nullable Kernel decimalKernel;
 
     public ComparisonKernel(ComparisonOperator operator, DataType leftType, DataType rightType) {
         this.operator = operator;
@@ -41,8 +46,14 @@ public final class ComparisonKernel implements Kernel {
             compareDoubles(left.values(), right.values(), results, rowCount);
         } else if (leftType.getRepresentation() == Representation.TEXT) {
             compareText(TextRows.of(arguments[0]), TextRows.of(arguments[1]), nulls, results, rowCount);
+        } else if (arguments[0] instanceof IntervalVector left && arguments[1] instanceof IntervalVector right) {
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                results[rowIndex] = getResult(left.compareRows(rowIndex, right, rowIndex));
+            }
+        } else if (leftType.kind() == TypeKind.NUMERIC) {
+            return (LongVector) getDecimalKernel().apply(arguments, rowCount, nulls);
         } else {
-            compareBoxed(arguments[0], arguments[1], nulls, results, rowCount);
+            return compareBoxed(arguments, rowCount, nulls);
         }
         return new LongVector(results, nulls);
     }
@@ -82,13 +93,40 @@ public final class ComparisonKernel implements Kernel {
         }
     }
 
-    private void compareBoxed(Vector left, Vector right, boolean @Nullable [] nulls, long[] results, int rowCount) {
+    private Kernel getDecimalKernel() {
+        if (decimalKernel == null) {
+            ScaleAligner aligner = new ScaleAligner();
+            decimalKernel = new DecimalKernel(
+                            List.of(leftType, rightType), DataType.BOOLEAN, this::compareDecimals, this::compareBoxed)
+                    .setBatchFunction((left, right, rowCount, results) -> {
+                        boolean isAligned = aligner.alignRows(left, right, rowCount, results.scales());
+                        compareLongs(
+                                aligner.getFirstValues(rowCount),
+                                aligner.getSecondValues(rowCount),
+                                results.lows(),
+                                rowCount);
+                        return isAligned;
+                    });
+        }
+        return decimalKernel;
+    }
+
+    private boolean compareDecimals(Decimal left, Decimal right) {
+        boolean isAligned = left.alignScales(right);
+        left.setValue(0, getResult(left.compareAligned(right)), 0);
+        return isAligned;
+    }
+
+    private LongVector compareBoxed(Vector[] arguments, int rowCount, boolean @Nullable [] nulls) {
+        long[] results = buffers.getLongs(rowCount);
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             if (nulls == null || !nulls[rowIndex]) {
                 results[rowIndex] = getResult(Values.compareValues(
-                        Values.getValue(leftType, left, rowIndex), Values.getValue(rightType, right, rowIndex)));
+                        Values.getValue(leftType, arguments[0], rowIndex),
+                        Values.getValue(rightType, arguments[1], rowIndex)));
             }
         }
+        return new LongVector(results, nulls);
     }
 
     private int getResult(int order) {

@@ -4,6 +4,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Branch-free loops over long arrays, each in its own method so that the JIT compiler vectorizes it. */
 final class LongLoops {
+    static final long MAX_EXACT_DOUBLE = 1L << 53;
+
     private LongLoops() {}
 
     /** Writes the wrapped sums, and returns whether none overflowed. */
@@ -40,6 +42,51 @@ final class LongLoops {
             results[rowIndex] = leftValue * rightValue;
         }
         return Long.numberOfLeadingZeros(leftBits) + Long.numberOfLeadingZeros(rightBits) > Long.SIZE + 1;
+    }
+
+    /**
+     * Writes the truncated quotients, and returns false if a divisor is zero or an operand is too large. Unlike an integer
+     * division, a floating-point one is vectorized, and its truncated result is exact for operands below 2^53.
+     */
+    static boolean divide(long[] dividends, long[] divisors, boolean @Nullable [] nulls, long[] results, int rowCount) {
+        long magnitudeBits = 0;
+        long zeroSigns = 0;
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            long dividend = dividends[rowIndex];
+            long divisor = divisors[rowIndex];
+            magnitudeBits |= (dividend ^ (dividend >> 63)) | (divisor ^ (divisor >> 63));
+            zeroSigns |= ~(divisor | -divisor);
+        }
+        if (magnitudeBits >= MAX_EXACT_DOUBLE / 2) {
+            return false;
+        }
+        for (int rowIndex = 0; zeroSigns < 0 && rowIndex < rowCount; rowIndex++) {
+            if (divisors[rowIndex] == 0 && (nulls == null || !nulls[rowIndex])) {
+                return false;
+            }
+        }
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            results[rowIndex] = (long) ((double) dividends[rowIndex] / (double) divisors[rowIndex]);
+        }
+        return true;
+    }
+
+    /** Divides by an even {@code divisor}, and rounds half away from zero. */
+    static void divideRounded(long[] values, long divisor, long[] results, int rowCount) {
+        long half = divisor / 2;
+        if (divisor < MAX_EXACT_DOUBLE
+                && areAllInRange(values, rowCount, -MAX_EXACT_DOUBLE / 2, MAX_EXACT_DOUBLE / 2)) {
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                long sign = values[rowIndex] >> 63;
+                results[rowIndex] = (long) ((double) (values[rowIndex] + ((half ^ sign) - sign)) / (double) divisor);
+            }
+            return;
+        }
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            // The last bit of the count of halves decides the rounding.
+            long halves = values[rowIndex] / half;
+            results[rowIndex] = halves / 2 + halves % 2;
+        }
     }
 
     static void multiplyByConstant(long[] values, long factor, long[] results, int rowCount) {

@@ -1,48 +1,58 @@
 package gangway.expression.kernel;
 
-import gangway.columnar.DataType;
+import gangway.columnar.Decimal;
 import gangway.columnar.LongVector;
 import gangway.columnar.Vector;
 import gangway.expression.EvaluationContext;
+import gangway.expression.Expression;
 import gangway.expression.Expression.Call;
+import gangway.expression.Expression.Cast;
+import gangway.expression.Expressions;
 import gangway.expression.value.Numerics;
+import java.math.RoundingMode;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Computes {@code round(a / b, n)} over fixed-scale numerics on longs.
+ * Computes {@code round(a / b, n)} over fixed-scale numerics in floating point.
  *
- * <p>PostgreSQL rounds twice: to at least 16 significant digits, and then to the result's scale. That differs from
- * rounding once only for a quotient that is very large or just below a tie, so such a row sends its batch to BigDecimal.
+ * <p>PostgreSQL rounds twice: to at least 16 significant digits, and then to the result's scale. A double gives the same
+ * result unless the quotient is very large or near a tie, and such a row is computed exactly.
  */
 public final class RoundedDivisionKernel implements Kernel {
-    /** Exceeds the relative error of the first rounding, which is at most 0.5e-16. */
-    private static final double MAX_RELATIVE_ERROR = 1e-15;
+    /** Exceeds the relative error of the floating-point quotient together with that of the first rounding. */
+    private static final double MAX_RELATIVE_ERROR = 2e-15;
 
-    private static final long MAX_QUOTIENT = 100_000_000_000_000L;
-
-    private final int addedDigitCount;
+    private final int dividendScale;
+    private final int divisorScale;
+    private final int resultScale;
+    private final double factor;
     private final long maxResult;
-    private final Kernel fallback;
+    private final Kernel division;
+    private final Kernel rounding;
+    private final Decimal dividend = new Decimal();
+    private final Decimal divisor = new Decimal();
     private final Buffers buffers = new Buffers();
 
-    /** The arguments must satisfy {@link #canCompute}. */
-    public RoundedDivisionKernel(Call division, DataType resultType, EvaluationContext context) {
-        addedDigitCount = countAddedDigits(division, resultType);
-        maxResult = Math.min(MAX_QUOTIENT, Numerics.getMaxUnscaledValue(resultType));
-        fallback = new BoxedKernel(
-                row -> Numerics.applyModifiers(Numerics.divide(row.getNumeric(0), row.getNumeric(1)), resultType),
-                division.arguments(),
-                resultType,
-                context);
+    /** {@code cast} must satisfy {@link #canCompute}, and {@code division} is the kernel of its operand. */
+    public RoundedDivisionKernel(Cast cast, Kernel division, EvaluationContext context) {
+        List<Expression> operands = Expressions.getChildren(cast.operand());
+        dividendScale = operands.getFirst().type().scale();
+        divisorScale = operands.getLast().type().scale();
+        resultScale = cast.type().scale();
+        factor = Math.pow(10, resultScale - dividendScale + divisorScale);
+        maxResult = Numerics.getMaxUnscaledValue(cast.type());
+        this.division = division;
+        rounding = CastKernels.createKernel(cast, context);
     }
 
-    /** Returns whether this class can compute the cast of {@code call} to {@code resultType}. */
-    public static boolean canCompute(Call call, DataType resultType) {
-        return call.signature().equals("/(numeric,numeric)")
-                && resultType.hasFixedScale()
+    public static boolean canCompute(Cast cast) {
+        return cast.operand() instanceof Call call
+                && call.signature().equals("/(numeric,numeric)")
+                && cast.type().hasFixedScale()
                 && call.arguments().stream()
-                        .allMatch(argument -> argument.type().hasFixedScale())
-                && Math.abs(countAddedDigits(call, resultType)) <= Numerics.MAX_LONG_EXPONENT;
+                        .allMatch(argument -> argument.type().hasFixedScale()
+                                && argument.type().scale() <= Decimal.MAX_SCALE);
     }
 
     @Override
@@ -51,45 +61,33 @@ public final class RoundedDivisionKernel implements Kernel {
         return arguments[0] instanceof LongVector dividends
                         && arguments[1] instanceof LongVector divisors
                         && tryDivide(dividends.values(), divisors.values(), nulls, results, rowCount)
+                        && LongLoops.areInRange(results, nulls, rowCount, -maxResult, maxResult)
                 ? new LongVector(results, nulls)
-                : fallback.apply(arguments, rowCount, nulls);
+                : rounding.apply(new Vector[] {division.apply(arguments, rowCount, nulls)}, rowCount, nulls);
     }
 
     private boolean tryDivide(
             long[] dividends, long[] divisors, boolean @Nullable [] nulls, long[] results, int rowCount) {
-        long dividendFactor = Numerics.getPowerOfTen(Math.max(addedDigitCount, 0));
-        long divisorFactor = Numerics.getPowerOfTen(Math.max(-addedDigitCount, 0));
-        long maxDividend = Long.MAX_VALUE / dividendFactor;
-        long maxDivisor = Long.MAX_VALUE / 2 / divisorFactor;
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            if (nulls != null && nulls[rowIndex]) {
-                continue;
+            double quotient = (double) dividends[rowIndex] * factor / (double) divisors[rowIndex];
+            double rounded = Math.rint(quotient);
+            results[rowIndex] = (long) rounded;
+            boolean isCertain = 0.5 - Math.abs(quotient - rounded) > Math.abs(quotient) * MAX_RELATIVE_ERROR;
+            if (!isCertain && (nulls == null || !nulls[rowIndex])) {
+                if (!divideExactly(dividends[rowIndex], divisors[rowIndex])) {
+                    return false;
+                }
+                results[rowIndex] = dividend.getLow();
             }
-            long dividend = Math.abs(dividends[rowIndex]);
-            long divisor = Math.abs(divisors[rowIndex]);
-            if (dividend < 0 || dividend > maxDividend || divisor <= 0 || divisor > maxDivisor) {
-                return false;
-            }
-            dividend *= dividendFactor;
-            divisor *= divisorFactor;
-            long quotient = dividend / divisor;
-            long distanceToTie = divisor - 2 * (dividend - quotient * divisor);
-            if (quotient >= maxResult
-                    || ((double) Math.abs(distanceToTie)
-                                    <= 2.0 * (double) divisor * (double) (quotient + 1) * MAX_RELATIVE_ERROR
-                            && distanceToTie > 0)) {
-                return false;
-            }
-            long rounded = quotient + (distanceToTie <= 0 ? 1 : 0);
-            results[rowIndex] = (dividends[rowIndex] ^ divisors[rowIndex]) < 0 ? -rounded : rounded;
         }
         return true;
     }
 
-    /** Returns the power of ten by which the quotient of the unscaled operands differs from the unscaled result. */
-    private static int countAddedDigits(Call division, DataType resultType) {
-        return resultType.scale()
-                - division.arguments().getFirst().type().scale()
-                + division.arguments().getLast().type().scale();
+    private boolean divideExactly(long unscaledDividend, long unscaledDivisor) {
+        dividend.setValue(unscaledDividend >> 63, unscaledDividend, dividendScale);
+        divisor.setValue(unscaledDivisor >> 63, unscaledDivisor, divisorScale);
+        return Numerics.divide(dividend, divisor)
+                && dividend.roundToScale(resultScale, RoundingMode.HALF_UP)
+                && dividend.fitsInLong();
     }
 }

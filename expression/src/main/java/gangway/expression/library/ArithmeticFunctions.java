@@ -45,7 +45,8 @@ final class ArithmeticFunctions {
                             row -> Integers.applyExact(operator::applyToLongs, row.getLong(0), row.getLong(1), kind))
                     .setKernel((_, _, boxed) -> ArithmeticKernels.createLongKernel(operator, kind, boxed));
         }
-        library.defineOnLongs(declareFor(kind, "%(T,T) T"), (left, right) -> left % Integers.checkDivisor(right));
+        library.defineOnLongs(declareFor(kind, "%(T,T) T"), (left, right) -> left % Integers.checkDivisor(right))
+                .setKernel((_, _, boxed) -> ArithmeticKernels.createRemainderKernel(boxed));
         LongUnaryOperator negation = value -> Integers.applyExact(Math::subtractExact, 0, value, kind);
         defineSignOperators(
                 library,
@@ -74,14 +75,14 @@ final class ArithmeticFunctions {
                             operator.getSymbol() + "(numeric,numeric) numeric",
                             row -> operator.applyToNumerics(row.getNumeric(0), row.getNumeric(1)))
                     .setRewriter(call -> deriveScale(operator, call))
-                    .setKernel((call, _, boxed) -> call.type().hasFixedScale()
-                            ? ArithmeticKernels.createLongKernel(operator, TypeKind.NUMERIC, boxed)
-                            : boxed);
+                    .setKernel((call, _, boxed) -> ArithmeticKernels.createNumericKernel(operator, call, boxed));
         }
         library.define(
                         "%(numeric,numeric) numeric",
                         row -> Numerics.computeRemainder(row.getNumeric(0), row.getNumeric(1)))
-                .setRewriter(call -> deriveScale(ArithmeticOperator.SUBTRACT, call));
+                .setRewriter(call -> deriveScale(ArithmeticOperator.SUBTRACT, call))
+                .setKernel((call, _, boxed) ->
+                        call.type().hasFixedScale() ? ArithmeticKernels.createRemainderKernel(boxed) : boxed);
         defineSignOperators(
                 library,
                 TypeKind.NUMERIC,
@@ -98,10 +99,10 @@ final class ArithmeticFunctions {
                 declareFor(kind, "+(T) T"), call -> call.arguments().getFirst());
         library.define(declareFor(kind, "-(T) T"), negation)
                 .setRewriter(keepScale)
-                .setKernel((_, _, boxed) -> ArithmeticKernels.createSignKernel(false, kind, boxed));
+                .setKernel((call, _, boxed) -> ArithmeticKernels.createSignKernel(false, call, boxed));
         library.define(declareFor(kind, "abs(T) T"), absoluteValue)
                 .setRewriter(keepScale)
-                .setKernel((_, _, boxed) -> ArithmeticKernels.createSignKernel(true, kind, boxed));
+                .setKernel((call, _, boxed) -> ArithmeticKernels.createSignKernel(true, call, boxed));
     }
 
     /** Gives the result a fixed scale if both operands have one, and aligns the scales of a sum's operands. */

@@ -2,6 +2,7 @@ package gangway.expression.library;
 
 import gangway.expression.Expression.Call;
 import gangway.expression.Expression.Cast;
+import gangway.expression.kernel.DecimalKernel;
 import gangway.expression.value.Numerics;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -30,7 +31,14 @@ final class RoundingFunctions {
         library.define(
                         "sign(numeric) numeric",
                         row -> BigDecimal.valueOf(row.getNumeric(0).signum()))
-                .setRewriter(call -> ArithmeticFunctions.withResultScale(call, 0));
+                .setRewriter(call -> ArithmeticFunctions.withResultScale(call, 0))
+                .setKernel((call, _, boxed) -> new DecimalKernel(
+                        call,
+                        (value, _) -> {
+                            value.setValue(value.getSign() >> 1, value.getSign(), 0);
+                            return true;
+                        },
+                        boxed));
         library.define("scale(numeric) int4", row -> (long) row.getNumeric(0).scale());
         library.define("min_scale(numeric) int4", row ->
                 (long) Math.max(row.getNumeric(0).stripTrailingZeros().scale(), 0));
@@ -42,6 +50,16 @@ final class RoundingFunctions {
     /** With a constant digit count the result has a fixed scale, and {@code round} is a cast to that scale. */
     private static void defineRounding(FunctionLibrary library, String declaration, RoundingMode mode) {
         library.define(declaration, row -> Numerics.roundToScale(row.getNumeric(0), row.getInt(1, 0), mode))
+                .setKernel((call, _, boxed) -> {
+                    boolean hasDigitCount = call.arguments().size() == 2;
+                    return new DecimalKernel(
+                            call,
+                            (value, digitCount) -> {
+                                int scale = hasDigitCount ? (int) digitCount.getLow() : 0;
+                                return scale >= 0 && value.roundToScale(scale, mode);
+                            },
+                            boxed);
+                })
                 .setRewriter(call -> {
                     Object digitCount =
                             call.arguments().size() == 1 ? Long.valueOf(0) : FunctionLibrary.findConstant(call, 1);

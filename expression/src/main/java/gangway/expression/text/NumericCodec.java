@@ -1,6 +1,7 @@
 package gangway.expression.text;
 
 import gangway.columnar.DataType;
+import gangway.columnar.DecimalVector;
 import gangway.columnar.LongVector;
 import gangway.columnar.SqlException;
 import gangway.columnar.TypeKind;
@@ -39,10 +40,8 @@ final class NumericCodec extends TextCodec {
         long unscaled = PlainDecimals.parseUnscaled(bytes, start, end, scale);
         if (unscaled == PlainDecimals.INVALID || Math.abs(unscaled) > maxUnscaledValue) {
             super.parseInto(bytes, start, end, target);
-        } else if (type.hasFixedScale()) {
-            target.appendLong(unscaled);
         } else {
-            target.appendValue(BigDecimal.valueOf(unscaled, scale));
+            target.appendDecimal(unscaled >> 63, unscaled, scale);
         }
     }
 
@@ -57,6 +56,9 @@ final class NumericCodec extends TextCodec {
     public void formatRow(Vector vector, int rowIndex, OutputBuffer output) {
         if (vector instanceof LongVector longs) {
             output.writeDecimal(longs.values()[rowIndex], type.scale());
+        } else if (vector instanceof DecimalVector decimals
+                && decimals.highs()[rowIndex] == decimals.lows()[rowIndex] >> 63) {
+            output.writeDecimal(decimals.lows()[rowIndex], decimals.scales()[rowIndex]);
         } else {
             super.formatRow(vector, rowIndex, output);
         }

@@ -1,14 +1,23 @@
 package gangway.expression.value;
 
+import gangway.columnar.Decimal;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.columnar.TypeKind;
+import gangway.columnar.VectorBuilder;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
+import java.util.stream.DoubleStream;
 
 /** Floating-point range checks: PostgreSQL reports overflow and underflow where IEEE 754 gives infinity and zero. */
 public final class Floats {
+    /** The powers of ten that a double holds exactly, by exponent. */
+    private static final double[] POWERS_OF_TEN =
+            DoubleStream.iterate(1, power -> power * 10).limit(23).toArray();
+
+    private static final int SIGNIFICAND_BIT_COUNT = 53;
+
     private Floats() {}
 
     /** Returns {@code result}, or throws 22003 if it is infinite or zero although the operands do not allow that. */
@@ -33,5 +42,53 @@ public final class Floats {
         }
         MathContext digits = new MathContext(kind == TypeKind.REAL ? 6 : 15, RoundingMode.HALF_EVEN);
         return Numerics.normalize(new BigDecimal(value, digits).stripTrailingZeros());
+    }
+
+    /** Appends the result of {@link #convertToNumeric} for a double, without allocation if it has a usual magnitude. */
+    public static void appendAsNumeric(double value, VectorBuilder target) {
+        double magnitude = Math.abs(value);
+        if (!(magnitude >= 1e-6 && magnitude < 1e14)) {
+            target.appendValue(value == 0 ? BigDecimal.ZERO : convertToNumeric(value, TypeKind.DOUBLE));
+            return;
+        }
+        int scale = 14 - ((Math.getExponent(magnitude) * 1233) >> 12); // 1233 / 4096 approximates log10(2).
+        scale -= magnitude * POWERS_OF_TEN[scale] >= 1e15 ? 1 : 0;
+        double scaled = value * POWERS_OF_TEN[scale];
+        double rounded = Math.rint(scaled);
+        if (Math.abs(scaled - rounded) == 0.5) {
+            // The rounding error of the product tells on which side of the tie the exact value lies.
+            rounded = Math.rint(scaled + Math.signum(Math.fma(value, POWERS_OF_TEN[scale], -scaled)) / 4);
+        }
+        long digits = (long) rounded;
+        while (scale > 0 && digits % 10 == 0) {
+            digits /= 10;
+            scale--;
+        }
+        target.appendDecimal(digits >> 63, digits, scale);
+    }
+
+    /** Returns the double that is nearest to {@code value}, whose sign is removed. */
+    public static double convertFromDecimal(Decimal value) {
+        int sign = value.getSign();
+        value.removeSign();
+        if (value.getScale() < POWERS_OF_TEN.length
+                && value.getHigh() >> (2 * SIGNIFICAND_BIT_COUNT - Long.SIZE) == 0) {
+            // The unscaled value is exactly upper + lower.
+            double upper = 0x1p53
+                    * (double) ((value.getHigh() << (Long.SIZE - SIGNIFICAND_BIT_COUNT))
+                            | (value.getLow() >>> SIGNIFICAND_BIT_COUNT));
+            double lower = (double) (value.getLow() & ((1L << SIGNIFICAND_BIT_COUNT) - 1));
+            double power = POWERS_OF_TEN[value.getScale()];
+            double sum = upper + lower;
+            double quotient = sum / power;
+            if (upper == 0) {
+                return sign * quotient;
+            }
+            double correction = (Math.fma(-quotient, power, sum) + (upper - sum + lower)) / power;
+            if (quotient + correction * (1 + 1e-9) == quotient + correction * (1 - 1e-9)) {
+                return sign * (quotient + correction);
+            }
+        }
+        return sign * value.toBigDecimal().doubleValue();
     }
 }

@@ -1,6 +1,7 @@
 package gangway.expression.value;
 
 import gangway.columnar.DataType;
+import gangway.columnar.Decimal;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -46,7 +47,29 @@ public final class Numerics {
     /** Returns the quotient with at least 16 significant digits, and no fewer fractional digits than an operand. */
     public static BigDecimal divide(BigDecimal dividend, BigDecimal divisor) {
         checkDivisor(divisor);
-        return dividend.divide(divisor, getQuotientScale(dividend, divisor), RoundingMode.HALF_UP);
+        return dividend.divide(
+                divisor,
+                getQuotientScale(
+                        getWeight(dividend) - getWeight(divisor),
+                        getLeadingGroup(dividend),
+                        getLeadingGroup(divisor),
+                        Math.max(dividend.scale(), divisor.scale())),
+                RoundingMode.HALF_UP);
+    }
+
+    /** Like the other overload, in place. Returns false if {@code divisor} is zero or the quotient exceeds a {@link Decimal}. */
+    public static boolean divide(Decimal dividend, Decimal divisor) {
+        if (divisor.getSign() == 0) {
+            return false;
+        }
+        int dividendWeight = getWeight(dividend);
+        int divisorWeight = getWeight(divisor);
+        int scale = getQuotientScale(
+                dividendWeight - divisorWeight,
+                getLeadingGroup(dividend, dividendWeight),
+                getLeadingGroup(divisor, divisorWeight),
+                Math.max(dividend.getScale(), divisor.getScale()));
+        return dividend.divide(divisor, scale, RoundingMode.HALF_UP);
     }
 
     public static BigDecimal divideToInteger(BigDecimal dividend, BigDecimal divisor) {
@@ -113,19 +136,31 @@ public final class Numerics {
         return value.signum() == 0 ? 0 : Math.floorDiv(value.precision() - value.scale() - 1, DIGITS_PER_GROUP);
     }
 
+    private static int getWeight(Decimal value) {
+        int digitCount = value.countDigits();
+        return digitCount == 0
+                ? 0
+                : (digitCount - value.getScale() - 1) >> 2; // Divides by DIGITS_PER_GROUP, rounding down.
+    }
+
     static BigDecimal computeSquareRoot(BigDecimal value, int scale) {
         BigInteger root = value.movePointRight(2 * (scale + 1)).toBigInteger().sqrt();
         return new BigDecimal(root, scale + 1).setScale(scale, RoundingMode.HALF_UP);
     }
 
-    private static int getQuotientScale(BigDecimal dividend, BigDecimal divisor) {
-        int weight = getWeight(dividend) - getWeight(divisor);
-        if (getLeadingGroup(dividend) <= getLeadingGroup(divisor)) {
-            weight--;
+    private static int getQuotientScale(int weightDifference, int dividendGroup, int divisorGroup, int minScale) {
+        int weight = weightDifference + ((dividendGroup - divisorGroup - 1) >> 31);
+        return Math.min(
+                Math.max(MIN_SIGNIFICANT_DIGITS - weight * DIGITS_PER_GROUP, Math.max(minScale, 0)), MAX_RESULT_SCALE);
+    }
+
+    private static int getLeadingGroup(Decimal value, int weight) {
+        int droppedDigitCount = value.getScale() + DIGITS_PER_GROUP * weight;
+        if (value.fitsInLong() && droppedDigitCount <= MAX_LONG_EXPONENT) {
+            return dropDigits(value.getLow(), droppedDigitCount);
         }
-        int scale = Math.max(
-                MIN_SIGNIFICANT_DIGITS - weight * DIGITS_PER_GROUP, Math.max(dividend.scale(), divisor.scale()));
-        return Math.clamp(scale, 0, MAX_RESULT_SCALE);
+        Decimal group = new Decimal().setValue(value.getHigh(), value.getLow(), droppedDigitCount);
+        return group.roundToScale(0, RoundingMode.DOWN) ? Math.abs((int) group.getLow()) : 0;
     }
 
     private static int getLeadingGroup(BigDecimal value) {
@@ -134,11 +169,12 @@ public final class Numerics {
         if (value.signum() == 0 || value.precision() > MAX_LONG_EXPONENT) {
             return Math.abs(unscaled.scaleByPowerOfTen(-droppedDigitCount).intValue());
         }
-        long digits = Math.abs(unscaled.longValue());
-        return (int)
-                (droppedDigitCount < 0
-                        ? digits * getPowerOfTen(-droppedDigitCount)
-                        : digits / getPowerOfTen(droppedDigitCount));
+        return dropDigits(unscaled.longValue(), droppedDigitCount);
+    }
+
+    private static int dropDigits(long digits, int digitCount) {
+        return Math.abs(
+                (int) (digitCount < 0 ? digits * getPowerOfTen(-digitCount) : digits / getPowerOfTen(digitCount)));
     }
 
     private static void checkDivisor(BigDecimal divisor) {

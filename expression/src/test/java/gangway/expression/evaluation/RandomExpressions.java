@@ -39,7 +39,8 @@ final class RandomExpressions {
             DataType.ofNumeric(12, 4),
             DataType.TEXT,
             DataType.TEXT,
-            DataType.DATE);
+            DataType.DATE,
+            DataType.NUMERIC);
     private static final ImmutableList<String> STRINGS =
             ImmutableList.of("", "1", "20", "0", "añ😀", "ab", "a long string with ab in it");
     private static final long[] LARGE_VALUES = {
@@ -112,14 +113,14 @@ final class RandomExpressions {
 
     private Expression createNumber(int depth) {
         return switch (depth == 0 ? 0 : random.nextInt(8)) {
-            case 0, 1 -> createLeaf(random.nextInt(1, 5));
+            case 0, 1 -> createLeaf(choose(1, 2, 3, 4, 8));
             case 2, 3 ->
                 FunctionRegistry.resolveOperator(
                         choose("+", "-", "*", "*", "/", "%"), createNumber(depth - 1), createNumber(depth - 1));
             case 4 ->
                 TypeCoercion.coerce(
                         choose(createNumber(depth - 1), createNumber(0), createText(0)),
-                        TYPES.get(random.nextInt(1, 5)),
+                        TYPES.get(choose(1, 2, 3, 4, 8)),
                         CoercionContext.EXPLICIT);
             case 5 -> FunctionRegistry.resolvePrefixOperator(choose("-", "@"), createNumber(depth - 1));
             default -> createConditional(this::createNumber, depth);
@@ -171,7 +172,9 @@ final class RandomExpressions {
             case INTEGER -> (long) (int) number;
             case DATE -> number % 4;
             case NUMERIC ->
-                BigDecimal.valueOf(type.precision() > 20 ? number : (int) number, type.scale())
+                BigDecimal.valueOf(
+                                type.precision() == 12 ? (int) number : number,
+                                type.hasFixedScale() ? type.scale() : choose(0, 1, 1, 2, isLarge ? 40 : 3))
                         .multiply(BigDecimal.valueOf(choose(1, 50, 100)));
             default -> number;
         };

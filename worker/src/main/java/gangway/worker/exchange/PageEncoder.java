@@ -4,8 +4,10 @@ import static java.util.Arrays.copyOfRange;
 
 import gangway.columnar.Batch;
 import gangway.columnar.BatchEncoder;
+import gangway.columnar.DecimalVector;
 import gangway.columnar.DictionaryVector;
 import gangway.columnar.DoubleVector;
+import gangway.columnar.IntervalVector;
 import gangway.columnar.LongVector;
 import gangway.columnar.ObjectVector;
 import gangway.columnar.TextVector;
@@ -58,6 +60,10 @@ final class PageEncoder {
         return switch (column) {
             case LongVector vector -> new LongVector(copyOfRange(vector.values(), startIndex, endIndex), nulls);
             case DoubleVector vector -> new DoubleVector(copyOfRange(vector.values(), startIndex, endIndex), nulls);
+            case DecimalVector vector ->
+                vector.copyOfRange(startIndex, endIndex).withNulls(nulls);
+            case IntervalVector vector ->
+                vector.copyOfRange(startIndex, endIndex).withNulls(nulls);
             case ObjectVector vector -> new ObjectVector(copyOfRange(vector.values(), startIndex, endIndex), nulls);
             case TextVector vector ->
                 new TextVector(vector.bytes(), copyOfRange(vector.offsets(), startIndex, endIndex + 1), nulls);

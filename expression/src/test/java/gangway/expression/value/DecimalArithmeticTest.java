@@ -1,0 +1,96 @@
+package gangway.expression.value;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gangway.columnar.DataType;
+import gangway.columnar.Decimal;
+import gangway.columnar.TypeKind;
+import gangway.columnar.Values;
+import gangway.columnar.VectorBuilder;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
+import java.util.Random;
+import java.util.function.BiPredicate;
+import java.util.function.BinaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Compares 128-bit arithmetic with {@code BigDecimal}, on random operands near powers of two, powers of ten and ties. */
+class DecimalArithmeticTest {
+    private static final int CASE_COUNT = Integer.getInteger("gangway.decimal.cases", 100_000);
+
+    private final Random random = new Random(1);
+
+    @Test
+    void addsAndMultipliesExactly() {
+        assertAgreement(Decimal::add, BigDecimal::add);
+        assertAgreement(Decimal::subtract, BigDecimal::subtract);
+        assertAgreement(Decimal::multiply, BigDecimal::multiply);
+    }
+
+    @Test
+    void dividesWithTheScaleOfPostgres() {
+        assertAgreement(Numerics::divide, Numerics::divide);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"HALF_UP", "DOWN", "FLOOR", "CEILING"})
+    void roundsToAnyScale(RoundingMode mode) {
+        assertAgreement(
+                (value, other) -> value.roundToScale(other.getScale(), mode),
+                (value, other) -> value.setScale(other.scale(), mode));
+    }
+
+    @Test
+    void convertsToAndFromTheNearestDouble() {
+        VectorBuilder numerics = new VectorBuilder(DataType.NUMERIC);
+        for (int index = 0; index < CASE_COUNT; index++) {
+            BigDecimal value = drawValue();
+            double expected = value.doubleValue();
+            assertThat(Floats.convertFromDecimal(toDecimal(value)))
+                    .as("%s", value)
+                    .isEqualTo(expected);
+            numerics.clear();
+            Floats.appendAsNumeric(expected, numerics);
+            assertThat(Values.getValue(DataType.NUMERIC, numerics.build(), 0))
+                    .as("%s", expected)
+                    .isEqualTo(Floats.convertToNumeric(expected, TypeKind.DOUBLE));
+        }
+    }
+
+    private void assertAgreement(BiPredicate<Decimal, Decimal> operation, BinaryOperator<BigDecimal> reference) {
+        int computedCount = 0;
+        for (int index = 0; index < CASE_COUNT; index++) {
+            BigDecimal left = drawValue();
+            BigDecimal right = drawValue();
+            Decimal result = toDecimal(left);
+            if (operation.test(result, toDecimal(right))) {
+                assertThat(result.toBigDecimal()).as("%s and %s", left, right).isEqualTo(reference.apply(left, right));
+                computedCount++;
+            }
+        }
+        assertThat(computedCount).isGreaterThan(CASE_COUNT / 2);
+    }
+
+    private static Decimal toDecimal(BigDecimal value) {
+        Decimal decimal = new Decimal();
+        assertThat(decimal.setValue(value)).isTrue();
+        return decimal;
+    }
+
+    private BigDecimal drawValue() {
+        int bitCount = random.nextInt(random.nextBoolean() ? 70 : 126);
+        BigInteger magnitude = switch (random.nextInt(5)) {
+            case 0 -> BigInteger.ONE.shiftLeft(bitCount);
+            case 1 -> BigInteger.TEN.pow(bitCount * 3 / 10);
+            case 2 -> BigInteger.TEN.pow(bitCount / 4).multiply(BigInteger.valueOf(5L * random.nextInt(2000)));
+            default -> new BigInteger(bitCount + 1, random);
+        };
+        BigInteger unscaled = magnitude.add(BigInteger.valueOf(random.nextInt(-1, 2)));
+        return new BigDecimal(
+                random.nextBoolean() ? unscaled : unscaled.negate(),
+                random.nextInt(random.nextInt(8) == 0 ? Decimal.MAX_SCALE + 1 : 21));
+    }
+}
