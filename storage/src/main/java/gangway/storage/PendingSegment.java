@@ -1,35 +1,70 @@
 package gangway.storage;
 
+import com.google.common.primitives.Bytes;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** A segment that is being written to a temporary file. Closing it without a commit stores nothing. Not thread-safe. */
+/**
+ * A segment that is being written: to memory while it is small enough for the log, and then to a temporary file. Closing it
+ * without a commit stores nothing. Not thread-safe.
+ */
 public final class PendingSegment implements AutoCloseable {
     private final SegmentStore store;
     private final SegmentId id;
     private final Path temporaryFile;
-    private final FileOutputStream output;
+    private final int maxBufferedBytes;
+    private byte[] bufferedBytes = new byte[0];
+    private @Nullable FileOutputStream output;
 
-    PendingSegment(SegmentStore store, SegmentId id, Path temporaryFile) throws IOException {
+    PendingSegment(SegmentStore store, SegmentId id, Path temporaryFile, int maxBufferedBytes) {
         this.store = store;
         this.id = id;
         this.temporaryFile = temporaryFile;
-        output = new FileOutputStream(temporaryFile.toFile());
+        this.maxBufferedBytes = maxBufferedBytes;
     }
 
     /** Appends the next bytes from a {@link SegmentEncoder}, or from {@link SegmentStore#readBytes} on a peer. */
     public void appendBytes(byte[] bytes) throws IOException {
+        if (output == null && bytes.length <= maxBufferedBytes - bufferedBytes.length) {
+            bufferedBytes = Bytes.concat(bufferedBytes, bytes);
+            return;
+        }
+        if (output == null) {
+            output = new FileOutputStream(temporaryFile.toFile());
+            output.write(bufferedBytes);
+            bufferedBytes = new byte[0];
+        }
         output.write(bytes);
     }
 
     /**
-     * Makes the segment durable and readable, replacing any file that has its id.
+     * Ends this segment and returns it for {@link SegmentStore#storeSegments}, if it is in memory and has at most {@code
+     * maxBytes}. Otherwise returns null.
+     */
+    public @Nullable SmallSegment takeIfSmall(long maxBytes) {
+        if (output != null || bufferedBytes.length > maxBytes) {
+            return null;
+        }
+        SmallSegment segment = new SmallSegment(id, bufferedBytes);
+        bufferedBytes = new byte[0];
+        return segment;
+    }
+
+    /**
+     * Makes the segment durable and readable, replacing any that has its id.
      *
      * @throws UnreadableSegmentException if the appended bytes are incomplete, damaged or of another segment
      */
     public void commit() throws IOException {
+        if (output == null) {
+            SegmentStore.verifyBytes(id, bufferedBytes);
+            store.storeSegments(List.of(new SmallSegment(id, bufferedBytes)));
+            return;
+        }
         output.getFD().sync();
         output.close();
         store.verifyFile(id, temporaryFile);
@@ -38,7 +73,10 @@ public final class PendingSegment implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        output.close();
-        Files.deleteIfExists(temporaryFile);
+        bufferedBytes = new byte[0];
+        if (output != null) {
+            output.close();
+            Files.deleteIfExists(temporaryFile);
+        }
     }
 }

@@ -4,39 +4,30 @@ import com.google.common.io.ByteStreams;
 import gangway.columnar.Buffers;
 import java.io.DataInput;
 import java.io.IOException;
-import java.io.RandomAccessFile;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
-import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The bytes of a segment. The file is memory-mapped if a permit is free, and otherwise opened for each read. Every
- * failure is an {@link UnreadableSegmentException}. Thread-safe.
- */
+/** The bytes of a segment, in its own file or in the log. Every failure is an {@link UnreadableSegmentException}. Thread-safe. */
 final class SegmentFile implements AutoCloseable {
     interface MetadataParser<T> {
         T readFrom(DataInput input) throws IOException;
     }
 
     private final SegmentId id;
-    private final Arena arena = Arena.ofShared();
-    private final Path path;
-    private final Semaphore mappingPermits;
+    private final ByteSource source;
     private final long byteCount;
-    private final @Nullable MemorySegment mapping;
 
-    SegmentFile(SegmentId id, Path path, Semaphore mappingPermits) {
+    SegmentFile(SegmentId id, ByteSource source) {
         this.id = id;
-        this.path = path;
-        this.mappingPermits = mappingPermits;
-        try (FileChannel channel = FileChannel.open(path)) {
-            byteCount = channel.size();
-            mapping = mappingPermits.tryAcquire() ? mapFile(channel) : null;
+        this.source = source;
+        byteCount = source.getByteCount();
+    }
+
+    static SegmentFile openFile(SegmentId id, Path path, Semaphore mappingPermits) {
+        try {
+            return new SegmentFile(id, new MappedFile(path, mappingPermits));
         } catch (NoSuchFileException exception) {
             throw new UnreadableSegmentException(id, "its file is missing", exception);
         } catch (IOException exception) {
@@ -93,19 +84,7 @@ final class SegmentFile implements AutoCloseable {
 
     @Override
     public void close() {
-        if (mapping != null) {
-            arena.close();
-            mappingPermits.release();
-        }
-    }
-
-    private MemorySegment mapFile(FileChannel channel) throws IOException {
-        try {
-            return channel.map(FileChannel.MapMode.READ_ONLY, 0, byteCount, arena);
-        } catch (IOException exception) {
-            mappingPermits.release();
-            throw exception;
-        }
+        source.close();
     }
 
     private void checkBounds(long offset, int length) {
@@ -117,23 +96,8 @@ final class SegmentFile implements AutoCloseable {
     }
 
     private void copyBytes(long offset, byte[] target, int length) {
-        if (mapping == null) {
-            readFromFile(offset, target, length);
-            return;
-        }
         try {
-            MemorySegment.copy(mapping, ValueLayout.JAVA_BYTE, offset, target, 0, length);
-        } catch (IllegalStateException exception) {
-            throw createException("it was deleted during the read", exception);
-        } catch (InternalError error) { // How the JVM reports SIGBUS on a mapped page.
-            throw createException("its file was truncated or the disk failed", error);
-        }
-    }
-
-    private void readFromFile(long offset, byte[] target, int length) {
-        try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
-            file.seek(offset);
-            file.readFully(target, 0, length);
+            source.copyBytes(offset, target, length);
         } catch (IOException exception) {
             throw createException(exception.toString(), exception);
         }

@@ -6,6 +6,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -18,7 +19,10 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** The segments of one worker, as files named {@code TABLE_SHARD_WRITE.segment} in one directory. Thread-safe. */
+/**
+ * The segments in one directory: each in a file named {@code TABLE_SHARD_WRITE.segment}, or in the {@link SegmentLog}.
+ * Thread-safe.
+ */
 public final class SegmentStore implements AutoCloseable {
     private static final Pattern SEGMENT_FILE_NAME = Pattern.compile("(-?\\d+)_(\\d+)_(-?\\d+)\\.segment");
     private static final String TEMPORARY_SUFFIX = ".pending";
@@ -28,16 +32,24 @@ public final class SegmentStore implements AutoCloseable {
 
     private final Path directory;
     private final Semaphore mappingPermits;
+    private final int maxLoggedBytes;
+    private final SegmentLog log;
     private final NavigableSet<SegmentId> storedIds = new ConcurrentSkipListSet<>();
     private final Map<SegmentId, Segment> openSegments = new ConcurrentHashMap<>();
     private final AtomicLong temporaryFileCount = new AtomicLong();
 
-    /** Opens or creates the store in {@code directory}, and deletes the files of unfinished writes. */
+    /** Opens or creates a store that gives each new segment its own file, and deletes the files of unfinished writes. */
     public SegmentStore(Path directory) throws IOException {
-        this(directory, new Semaphore(MAX_MAPPING_COUNT));
+        this(directory, new Semaphore(MAX_MAPPING_COUNT), 0);
     }
 
-    SegmentStore(Path directory, Semaphore mappingPermits) throws IOException {
+    /** Like the constructor, for a store that appends small segments to its log. */
+    public static SegmentStore openWithLog(Path directory) throws IOException {
+        return new SegmentStore(directory, new Semaphore(MAX_MAPPING_COUNT), SmallSegment.MAX_BYTES);
+    }
+
+    SegmentStore(Path directory, Semaphore mappingPermits, int maxLoggedBytes) throws IOException {
+        this.maxLoggedBytes = maxLoggedBytes;
         this.mappingPermits = mappingPermits;
         this.directory = Files.createDirectories(directory);
         syncDirectory(directory.resolve(".."));
@@ -53,10 +65,26 @@ public final class SegmentStore implements AutoCloseable {
                 Files.delete(file);
             }
         }
+        log = new SegmentLog(directory, mappingPermits);
+        storedIds.addAll(log.listSegments());
     }
 
-    public PendingSegment createSegment(SegmentId id) throws IOException {
-        return new PendingSegment(this, id, directory.resolve(temporaryFileCount.incrementAndGet() + TEMPORARY_SUFFIX));
+    public PendingSegment createSegment(SegmentId id) {
+        return new PendingSegment(
+                this, id, directory.resolve(temporaryFileCount.incrementAndGet() + TEMPORARY_SUFFIX), maxLoggedBytes);
+    }
+
+    /** Makes {@code segments} durable and readable with at most one sync, replacing any that have their ids. */
+    public void storeSegments(List<SmallSegment> segments) throws IOException {
+        log.appendSegments(segments);
+        synchronized (this) {
+            for (SmallSegment segment : segments) {
+                if (log.findSegment(segment.id()) != null && !storedIds.add(segment.id())) {
+                    Files.deleteIfExists(getPath(segment.id()));
+                    closeSegment(segment.id());
+                }
+            }
+        }
     }
 
     public boolean hasSegment(SegmentId id) {
@@ -97,23 +125,51 @@ public final class SegmentStore implements AutoCloseable {
         return file.readUnverified(offset, (int) Math.min(maxLength, file.getByteCount() - offset));
     }
 
-    /** Reads the segment's file afresh, and throws {@link UnreadableSegmentException} if it is missing or damaged. */
+    /** Reads the segment from disk, and throws {@link UnreadableSegmentException} if it is missing or damaged. */
     public void verifySegment(SegmentId id) {
-        verifyFile(id, getPath(id));
+        byte[] loggedBytes;
+        try {
+            loggedBytes = log.readFromDisk(id);
+        } catch (IOException exception) {
+            throw new UnreadableSegmentException(id, exception.toString(), exception);
+        }
+        if (loggedBytes != null) {
+            verifyBytes(id, loggedBytes);
+        } else {
+            verifyFile(id, getPath(id));
+        }
     }
 
     /** Deletes the segment if it exists. A scan that still reads it fails with {@link UnreadableSegmentException}. */
-    public synchronized void deleteSegment(SegmentId id) throws IOException {
-        storedIds.remove(id);
-        Files.deleteIfExists(getPath(id));
-        closeSegment(id);
+    public void deleteSegment(SegmentId id) throws IOException {
+        log.deleteSegment(id);
+        synchronized (this) {
+            storedIds.remove(id);
+            // Unlike Files.deleteIfExists, this creates no exception for each segment of the log.
+            if (getPath(id).toFile().exists()) {
+                Files.delete(getPath(id));
+            }
+            closeSegment(id);
+        }
+    }
+
+    /** Frees the space that deleted segments occupy in the log. */
+    public void reclaimSpace() throws IOException {
+        log.reclaimSpace();
     }
 
     /** Moves the segment to the directory {@code quarantine} beside the store's, and returns its new path. */
     public synchronized Path quarantineSegment(SegmentId id) throws IOException {
         Path target = Files.createDirectories(directory.resolveSibling("quarantine"))
                 .resolve(getPath(id).getFileName());
-        Files.move(getPath(id), target, StandardCopyOption.ATOMIC_MOVE);
+        byte[] loggedBytes = log.readFromDisk(id);
+        if (loggedBytes != null) {
+            Files.write(
+                    target, loggedBytes, StandardOpenOption.CREATE, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+            syncDirectory(target.resolveSibling(""));
+        } else {
+            Files.move(getPath(id), target, StandardCopyOption.ATOMIC_MOVE);
+        }
         deleteSegment(id);
         return target;
     }
@@ -121,11 +177,20 @@ public final class SegmentStore implements AutoCloseable {
     @Override
     public void close() {
         openSegments.keySet().forEach(this::closeSegment);
+        log.unmapFiles();
     }
 
     /** Checks that {@code path} holds the whole, undamaged segment {@code id}. */
     void verifyFile(SegmentId id, Path path) {
-        try (Segment segment = Segment.open(new SegmentFile(id, path, mappingPermits))) {
+        verifyContents(SegmentFile.openFile(id, path, mappingPermits));
+    }
+
+    static void verifyBytes(SegmentId id, byte[] bytes) {
+        verifyContents(new SegmentFile(id, new ByteSource.InMemory(bytes)));
+    }
+
+    private static void verifyContents(SegmentFile file) {
+        try (Segment segment = Segment.open(file)) {
             segment.rowGroups().forEach(RowGroup::verifyChecksums);
         }
     }
@@ -141,9 +206,12 @@ public final class SegmentStore implements AutoCloseable {
 
     private Segment openSegment(SegmentId id) {
         Segment segment = openSegments.get(id);
-        return segment != null
-                ? segment
-                : openSegments.computeIfAbsent(id, _ -> Segment.open(new SegmentFile(id, getPath(id), mappingPermits)));
+        return segment != null ? segment : openSegments.computeIfAbsent(id, _ -> Segment.open(openFile(id)));
+    }
+
+    private SegmentFile openFile(SegmentId id) {
+        ByteSource logged = log.findSegment(id);
+        return logged != null ? new SegmentFile(id, logged) : SegmentFile.openFile(id, getPath(id), mappingPermits);
     }
 
     private void closeSegment(SegmentId id) {

@@ -361,7 +361,7 @@ class SegmentStoreTest {
     @Test
     void readsMoreSegmentsThanItMayMap() throws IOException {
         Semaphore mappingPermits = new Semaphore(1);
-        store = new SegmentStore(directory, mappingPermits);
+        store = new SegmentStore(directory, mappingPermits, 0);
         writeSegment(1, List.of(KEY), List.of(List.of(10L)));
         writeSegment(2, List.of(KEY), List.of(List.of(20L), List.of(21L)));
 

@@ -55,7 +55,7 @@ public final class WorkerNode implements AutoCloseable {
                 SpoolSpace.create(directory.resolve("spill"), MemoryPool.getExchangeBytes(options.memoryBytes()));
         Path segmentDirectory = directory.resolve("segments");
         membership.quarantineUnownedSegments(segmentDirectory);
-        store = new SegmentStore(segmentDirectory);
+        store = SegmentStore.openWithLog(segmentDirectory);
         threads = new ThreadAccounting(
                 options.writesAuditLog() ? new AuditLog(directory.resolve("reservations.jsonl")) : null);
         endpoint = RpcEndpoint.bind(config);

@@ -4,7 +4,9 @@ import static gangway.tests.fixture.TestCluster.queryRows;
 import static gangway.tests.fixture.TestCluster.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.hash.HashCode;
 import com.google.common.io.MoreFiles;
+import gangway.tests.StoredSegments;
 import gangway.tests.fixture.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -12,6 +14,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Future;
 
 /** A cluster with a table {@code shipments} of known contents, and assertions on what queries leave behind. */
@@ -67,6 +70,10 @@ record ExecutionCluster(TestCluster nodes) implements AutoCloseable {
     void waitUntilRepaired() {
         waitForRows("SELECT name FROM gangway.nodes WHERE state = 'dead'");
         waitForRows("SELECT table_name, shard, worker, state FROM gangway.shards WHERE state <> 'in_sync'");
+    }
+
+    Map<String, HashCode> readSegments(String worker) throws IOException {
+        return StoredSegments.readChecksums(Path.of(nodes.getNode(worker).dataDirectory()));
     }
 
     List<Path> listSegmentFiles(String worker) throws IOException {

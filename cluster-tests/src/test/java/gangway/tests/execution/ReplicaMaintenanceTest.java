@@ -3,6 +3,7 @@ package gangway.tests.execution;
 import static gangway.tests.fixture.TestCluster.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.hash.HashCode;
 import gangway.tests.fixture.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -37,13 +38,16 @@ class ReplicaMaintenanceTest {
 
     @Test
     void restoresWipedAndCorruptReplicasWhileAnswering() throws Exception {
+        nodes.executeSql(
+                "CREATE TABLE small WITH (shards = 8) DISTRIBUTED BY (id) AS SELECT generate_series(1, 100) AS id");
         cluster.waitUntilRepaired();
-        Map<Path, byte[]> expectedFiles = new HashMap<>();
+        Map<String, Map<String, HashCode>> expectedSegments = new HashMap<>();
         for (String worker : List.of("worker-1", "worker-2")) {
             nodes.killNode(worker);
+            expectedSegments.put(worker, cluster.readSegments(worker));
             for (Path file : cluster.listSegmentFiles(worker)) {
                 byte[] bytes = Files.readAllBytes(file);
-                expectedFiles.put(file, bytes.clone());
+
                 Arrays.fill(bytes, bytes.length / 100, bytes.length / 2, (byte) 0x55);
                 Files.write(file, bytes);
             }
@@ -55,10 +59,12 @@ class ReplicaMaintenanceTest {
         for (int index = 0; index < 20; index++) {
             assertThat(nodes.queryRows("SELECT sum(id), sum(lane_id), max(note) FROM shipments"))
                     .containsExactly("80000200000|19999800000|shipment 99999");
+            assertThat(nodes.queryRows("SELECT sum(id) FROM small")).containsExactly("5050");
         }
-        assertThat(expectedFiles).isNotEmpty();
-        waitUntilAsserted(
-                () -> expectedFiles.forEach((file, bytes) -> assertThat(file).hasBinaryContent(bytes)));
+        for (String worker : expectedSegments.keySet()) {
+            waitUntilAsserted(() ->
+                    assertThat(cluster.readSegments(worker)).isNotEmpty().isEqualTo(expectedSegments.get(worker)));
+        }
         cluster.waitUntilRepaired();
     }
 
@@ -69,7 +75,7 @@ class ReplicaMaintenanceTest {
         nodes.executeSql("ALTER NODE \"worker-0\" DRAIN");
 
         // A drained worker keeps the one file of the replicated table until it is dropped.
-        while (cluster.listSegmentFiles("worker-0").size() > 1) {
+        while (cluster.readSegments("worker-0").size() > 1) {
             assertThat(nodes.queryRows("SELECT count(*) FROM shipments JOIN lanes ON lanes.id = lane_id"))
                     .containsExactly("8");
         }
@@ -106,7 +112,7 @@ class ReplicaMaintenanceTest {
 
     @Test
     void compactsSmallWritesAndDeletesObsoleteFiles() throws Exception {
-        int initialFileCount = cluster.listSegmentFiles("worker-0").size();
+        int initialFileCount = cluster.readSegments("worker-0").size();
         nodes.executeSql("CREATE TEAM gangway_compaction", "ALTER TEAM gangway_compaction PAUSE");
         for (String table : List.of("updated", "emptied")) {
             nodes.executeSql("CREATE TABLE " + table + " (id int, amount int) DISTRIBUTED REPLICATED");
@@ -120,12 +126,12 @@ class ReplicaMaintenanceTest {
                 "DELETE FROM emptied");
         nodes.executeSql("ALTER TEAM gangway_compaction RESUME");
 
-        while (cluster.listSegmentFiles("worker-0").size() > initialFileCount + 2) {
+        while (cluster.readSegments("worker-0").size() > initialFileCount + 2) {
             assertThat(nodes.queryRows("SELECT sum(id), sum(amount), (SELECT count(*) FROM emptied) FROM updated"))
                     .containsExactly("100|505|0");
         }
         nodes.executeSql("DROP TABLE updated", "DROP TABLE emptied");
-        waitUntilAsserted(() -> assertThat(cluster.listSegmentFiles("worker-0")).hasSize(initialFileCount));
+        waitUntilAsserted(() -> assertThat(cluster.readSegments("worker-0")).hasSize(initialFileCount));
     }
 
     @Test

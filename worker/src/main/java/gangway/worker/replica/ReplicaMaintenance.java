@@ -85,7 +85,8 @@ public final class ReplicaMaintenance implements AutoCloseable {
                 unreachableSources.clear();
                 verifyFiles(manifest);
                 result = reconciler.reconcileFiles(manifest);
-            } catch (RuntimeException exception) {
+                store.reclaimSpace();
+            } catch (IOException | RuntimeException exception) {
                 LOG.error("Could not reconcile the stored files", exception);
             }
             onFinished.accept(result);

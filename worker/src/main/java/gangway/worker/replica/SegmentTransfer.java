@@ -11,6 +11,7 @@ import gangway.rpc.query.WorkerStatus;
 import gangway.storage.PendingSegment;
 import gangway.storage.SegmentId;
 import gangway.storage.SegmentStore;
+import gangway.storage.SmallSegment;
 import gangway.storage.UnreadableSegmentException;
 import gangway.transport.NodeAddress;
 import java.io.IOException;
@@ -31,8 +32,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Copies segment files between workers. The receiver always pulls, in chunks, so a new write and a repair use the same
- * code, and a slow disk needs no flow control. Thread-safe.
+ * Copies segments between workers. A writer pushes its small segments in one message. In all other cases the receiver pulls,
+ * in chunks, so a slow disk needs no flow control. Thread-safe.
  */
 public final class SegmentTransfer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentTransfer.class);
@@ -44,7 +45,10 @@ public final class SegmentTransfer implements AutoCloseable {
     /** Asks a replica to copy segments from the sender. */
     record CopySegments(List<SegmentId> ids) {}
 
-    /** The segments of a {@link CopySegments} that are now durable on the replica. */
+    /** Asks a replica to store segments. */
+    record StoreSegments(List<SmallSegment> segments) {}
+
+    /** The segments of a request that are now durable on the replica. */
     record DurableSegments(List<SegmentId> ids) {}
 
     /** Tells a source that its copy of a segment failed verification on the receiver. */
@@ -71,6 +75,9 @@ public final class SegmentTransfer implements AutoCloseable {
         this.store = store;
         endpoint.onRequest(
                 ReadChunk.class, (_, read) -> CompletableFuture.supplyAsync(() -> readChunk(read), diskThreads));
+        endpoint.onRequest(
+                StoreSegments.class,
+                (_, request) -> storeSegments(request.segments()).thenApply(DurableSegments::new));
         endpoint.onBlockingRequest(
                 CopySegments.class, (source, request) -> new DurableSegments(copySegments(source, request.ids())));
     }
@@ -89,14 +96,39 @@ public final class SegmentTransfer implements AutoCloseable {
                 diskThreads);
     }
 
-    /** Copies local segments to {@code replica}, and completes with those that are durable there, possibly none. */
+    /** Makes {@code segments} durable and readable on this worker. */
+    public CompletableFuture<List<SegmentId>> storeSegments(List<SmallSegment> segments) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    try {
+                        store.storeSegments(segments);
+                        return segments.stream().map(SmallSegment::id).toList();
+                    } catch (IOException exception) {
+                        throw new UnwritableSegmentException(segments.getFirst().id(), exception);
+                    }
+                },
+                diskThreads);
+    }
+
+    /** Sends {@code segments} to {@code replica}, and completes with those that are durable there, possibly none. */
+    public CompletableFuture<List<SegmentId>> pushSegments(
+            NodeAddress replica, List<SmallSegment> segments, Duration silenceTimeout) {
+        return requestReplication(replica, new StoreSegments(segments), silenceTimeout);
+    }
+
+    /** Like {@link #pushSegments}, for segments that the replica reads from this worker's store. */
     public CompletableFuture<List<SegmentId>> replicateSegments(
             NodeAddress replica, List<SegmentId> ids, Duration silenceTimeout) {
+        return requestReplication(replica, new CopySegments(ids), silenceTimeout);
+    }
+
+    private CompletableFuture<List<SegmentId>> requestReplication(
+            NodeAddress replica, Object request, Duration silenceTimeout) {
         CompletableFuture<DurableSegments> reply =
-                endpoint.request(replica, new CopySegments(ids), DurableSegments.class, REPLICATION_TIMEOUT);
+                endpoint.request(replica, request, DurableSegments.class, REPLICATION_TIMEOUT);
         failIfSilent(replica, reply, silenceTimeout);
         return reply.thenApply(DurableSegments::ids).exceptionally(failure -> {
-            LOG.warn("Could not replicate {} segments to {}: {}", ids.size(), replica, failure.toString());
+            LOG.warn("Could not replicate segments to {}: {}", replica, failure.toString());
             return List.of();
         });
     }

@@ -7,11 +7,9 @@ import gangway.storage.SegmentEncoder;
 import gangway.storage.SegmentId;
 import gangway.storage.SegmentStore;
 import gangway.storage.StoredColumn;
-import gangway.worker.replica.SegmentTransfer;
 import gangway.worker.replica.UnwritableSegmentException;
 import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 
 /** The segment that one write adds to one shard, while it is being encoded. Not thread-safe. */
 final class ShardWriter implements AutoCloseable {
@@ -24,11 +22,7 @@ final class ShardWriter implements AutoCloseable {
 
     ShardWriter(SegmentStore store, SegmentId id, List<StoredColumn> columns, RowOrder rowOrder) {
         this.id = id;
-        try {
-            file = store.createSegment(id);
-        } catch (IOException exception) {
-            throw new UnwritableSegmentException(id, exception);
-        }
+        file = store.createSegment(id);
         encoder = new SegmentEncoder(id, columns, rowOrder, this::appendBytes);
     }
 
@@ -47,11 +41,11 @@ final class ShardWriter implements AutoCloseable {
         return isFirstDeletion;
     }
 
-    /** Encodes the remaining rows. The future completes when the file is durable on this worker. */
-    CompletableFuture<SegmentId> finishFile(SegmentTransfer transfer) {
+    /** Encodes the remaining rows, and passes the segment to {@code replicator}. */
+    void finishFile(SegmentReplicator replicator) {
         byteCount = encoder.finishSegment();
         ownsFile = false;
-        return transfer.commitSegment(id, file);
+        replicator.addSegment(id, file);
     }
 
     TaskReport.ShardFile describeFile(List<Integer> durableWorkers) {

@@ -1,8 +1,6 @@
 package gangway.worker.task;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.collect.Lists;
+import com.google.common.collect.ListMultimap;
 import com.google.common.io.Closer;
 import gangway.columnar.Batch;
 import gangway.columnar.BatchBuilder;
@@ -21,14 +19,11 @@ import gangway.storage.SegmentId;
 import gangway.storage.StoredColumn;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 
 /**
  * The sink of a {@code TableWrite}. It encodes one segment for each shard that receives rows,
@@ -91,28 +86,12 @@ final class TableWriter implements BatchSink, AutoCloseable {
 
     /** Waits until each segment is durable here, and on each replica that is able to store it. */
     TaskReport.Write finishWrite(Driver driver, Map<Integer, int[]> replicasByShard) {
-        List<CompletableFuture<SegmentId>> commits = new ArrayList<>();
+        SegmentReplicator replicator = new SegmentReplicator(driver, query, services.transfer(), replicasByShard);
         for (ShardWriter writer : writersByShard.values()) {
-            commits.add(writer.finishFile(services.transfer()));
+            writer.finishFile(replicator);
             driver.checkpoint();
         }
-        Map<Integer, List<SegmentId>> segmentsByReplica = new TreeMap<>();
-        Map<SegmentId, List<Integer>> durableWorkers = new HashMap<>();
-        for (CompletableFuture<SegmentId> commit : commits) {
-            SegmentId id = driver.awaitFuture(commit);
-            durableWorkers.put(id, Lists.newArrayList(query.getGrant().workerIndex()));
-            for (int replica : requireNonNull(replicasByShard.get(id.shard()))) {
-                segmentsByReplica
-                        .computeIfAbsent(replica, _ -> new ArrayList<>())
-                        .add(id);
-            }
-        }
-        Map<Integer, CompletableFuture<List<SegmentId>>> copies = new TreeMap<>();
-        segmentsByReplica.forEach((replica, ids) -> copies.put(
-                replica,
-                services.transfer().replicateSegments(query.getAddress(replica), ids, query.getSilenceTimeout())));
-        copies.forEach((replica, copy) -> driver.awaitFuture(copy)
-                .forEach(id -> requireNonNull(durableWorkers.get(id)).add(replica)));
+        ListMultimap<SegmentId, Integer> durableWorkers = replicator.awaitDurableWorkers();
 
         Map<Integer, ColumnStatistics> statisticsByColumnId = new TreeMap<>();
         for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
@@ -121,7 +100,7 @@ final class TableWriter implements BatchSink, AutoCloseable {
         }
         return new TaskReport.Write(
                 writersByShard.values().stream()
-                        .map(writer -> writer.describeFile(requireNonNull(durableWorkers.get(writer.getId()))))
+                        .map(writer -> writer.describeFile(durableWorkers.get(writer.getId())))
                         .toList(),
                 statisticsByColumnId,
                 updatedRowCount);

@@ -1,20 +1,24 @@
 package gangway.tests.faults.injector;
 
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import com.google.common.hash.HashCode;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import gangway.cli.cluster.NodeRole;
+import gangway.tests.StoredSegments;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
@@ -23,8 +27,8 @@ final class DiskFaults {
     private static final String FILLER_FILE = "filler";
     private static final double CORRUPTED_FILE_SHARE = 0.6;
 
-    /** {@code files} are the relative paths that the node had before the loss. */
-    private record Loss(NodeProcess node, List<Path> files) {}
+    /** {@code segments} are the names of those that the node had before the loss. */
+    private record Loss(NodeProcess node, Set<String> segments) {}
 
     private final ProcessCluster cluster;
     private final Map<NodeRole, Loss> lossesByRole = new ConcurrentHashMap<>();
@@ -102,15 +106,11 @@ final class DiskFaults {
     private void recordLoss(NodeProcess node) throws IOException {
         lossesByRole.merge(
                 node.role,
-                new Loss(node, listFiles(node.dataDirectory)),
-                (earlier, later) -> new Loss(
-                        node,
-                        Stream.concat(earlier.files().stream(), later.files().stream())
-                                .distinct()
-                                .toList()));
+                new Loss(node, StoredSegments.readChecksums(node.dataDirectory).keySet()),
+                (earlier, later) -> new Loss(node, Set.copyOf(Sets.union(earlier.segments(), later.segments()))));
     }
 
-    /** Compares files, because {@code gangway.shards} shows a replica as in sync until its damage is detected. */
+    /** Compares segments, because {@code gangway.shards} shows a replica as in sync until its damage is detected. */
     private boolean isRepaired(Loss loss) throws IOException {
         NodeProcess node = loss.node();
         if (node.role == NodeRole.MANAGER) {
@@ -118,18 +118,12 @@ final class DiskFaults {
                     .lines()
                     .anyMatch(line -> line.matches(".* message=(\"Following the leader\"|Leading)"));
         }
-        for (Path file : loss.files()) {
-            for (NodeProcess peer : cluster.listNodes(node.role)) {
-                try {
-                    if (file.startsWith("segments")
-                            && Files.exists(peer.dataDirectory.resolve(file))
-                            && Files.mismatch(peer.dataDirectory.resolve(file), node.dataDirectory.resolve(file))
-                                    >= 0) {
-                        return false;
-                    }
-                } catch (NoSuchFileException _) {
-                    return false;
-                }
+        Map<String, HashCode> checksums = StoredSegments.readChecksums(node.dataDirectory);
+        for (NodeProcess peer : cluster.listNodes(node.role)) {
+            Map<String, HashCode> expected =
+                    Maps.filterKeys(StoredSegments.readChecksums(peer.dataDirectory), loss.segments()::contains);
+            if (!checksums.entrySet().containsAll(expected.entrySet())) {
+                return false;
             }
         }
         return true;

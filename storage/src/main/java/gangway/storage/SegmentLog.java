@@ -1,0 +1,246 @@
+package gangway.storage;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableList;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stores small segments in shared files, so that concurrent writes to many shards need one sync. Thread-safe.
+ *
+ * <p>The segments of the file that takes appends are also kept in memory, because a growing file cannot be mapped once.
+ */
+final class SegmentLog {
+    static final int FILE_BYTES = 4 << 20;
+
+    /** A file is rewritten when less than one of this many of its bytes is live. */
+    private static final int MAX_SPACE_AMPLIFICATION = 3;
+
+    private record Location(LogFile file, LogFormat.Header header, byte @Nullable [] cachedBytes) {}
+
+    /** A segment, which readers follow when it moves to another file. */
+    private static final class Entry implements ByteSource {
+        volatile Location location;
+
+        Entry(Location location) {
+            this.location = location;
+        }
+
+        @Override
+        public long getByteCount() {
+            return location.header().length();
+        }
+
+        @Override
+        public void copyBytes(long offset, byte[] target, int length) throws IOException {
+            Location current = location;
+            if (current.cachedBytes() != null) {
+                System.arraycopy(current.cachedBytes(), (int) offset, target, 0, length);
+                return;
+            }
+            try {
+                current.file().copyBytes(current.header().getSegmentOffset() + offset, target, length);
+            } catch (IOException exception) {
+                if (current.equals(location)) {
+                    throw exception;
+                }
+                copyBytes(offset, target, length);
+            }
+        }
+    }
+
+    /** One caller's segments. The other fields are guarded by the log's monitor. */
+    private static final class Append {
+        final List<SmallSegment> segments;
+        boolean isDurable;
+
+        @Nullable
+        IOException failure;
+
+        Append(List<SmallSegment> segments) {
+            this.segments = segments;
+        }
+    }
+
+    private final Path directory;
+    private final Semaphore mappingPermits;
+    private final Map<SegmentId, Entry> entries = new ConcurrentHashMap<>();
+    private final BlockingQueue<Append> waitingAppends = new LinkedBlockingQueue<>();
+    private final Set<LogFile> files = new LinkedHashSet<>();
+    /** The files that have lost records, or were sealed, since the latest {@link #reclaimSpace}. */
+    private final Set<LogFile> changedFiles = new LinkedHashSet<>();
+
+    private @Nullable LogFile activeFile;
+
+    /** Reads the existing files. None of them takes further appends, so a torn write is never followed by a later one. */
+    SegmentLog(Path directory, Semaphore mappingPermits) throws IOException {
+        this.directory = directory;
+        this.mappingPermits = mappingPermits;
+        for (Path path : LogFormat.listLogFiles(directory)) {
+            // A killed process may have left records in the page cache, which this one would report as durable.
+            try (FileChannel channel = FileChannel.open(path)) {
+                channel.force(/* metaData= */ false);
+            }
+            byte[] bytes = Files.readAllBytes(path);
+            LogFile file = new LogFile(path, bytes.length);
+            files.add(file);
+            LogFormat.findLiveRecords(path, bytes).forEach(header -> addRecord(new Location(file, header, null)));
+            file.sealFile(mappingPermits);
+            changedFiles.add(file);
+        }
+    }
+
+    Set<SegmentId> listSegments() {
+        return entries.keySet();
+    }
+
+    @Nullable
+    ByteSource findSegment(SegmentId id) {
+        return entries.get(id);
+    }
+
+    /** Returns the bytes that are on disk, or null if the log does not have the segment. */
+    synchronized byte @Nullable [] readFromDisk(SegmentId id) throws IOException {
+        Entry entry = entries.get(id);
+        return entry == null ? null : entry.location.file().readSegment(entry.location.header());
+    }
+
+    /** Returns once {@code segments} are durable. The caller that gets the monitor writes those of all who wait for it. */
+    void appendSegments(List<SmallSegment> segments) throws IOException {
+        Append append = new Append(segments);
+        waitingAppends.add(append);
+        synchronized (this) {
+            if (!append.isDurable && append.failure == null) {
+                commitWaitingAppends();
+            }
+            if (!append.isDurable) {
+                throw new IOException("cannot append to the segment log: " + append.failure, append.failure);
+            }
+        }
+    }
+
+    synchronized void deleteSegment(SegmentId id) {
+        Entry entry = entries.remove(id);
+        if (entry != null) {
+            removeRecord(entry.location);
+        }
+    }
+
+    /** Deletes the files without live segments, and rewrites those with few. Appends proceed between two files. */
+    void reclaimSpace() throws IOException {
+        // Files that need no write go first, because the disk may be full.
+        for (LogFile file : listChangedFiles()) {
+            reclaimFile(file);
+        }
+    }
+
+    synchronized void unmapFiles() {
+        files.forEach(LogFile::unmapFile);
+    }
+
+    private synchronized List<LogFile> listChangedFiles() {
+        return ImmutableList.sortedCopyOf(Comparator.comparingInt(LogFile::getLiveByteCount), changedFiles);
+    }
+
+    private synchronized void reclaimFile(LogFile file) throws IOException {
+        if (!file.equals(activeFile) && file.getLiveByteCount() < file.getByteCount() / MAX_SPACE_AMPLIFICATION) {
+            moveSegments(file);
+        }
+        if (file.getLiveByteCount() == 0) {
+            if (file.equals(activeFile)) {
+                activeFile = null;
+            }
+            file.deleteFile();
+            files.remove(file);
+        } else {
+            file.recordDeletions();
+        }
+        changedFiles.remove(file);
+    }
+
+    private void moveSegments(LogFile file) throws IOException {
+        List<SmallSegment> segments = new ArrayList<>();
+        for (LogFormat.Header header : file.listLiveRecords()) {
+            try {
+                segments.add(new SmallSegment(header.id(), file.readSegment(header)));
+            } catch (IOException _) {
+                // The segment keeps the file until verification finds the damage and a copy replaces it.
+            }
+        }
+        if (!segments.isEmpty()) {
+            writeSegments(segments);
+        }
+    }
+
+    private void commitWaitingAppends() {
+        List<Append> appends = new ArrayList<>();
+        waitingAppends.drainTo(appends);
+        try {
+            writeSegments(
+                    appends.stream().flatMap(append -> append.segments.stream()).toList());
+            appends.forEach(append -> append.isDurable = true);
+        } catch (IOException exception) {
+            appends.forEach(append -> append.failure = exception);
+        }
+    }
+
+    private void writeSegments(List<SmallSegment> segments) throws IOException {
+        if (activeFile != null && activeFile.getByteCount() >= FILE_BYTES) {
+            retireActiveFile().sealFile(mappingPermits);
+        }
+        if (activeFile == null) {
+            activeFile = LogFile.createFile(directory);
+            files.add(activeFile);
+        }
+        LogFile file = activeFile;
+        try {
+            List<LogFormat.Header> headers = file.appendSegments(segments);
+            for (int index = 0; index < headers.size(); index++) {
+                addRecord(new Location(
+                        file, headers.get(index), segments.get(index).bytes()));
+            }
+        } catch (IOException exception) {
+            // After a failed sync, a later one would not report the loss of the same pages.
+            retireActiveFile();
+            throw exception;
+        }
+    }
+
+    private LogFile retireActiveFile() {
+        LogFile file = requireNonNull(activeFile);
+        activeFile = null;
+        changedFiles.add(file);
+        for (LogFormat.Header header : file.listLiveRecords()) {
+            requireNonNull(entries.get(header.id())).location = new Location(file, header, null);
+        }
+        return file;
+    }
+
+    private void addRecord(Location location) {
+        location.file().addRecord(location.header());
+        Entry entry = entries.putIfAbsent(location.header().id(), new Entry(location));
+        if (entry != null) {
+            removeRecord(entry.location);
+            entry.location = location;
+        }
+    }
+
+    private void removeRecord(Location location) {
+        location.file().removeRecord(location.header());
+        changedFiles.add(location.file());
+    }
+}
