@@ -10,6 +10,14 @@
   <artifactId>gangway-columnar</artifactId>
   <description>Data types, column vectors and batches.</description>
 
+  <dependencies>
+    <dependency>
+      <groupId>org.roaringbitmap</groupId>
+      <artifactId>RoaringBitmap</artifactId>
+      <version>1.6.30</version>
+    </dependency>
+  </dependencies>
+
   <build>
     <plugins>
       <plugin>

@@ -16,10 +16,5 @@
       <artifactId>gangway-columnar</artifactId>
       <version>${project.version}</version>
     </dependency>
-    <dependency>
-      <groupId>org.roaringbitmap</groupId>
-      <artifactId>RoaringBitmap</artifactId>
-      <version>1.6.30</version>
-    </dependency>
   </dependencies>
 </project>

@@ -150,6 +150,13 @@ public final class RowSelection {
         retainMarked();
     }
 
+    /** Removes the row at {@code rowIndex} of the batch, if it is selected. */
+    public void removeRow(int rowIndex) {
+        count -= (int) (bitmap[rowIndex >>> 6] >>> rowIndex) & 1;
+        bitmap[rowIndex >>> 6] &= ~(1L << rowIndex);
+        areRowsCurrent = false;
+    }
+
     /** Retains the rows whose index in the selection passes {@code predicate}. */
     public void retainIf(IntPredicate predicate) {
         int[] selectedRows = getRows();

@@ -18,6 +18,7 @@ import gangway.control.catalog.ShardPlacement;
 import gangway.control.catalog.ShardWrite;
 import gangway.control.catalog.TeamOptions;
 import gangway.control.catalog.Worker;
+import gangway.control.catalog.WriteFootprint;
 import gangway.control.coordinator.CoordinatorEffect;
 import gangway.control.protocol.CoordinatorMessage;
 import gangway.control.protocol.StorageManifest;
@@ -268,7 +269,14 @@ final class StorageProtocolTest {
                     workers,
                     Longs.asList(shard.getWriteIds())));
         }
-        return new CatalogChange.AppendWrite(tableId, 0, writeId, isCompaction, files, Map.of());
+        return new CatalogChange.AppendWrite(
+                tableId,
+                0,
+                writeId,
+                isCompaction,
+                files,
+                Map.of(),
+                WriteFootprint.createWithoutDeletions(0, !isCompaction));
     }
 
     private void commitChanges(List<CatalogChange> changes, List<Long> writeIds) {

@@ -9,12 +9,14 @@ import gangway.columnar.ColumnStatistics;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.ChangeQueue;
 import gangway.control.catalog.ObjectAttributes;
+import gangway.control.catalog.RewriteMarks;
 import gangway.control.catalog.Segment;
 import gangway.control.catalog.Table;
 import gangway.control.catalog.Team;
 import gangway.control.catalog.User;
 import gangway.control.catalog.View;
 import gangway.control.catalog.Worker;
+import gangway.control.catalog.WriteHistory;
 import gangway.control.catalog.WriteSet;
 import gangway.plan.catalog.TableDefinition;
 import java.util.List;
@@ -57,7 +59,9 @@ final class CatalogConverter {
                 placement.addTable(released, definition),
                 WriteSet.fromSegments(segmentsByShard),
                 transcodeValues(released.statistics(), ColumnStatistics.class),
-                0);
+                0,
+                WriteHistory.EMPTY,
+                RewriteMarks.NONE);
     }
 
     private static <K, V> Map<K, V> transcodeValues(Map<K, ? extends Record> released, Class<V> currentType) {

@@ -49,6 +49,11 @@ public final class BoundQuery {
         plan = statement.bindPlan(bindings, layout, /* assumesColocation= */ true);
     }
 
+    /** Returns the key columns of a {@code MERGE}, or null for another write. */
+    public @Nullable List<Integer> findMergeKeyColumnIds() {
+        return requireNonNull(statement.getAnalysis().write()).mergeKeyColumnIds();
+    }
+
     /**
      * Returns the plan if the statement reads no stored table and does little work, otherwise null. The local plan of an
      * {@code INSERT} writes nothing: it yields complete rows of the target table, for {@link Planner#planInsert}.

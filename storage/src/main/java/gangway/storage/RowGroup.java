@@ -60,6 +60,10 @@ final class RowGroup {
         return firstRowIndex + blockIndex * BLOCK_ROW_COUNT;
     }
 
+    boolean hasChunk(int columnId) {
+        return entry.chunksByColumnId().containsKey(columnId);
+    }
+
     /** Returns null if the segment was written without the column. */
     @Nullable
     Chunk findChunk(int columnId) {

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.PeekableIntIterator;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -157,9 +158,12 @@ public final class ScanCursor {
         filter.filterRows(range, /* readsPayloads= */ true, selection);
         RoaringBitmap deletedRows = current.deletedRows;
         int firstRowIndex = range.getFirstRowIndex();
-        if (deletedRows != null && deletedRows.intersects(firstRowIndex, (long) firstRowIndex + range.rowCount())) {
-            int[] rows = selection.getRows();
-            selection.retainIf(index -> !deletedRows.contains(firstRowIndex + rows[index]));
+        if (deletedRows != null && selection.getCount() > 0) {
+            PeekableIntIterator positions = deletedRows.getIntIterator();
+            positions.advanceIfNeeded(firstRowIndex);
+            while (positions.hasNext() && positions.peekNext() - firstRowIndex < range.rowCount()) {
+                selection.removeRow(positions.next() - firstRowIndex);
+            }
         }
     }
 

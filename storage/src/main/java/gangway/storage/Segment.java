@@ -1,12 +1,11 @@
 package gangway.storage;
 
+import gangway.columnar.RowIdSet;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import org.roaringbitmap.RoaringBitmap;
 
 /** An open segment. Thread-safe. */
-record Segment(SegmentFile file, List<RowGroup> rowGroups, Map<Long, RoaringBitmap> deletionsByWriteId)
+record Segment(SegmentFile file, List<RowGroup> rowGroups, Deletions deletions, RowLocator locator)
         implements AutoCloseable {
 
     /** Takes ownership of {@code file}. */
@@ -25,7 +24,11 @@ record Segment(SegmentFile file, List<RowGroup> rowGroups, Map<Long, RoaringBitm
             rowGroups.add(new RowGroup(file, footer.formatVersion(), firstRowIndex, entry, textCheck));
             firstRowIndex += entry.rowCount();
         }
-        return new Segment(file, rowGroups, footer.deletionsByWriteId());
+        return new Segment(
+                file,
+                rowGroups,
+                new Deletions(RowIdSet.fromBitmaps(footer.deletionsByWriteId())),
+                new RowLocator(file.getId().writeId(), rowGroups));
     }
 
     @Override

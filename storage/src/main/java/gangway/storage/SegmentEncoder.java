@@ -1,6 +1,7 @@
 package gangway.storage;
 
 import gangway.columnar.Batch;
+import gangway.columnar.RowIdSet;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.columnar.Vector;
@@ -75,6 +76,11 @@ public final class SegmentEncoder {
         return deletionsByWriteId
                 .computeIfAbsent(writeId, _ -> new RoaringBitmap())
                 .checkedAdd(Math.toIntExact(rowIndex));
+    }
+
+    /** Returns the deleted rows of a finished segment. */
+    public RowIdSet getDeletedIds() {
+        return RowIdSet.fromBitmaps(deletionsByWriteId);
     }
 
     /** Returns the size of the row buffers, which {@link #flushRowGroup} frees. */

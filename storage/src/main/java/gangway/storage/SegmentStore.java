@@ -1,6 +1,7 @@
 package gangway.storage;
 
 import com.google.common.io.MoreFiles;
+import gangway.columnar.RowIdSet;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -8,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -113,6 +115,13 @@ public final class SegmentStore implements AutoCloseable {
             segmentsByShard.add(segments);
         }
         return new TableScan(segmentsByShard, columns, filters);
+    }
+
+    /** Returns the deletions that a compaction of {@code inputs} must keep, because their rows are in other segments. */
+    public RowIdSet findExternalDeletions(long tableId, ShardVersion inputs) {
+        return Deletions.collectExternalIds(Arrays.stream(inputs.writeIds())
+                .mapToObj(writeId -> openSegment(new SegmentId(tableId, inputs.shard(), writeId)))
+                .toList());
     }
 
     public long getByteCount(SegmentId id) {

@@ -1,12 +1,11 @@
 package gangway.storage;
 
 import com.google.common.collect.Lists;
+import gangway.columnar.RowIdSet;
 import gangway.columnar.SortBound;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -114,16 +113,10 @@ public final class TableScan {
     }
 
     private void addShard(List<Segment> segments) {
-        Map<Long, RoaringBitmap> deletionsByWriteId = new HashMap<>();
-        for (Segment segment : segments) {
-            segment.deletionsByWriteId()
-                    .forEach((writeId, rows) ->
-                            deletionsByWriteId.merge(writeId, rows, (left, right) -> RoaringBitmap.or(left, right)));
-        }
+        RowIdSet deletedIds = Deletions.collectIds(segments);
         int rowGroupIndex = 0;
         for (Segment segment : segments) {
-            RoaringBitmap deletedRows =
-                    deletionsByWriteId.get(segment.file().getId().writeId());
+            RoaringBitmap deletedRows = segment.locator().findPositions(deletedIds);
             for (RowGroup rowGroup : segment.rowGroups()) {
                 if (rowGroupIndex == rounds.size()) {
                     rounds.add(new ArrayDeque<>());

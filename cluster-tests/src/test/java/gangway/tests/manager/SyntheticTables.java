@@ -9,6 +9,7 @@ import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.ShardPlacement;
 import gangway.control.catalog.ShardWrite;
+import gangway.control.catalog.WriteFootprint;
 import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.catalog.Distribution;
 import gangway.plan.catalog.QualifiedName;
@@ -98,6 +99,7 @@ final class SyntheticTables {
                 writeId,
                 false,
                 files,
-                Maps.toMap(Lists.transform(COLUMNS, ColumnDefinition::id), _ -> ColumnStatistics.EMPTY));
+                Maps.toMap(Lists.transform(COLUMNS, ColumnDefinition::id), _ -> ColumnStatistics.EMPTY),
+                WriteFootprint.createWithoutDeletions(0, true));
     }
 }

@@ -48,11 +48,10 @@ public sealed interface CatalogChange {
     record AlterRelationAttributes(long relationId, AttributeChange change) implements DefinitionChange {}
 
     /**
-     * Makes a write's files visible. It fails with SQLSTATE 40001 if the table's definition has changed, if a
-     * concurrent write has deleted or replaced rows in a shard from which this one deletes or replaces rows, or if too
-     * few replicas are durable.
+     * Makes a write's files visible. It fails with SQLSTATE 40001 if the table's definition has changed, if it
+     * conflicts with a concurrent write, or if too few replicas are durable.
      *
-     * @param isCompaction whether each file replaces its {@code readWriteIds}, which are consecutive writes
+     * @param isCompaction whether each file replaces others. A compaction skips the shards that it can't change.
      * @param statistics the statistics of the added rows by column id; ignored for a compaction
      */
     record AppendWrite(
@@ -61,7 +60,8 @@ public sealed interface CatalogChange {
             long writeId,
             boolean isCompaction,
             List<ShardWrite> shards,
-            Map<Integer, ColumnStatistics> statistics)
+            Map<Integer, ColumnStatistics> statistics,
+            WriteFootprint footprint)
             implements StorageChange {}
 
     /**
@@ -75,6 +75,12 @@ public sealed interface CatalogChange {
             implements StorageChange {}
 
     record TruncateTable(long tableId) implements StorageChange {}
+
+    /** Makes compaction remove the table's deleted rows and, with {@code includesAllSegments}, rewrite all others too. */
+    record RequestRewrite(long tableId, boolean includesAllSegments) implements StorageChange {}
+
+    /** Forgets the commits up to {@code catalogVersion}, which every open write has seen. The managers add it to commits. */
+    record TrimHistory(long tableId, long catalogVersion) implements StorageChange {}
 
     /** Moves a shard of all tables of a group to {@code workerIndexes}. Its other replicas stay until these are complete. */
     record AssignShard(long groupId, int shard, List<Integer> workerIndexes) implements StorageChange {}

@@ -1,7 +1,6 @@
 package gangway.control.catalog;
 
 import gangway.columnar.SqlException;
-import gangway.columnar.SqlState;
 import gangway.plan.catalog.QualifiedName;
 import java.util.ArrayList;
 import java.util.List;
@@ -103,8 +102,6 @@ final class CatalogDraft {
     }
 
     static SqlException createConcurrentDropError(long relationId) {
-        return new SqlException(
-                SqlState.SERIALIZATION_FAILURE,
-                "the relation with id %s was dropped by a concurrent transaction".formatted(relationId));
+        return WriteValidator.createConflict("drop of the relation with id " + relationId);
     }
 }

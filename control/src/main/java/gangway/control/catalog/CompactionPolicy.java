@@ -1,55 +1,86 @@
 package gangway.control.catalog;
 
+import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 
-/** Decides which writes of a shard are merged into one. */
+/**
+ * Decides which segments of a shard are merged into one. Any of them can be: a merge applies the deletions of its inputs
+ * to the rows of its inputs, and keeps their other deletions.
+ */
 public final class CompactionPolicy {
     private static final int MIN_SEGMENT_COUNT = 8;
-    /** The size from which a segment scans at full speed, so that merging it gains nothing. */
-    private static final long LARGE_SEGMENT_ROW_COUNT = 1 << 18;
 
-    private static final int MAX_UNMERGEABLE_SEGMENT_COUNT = 32;
+    /** The size from which a segment scans at full speed, so that merging it gains nothing. */
+    private static final long LARGE_SEGMENT_SIZE = 1 << 17;
+
+    /** Below this size, the cost of a segment is mostly its metadata. */
+    private static final long MIN_SEGMENT_SIZE = 16;
+
+    /** A row is rewritten only into a segment that is at least this many times as large as its own. */
+    private static final int MIN_GROWTH_FACTOR = 4;
+
     private static final int DELETED_FRACTION_DIVISOR = 5;
 
     private CompactionPolicy() {}
 
-    /**
-     * Returns the consecutive writes to merge, or none. It is the whole shard once a fifth of its rows are deleted.
-     * Otherwise it is the newest segments without deletions, back to the oldest that is no larger than the newer ones
-     * together, so that a row is rewritten a logarithmic number of times.
-     */
-    public static List<Long> selectWrites(List<Segment> segments) {
+    /** Returns whether a shard has a segment that {@code VACUUM} or a schema change has marked for a rewrite. */
+    public static boolean hasMarkedSegment(Table table, int shard) {
+        for (Write write : table.writes().getContents().writes()) {
+            if (write.commitVersion() > table.rewriteMarks().deletionVersion()) {
+                break;
+            }
+            if (write.hasShard(shard)
+                    && table.rewriteMarks().isMarked(write.getPart(shard).segment(), write.commitVersion())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns all segments of a shard that is marked or has a fifth of its rows deleted, or else some small ones, or none. */
+    public static List<Segment> selectSegments(Table table, int shard) {
+        List<Segment> segments = table.writes().listSegments(shard);
         long storedRowCount = segments.stream().mapToLong(Segment::rowCount).sum();
         long deletedRowCount =
                 segments.stream().mapToLong(Segment::deletedRowCount).sum();
-        // A partial merge stops at the newest deletion, so only a whole one reaches the small segments up to it.
-        long unmergeableSegmentCount = segments.reversed().stream()
-                .dropWhile(segment -> segment.deletedRowCount() == 0)
-                .filter(segment -> segment.deletedRowCount() > 0 || segment.rowCount() < LARGE_SEGMENT_ROW_COUNT)
-                .count();
+        boolean isWorthReclaiming = deletedRowCount * DELETED_FRACTION_DIVISOR > storedRowCount;
+        return isWorthReclaiming || hasMarkedSegment(table, shard) ? segments : selectSmallSegments(segments);
+    }
+
+    /** Selects among the segments that were committed after {@code catalogVersion}, while the others await a rewrite. */
+    public static List<Segment> selectRecentSegments(Table table, int shard, long catalogVersion) {
+        long excludedVersion = Math.max(catalogVersion, table.rewriteMarks().deletionVersion());
+        return selectSmallSegments(table.writes().listWrites(shard).stream()
+                .filter(write -> write.commitVersion() > excludedVersion)
+                .map(write -> write.getPart(shard).segment())
+                .toList());
+    }
+
+    /** Returns as many of the smallest segments as satisfy {@link #MIN_GROWTH_FACTOR}. */
+    static List<Segment> selectSmallSegments(List<Segment> segments) {
+        if (segments.size() < MIN_SEGMENT_COUNT) {
+            return List.of();
+        }
+        List<Segment> candidates = segments.stream()
+                .filter(segment -> getSize(segment) < LARGE_SEGMENT_SIZE)
+                .sorted(Comparator.comparingLong(CompactionPolicy::getSize))
+                .toList();
         int selectedCount = 0;
-        if (deletedRowCount * DELETED_FRACTION_DIVISOR > storedRowCount
-                || unmergeableSegmentCount >= MAX_UNMERGEABLE_SEGMENT_COUNT) {
-            // A compaction conflicts with concurrent updates, so a small shard waits until it has enough segments.
-            selectedCount = segments.size() >= MIN_SEGMENT_COUNT || deletedRowCount >= LARGE_SEGMENT_ROW_COUNT
-                    ? segments.size()
-                    : 0;
-        } else {
-            long newerRowCount = 0;
-            int visitedCount = 0;
-            for (Segment segment : segments.reversed()) {
-                if (segment.deletedRowCount() > 0 || segment.rowCount() >= LARGE_SEGMENT_ROW_COUNT) {
-                    break;
-                }
-                if (++visitedCount >= MIN_SEGMENT_COUNT && segment.rowCount() <= newerRowCount) {
-                    selectedCount = visitedCount;
-                }
-                newerRowCount += segment.rowCount();
+        long totalSize = 0;
+        for (int index = 0; index < candidates.size() && totalSize < MIN_SEGMENT_COUNT * LARGE_SEGMENT_SIZE; index++) {
+            long size = getSize(candidates.get(index));
+            totalSize += size;
+            if (index + 1 >= MIN_SEGMENT_COUNT && size * MIN_GROWTH_FACTOR <= totalSize) {
+                selectedCount = index + 1;
             }
         }
         return segments.stream()
-                .skip(segments.size() - selectedCount)
-                .map(Segment::writeId)
+                .filter(Set.copyOf(candidates.subList(0, selectedCount))::contains)
                 .toList();
+    }
+
+    private static long getSize(Segment segment) {
+        return Math.max(MIN_SEGMENT_SIZE, Math.max(segment.rowCount(), segment.deletedRowCount()));
     }
 }

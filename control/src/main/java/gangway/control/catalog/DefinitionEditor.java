@@ -1,12 +1,15 @@
 package gangway.control.catalog;
 
+import com.google.common.collect.Lists;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.TableDefinition;
 import gangway.plan.catalog.ViewDefinition;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 
 /** Applies the changes of schemas, tables and views. */
 final class DefinitionEditor {
@@ -101,7 +104,14 @@ final class DefinitionEditor {
             throw SqlException.createUnsupported("changing the distribution of a table");
         }
         renameRelation(table.definition().name(), definition.name(), definition.id());
-        draft.putTable(table.withDefinition(definition));
+        Table altered = table.withDefinition(definition);
+        boolean keepsColumns = Set.copyOf(Lists.transform(definition.columns(), ColumnDefinition::id))
+                .containsAll(Lists.transform(table.definition().columns(), ColumnDefinition::id));
+        if (!keepsColumns || !definition.clusterKeys().equals(table.definition().clusterKeys())) {
+            altered = altered.markForRewrite(draft.version, /* includesAllSegments= */ true);
+            draft.recordTableChange(table.getId(), /* removesFiles= */ false);
+        }
+        draft.putTable(altered);
     }
 
     private void alterView(ViewDefinition definition) {

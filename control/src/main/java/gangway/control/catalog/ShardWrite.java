@@ -7,8 +7,7 @@ import java.util.List;
  *
  * @param durableWorkers the workers that have reported an fsync of the file. A writer sends it to every replica whose
  *     worker is alive, in sync or not.
- * @param readWriteIds for a compaction, the writes that the file replaces. Otherwise the writes that the statement's
- *     scan saw in this shard, which matter only if {@code deletedRowCount} is positive.
+ * @param replacedWriteIds the inputs of a compaction; otherwise empty
  */
 public record ShardWrite(
         int shard,
@@ -16,4 +15,4 @@ public record ShardWrite(
         long deletedRowCount,
         long byteCount,
         List<Integer> durableWorkers,
-        List<Long> readWriteIds) {}
+        List<Long> replacedWriteIds) {}

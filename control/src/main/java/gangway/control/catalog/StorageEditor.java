@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import gangway.columnar.ColumnStatistics;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,14 +21,22 @@ final class StorageEditor {
     void applyChange(CatalogChange.StorageChange change) {
         switch (change) {
             case CatalogChange.AppendWrite write -> appendWrite(write);
+            case CatalogChange.RequestRewrite(long tableId, boolean includesAllSegments) -> {
+                draft.putTable(draft.requireTable(tableId).markForRewrite(draft.version, includesAllSegments));
+                draft.recordTableChange(tableId, /* removesFiles= */ false);
+            }
+            case CatalogChange.TrimHistory(long tableId, long catalogVersion) -> {
+                Table table = draft.tables.get(tableId);
+                if (table != null) {
+                    draft.putTable(table.withHistory(table.history().trimThrough(catalogVersion)));
+                }
+            }
             case CatalogChange.RequireUnchanged(long tableId, int schemaVersion, long catalogVersion) -> {
                 Table table = draft.requireTable(tableId);
                 WriteValidator.checkSchemaVersion(table, schemaVersion);
                 if (table.dataVersion() > catalogVersion) {
-                    throw new SqlException(
-                            SqlState.SERIALIZATION_FAILURE,
-                            "could not serialize access due to a concurrent write to table "
-                                    + table.definition().name());
+                    throw WriteValidator.createConflict(
+                            "write to table " + table.definition().name());
                 }
             }
             case CatalogChange.SetStatistics analysis -> {
@@ -44,7 +53,8 @@ final class StorageEditor {
                 Table table = draft.requireTable(tableId);
                 draft.groups.clearMissingWrites(table);
                 draft.putTable(table.withData(
-                        WriteSet.createEmpty(table.definition().getShardCount()), Map.of(), draft.version));
+                                WriteSet.createEmpty(table.definition().getShardCount()), Map.of(), draft.version)
+                        .withHistory(WriteHistory.startAfter(draft.version)));
                 draft.recordTableChange(tableId, /* removesFiles= */ true);
             }
             case CatalogChange.AssignShard(long groupId, int shardIndex, List<Integer> workerIndexes) -> {
@@ -89,24 +99,31 @@ final class StorageEditor {
 
     private void appendWrite(CatalogChange.AppendWrite write) {
         Table table = draft.requireTable(write.tableId());
-        WriteValidator validator = new WriteValidator(table, write);
+        if (!write.isCompaction()) {
+            WriteValidator.checkWrite(table, write, draft.version);
+        }
         DurabilityRule durability = new DurabilityRule(table, write.writeId(), draft.getWorkers());
         List<ShardPlacement> placements = draft.groups.getGroup(table.groupId()).shards();
+        List<ShardWrite> files = new ArrayList<>();
         for (ShardWrite file : write.shards()) {
-            validator.validateFile(file);
             ShardPlacement placement = placements.get(file.shard());
             Set<Integer> missingWorkers = durability.findMissingWorkers(file, placement);
             SqlException violation = durability.findViolation(file.shard(), placement, missingWorkers);
+            if (write.isCompaction() && (violation != null || !WriteValidator.canReplaceInputs(table, write, file))) {
+                continue;
+            }
             if (violation != null) {
                 throw violation;
             }
+            files.add(file);
             updateMissingFiles(table, write, file, placement, missingWorkers);
         }
         Map<Integer, ColumnStatistics> statistics = TableStatistics.applyWrite(table, write);
         draft.putTable(table.withData(
-                table.writes().addWrite(write.writeId(), draft.version, write.shards(), write.isCompaction()),
-                statistics,
-                write.isCompaction() ? table.dataVersion() : draft.version));
+                        table.writes().addWrite(write.writeId(), draft.version, files, write.isCompaction()),
+                        statistics,
+                        write.isCompaction() ? table.dataVersion() : draft.version)
+                .withHistory(table.history().addWrite(write, draft.version)));
         draft.recordTableChange(table.getId(), /* removesFiles= */ write.isCompaction());
     }
 
@@ -117,7 +134,7 @@ final class StorageEditor {
             ShardWrite file,
             ShardPlacement placement,
             Set<Integer> missingWorkers) {
-        List<Long> replacedWriteIds = write.isCompaction() ? file.readWriteIds() : List.of();
+        List<Long> replacedWriteIds = write.isCompaction() ? file.replacedWriteIds() : List.of();
         if (missingWorkers.isEmpty()
                 && (replacedWriteIds.isEmpty() || Iterables.all(placement.assignments(), Assignment::isComplete))) {
             return;

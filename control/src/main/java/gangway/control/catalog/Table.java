@@ -18,11 +18,20 @@ public record Table(
         long groupId,
         WriteSet writes,
         Map<Integer, ColumnStatistics> statistics,
-        long dataVersion) {
+        long dataVersion,
+        WriteHistory history,
+        RewriteMarks rewriteMarks) {
 
     static Table createEmpty(TableDefinition definition, ObjectAttributes attributes, long groupId) {
         return new Table(
-                definition, attributes, groupId, WriteSet.createEmpty(definition.getShardCount()), Map.of(), 0);
+                definition,
+                attributes,
+                groupId,
+                WriteSet.createEmpty(definition.getShardCount()),
+                Map.of(),
+                0,
+                WriteHistory.EMPTY,
+                RewriteMarks.NONE);
     }
 
     public long getId() {
@@ -30,15 +39,38 @@ public record Table(
     }
 
     Table withDefinition(TableDefinition newDefinition) {
-        return new Table(newDefinition, attributes, groupId, writes, statistics, dataVersion);
+        return new Table(newDefinition, attributes, groupId, writes, statistics, dataVersion, history, rewriteMarks);
     }
 
     Table withAttributes(ObjectAttributes newAttributes) {
-        return new Table(definition, newAttributes, groupId, writes, statistics, dataVersion);
+        return new Table(definition, newAttributes, groupId, writes, statistics, dataVersion, history, rewriteMarks);
     }
 
     Table withData(WriteSet newWrites, Map<Integer, ColumnStatistics> newStatistics, long newDataVersion) {
         return new Table(
-                definition, attributes, groupId, newWrites, ImmutableMap.copyOf(newStatistics), newDataVersion);
+                definition,
+                attributes,
+                groupId,
+                newWrites,
+                ImmutableMap.copyOf(newStatistics),
+                newDataVersion,
+                history,
+                rewriteMarks);
+    }
+
+    Table withHistory(WriteHistory newHistory) {
+        return new Table(definition, attributes, groupId, writes, statistics, dataVersion, newHistory, rewriteMarks);
+    }
+
+    Table markForRewrite(long version, boolean includesAllSegments) {
+        return new Table(
+                definition,
+                attributes,
+                groupId,
+                writes,
+                statistics,
+                dataVersion,
+                history,
+                rewriteMarks.advanceTo(version, includesAllSegments));
     }
 }

@@ -113,7 +113,7 @@ public final class WriteSet {
         return writes;
     }
 
-    /** Returns this set with one more write. Each file of a compaction replaces its {@code readWriteIds}. */
+    /** Returns this set with one more write. Each file of a compaction replaces its {@code replacedWriteIds}. */
     WriteSet addWrite(long writeId, long commitVersion, List<ShardWrite> files, boolean isCompaction) {
         if (files.isEmpty()) {
             return this;
@@ -198,7 +198,7 @@ public final class WriteSet {
         Map<Integer, Long> copyUnreplacedSegments(List<ShardWrite> files) {
             Map<Long, BitSet> replacedShardsByWriteId = new HashMap<>();
             for (ShardWrite file : files) {
-                for (Long replacedId : file.readWriteIds()) {
+                for (Long replacedId : file.replacedWriteIds()) {
                     replacedShardsByWriteId
                             .computeIfAbsent(replacedId, _ -> new BitSet())
                             .set(file.shard());

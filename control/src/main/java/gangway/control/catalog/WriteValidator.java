@@ -1,58 +1,117 @@
 package gangway.control.catalog;
 
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
+import com.google.common.primitives.Longs;
+import gangway.columnar.ColumnStatistics;
+import gangway.columnar.RowIdSet;
+import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.columnar.TypeKind;
+import gangway.plan.catalog.ColumnDefinition;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 
-/** Decides whether a write conflicts with one that was committed meanwhile. */
-final class WriteValidator {
+/** Decides whether a write conflicts with one that was committed meanwhile. A compaction causes no conflict. */
+public final class WriteValidator {
+    private static final String CONFLICT_PREFIX = "could not serialize access due to a concurrent ";
 
-    private final Table table;
-    private final CatalogChange.AppendWrite write;
+    private static final ImmutableSet<TypeKind> FINITE_KINDS =
+            Sets.immutableEnumSet(TypeKind.SMALLINT, TypeKind.INTEGER, TypeKind.BIGINT);
 
-    WriteValidator(Table table, CatalogChange.AppendWrite write) {
-        checkSchemaVersion(table, write.schemaVersion());
-        this.table = table;
-        this.write = write;
+    private WriteValidator() {}
+
+    /** Returns whether another transaction caused {@code error}, rather than a failed node. */
+    public static boolean isConflict(SqlError error) {
+        return error.state() == SqlState.SERIALIZATION_FAILURE
+                && error.message().startsWith(CONFLICT_PREFIX);
+    }
+
+    static SqlException createConflict(String cause) {
+        return new SqlException(SqlState.SERIALIZATION_FAILURE, CONFLICT_PREFIX + cause);
     }
 
     static void checkSchemaVersion(Table table, int expectedVersion) {
         if (table.definition().schemaVersion() != expectedVersion) {
-            throw new SqlException(
-                    SqlState.SERIALIZATION_FAILURE,
-                    "table %s was altered by a concurrent transaction"
-                            .formatted(table.definition().name()));
+            throw createConflict(
+                    "change of the definition of table " + table.definition().name());
         }
     }
 
-    void validateFile(ShardWrite file) {
-        if ((write.isCompaction() || file.deletedRowCount() > 0)
-                && hasConflict(table.writes().listSegments(file.shard()), ImmutableSet.copyOf(file.readWriteIds()))) {
-            throw new SqlException(
-                    SqlState.SERIALIZATION_FAILURE,
-                    "could not serialize access due to a concurrent update of " + describeShard(file));
+    /** Commits of {@code commitVersion} are earlier statements of the same transaction. */
+    static void checkWrite(Table table, CatalogChange.AppendWrite write, long commitVersion) {
+        checkSchemaVersion(table, write.schemaVersion());
+        WriteFootprint footprint = write.footprint();
+        List<Integer> keyColumnIds = footprint.hasInsertions() ? footprint.mergeKeyColumnIds() : null;
+        long historyVersion = table.history().completeAfterVersion();
+        if ((keyColumnIds != null || !footprint.deletedIdsByShard().isEmpty())
+                && footprint.readVersion() < historyVersion
+                && historyVersion < commitVersion) {
+            throw createConflict("truncation or very large change of table "
+                    + table.definition().name());
         }
-    }
-
-    /**
-     * Deletions name rows by their write and index. A statement that deletes or replaces rows therefore conflicts with
-     * any replacement of a write that it read, and with any deletion that it did not see and that may name those rows.
-     */
-    private static boolean hasConflict(List<Segment> segments, Set<Long> readWriteIds) {
-        int foundCount = 0;
-        for (Segment segment : segments) {
-            if (readWriteIds.contains(segment.writeId())) {
-                foundCount++;
-            } else if (foundCount > 0 && segment.deletedRowCount() > 0) {
-                return true;
+        if (!footprint.deletedIdsByShard().isEmpty()
+                && hasDeletionConflict(table.history(), footprint, commitVersion)) {
+            throw createConflict(
+                    "update or deletion of a row of table " + table.definition().name());
+        }
+        if (keyColumnIds == null) {
+            return;
+        }
+        for (WriteHistory.Insertion insertion : table.history().listInsertionsAfter(footprint.readVersion())) {
+            if (insertion.commitVersion() < commitVersion && mayShareKey(table, write, keyColumnIds, insertion)) {
+                throw createConflict("insert into table %s that may have a key of this MERGE"
+                        .formatted(table.definition().name()));
             }
         }
-        return foundCount < readWriteIds.size();
     }
 
-    private String describeShard(ShardWrite file) {
-        return "shard %s of table %s".formatted(file.shard(), table.definition().name());
+    /** Returns whether a compaction's file still stands for rows of its shard. */
+    static boolean canReplaceInputs(Table table, CatalogChange.AppendWrite compaction, ShardWrite file) {
+        return compaction.footprint().readVersion() >= table.rewriteMarks().deletionVersion()
+                && new HashSet<>(Longs.asList(table.writes().getWriteIds(file.shard())))
+                        .containsAll(file.replacedWriteIds());
+    }
+
+    private static boolean hasDeletionConflict(WriteHistory history, WriteFootprint footprint, long commitVersion) {
+
+        Map<Integer, RowIdSet> decodedIdsByShard = new HashMap<>();
+        for (WriteHistory.Deletion deletion : history.listDeletionsAfter(footprint.readVersion())) {
+            for (Map.Entry<Integer, byte[]> other : deletion.idsByShard().entrySet()) {
+                byte[] ids = footprint.deletedIdsByShard().get(other.getKey());
+                if (ids != null
+                        && deletion.commitVersion() < commitVersion
+                        && RowIdSet.decodeBytes(other.getValue())
+                                .intersects(decodedIdsByShard.computeIfAbsent(
+                                        other.getKey(), _ -> RowIdSet.decodeBytes(ids)))) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private static boolean mayShareKey(
+            Table table,
+            CatalogChange.AppendWrite write,
+            List<Integer> keyColumnIds,
+            WriteHistory.Insertion insertion) {
+        for (ColumnDefinition column : table.definition().columns()) {
+            ColumnStatistics values = write.statistics().get(column.id());
+            KeySummary otherValues = insertion.keysByColumnId().get(column.id());
+            if (keyColumnIds.contains(column.id())
+                    && values != null
+                    && otherValues != null
+                    && !KeySummary.fromStatistics(values)
+                            .mayOverlap(
+                                    otherValues,
+                                    FINITE_KINDS.contains(column.type().kind()))) {
+                return false;
+            }
+        }
+        return true;
     }
 }

@@ -1,5 +1,6 @@
 package gangway.control.state;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
@@ -309,9 +310,11 @@ public final class ClusterStateMachine {
 
     private void commitTransaction(int coordinatorId, Command.CommitTransaction commit) {
         tickets.requests.expireCommits();
+        List<CatalogChange> changes = appendHistoryTrims(commit);
         Catalog newCatalog;
         try {
-            newCatalog = validateTransaction(commit);
+            validateTransaction(commit);
+            newCatalog = catalog.applyChanges(changes);
         } catch (RuntimeException exception) {
             // Validation changes nothing. A malformed commit must fail alone, not stop every manager at each replay.
             SqlError error = SqlError.fromThrowable(exception);
@@ -323,7 +326,7 @@ public final class ClusterStateMachine {
         if (commit.request() != null) {
             tickets.requests.recordCommit(commit.request());
         }
-        publishCatalog(newCatalog, commit.changes());
+        publishCatalog(newCatalog, changes);
         List<String> teamsAboveLimit = new ArrayList<>();
         for (CatalogChange change : commit.changes()) {
             if (change instanceof CatalogChange.AlterTeam alter
@@ -339,7 +342,21 @@ public final class ClusterStateMachine {
         }
     }
 
-    private Catalog validateTransaction(Command.CommitTransaction commit) {
+    /** Returns the commit's changes, and for each written table the removal of the history that no other write needs. */
+    private List<CatalogChange> appendHistoryTrims(Command.CommitTransaction commit) {
+        List<CatalogChange> changes = new ArrayList<>(commit.changes());
+        Set<Long> closingWriteIds = new HashSet<>(commit.writeIds());
+        Set<Long> tableIds = new HashSet<>();
+        for (CatalogChange.AppendWrite write : Iterables.filter(commit.changes(), CatalogChange.AppendWrite.class)) {
+            if (tableIds.add(write.tableId())) {
+                changes.add(new CatalogChange.TrimHistory(
+                        write.tableId(), tickets.getOldestReadVersion(write.tableId(), closingWriteIds)));
+            }
+        }
+        return changes;
+    }
+
+    private void validateTransaction(Command.CommitTransaction commit) {
         // This comes first, because a repeat may well conflict with its original.
         if (commit.request() != null) {
             tickets.requests.checkCommit(commit.request());
@@ -355,13 +372,7 @@ public final class ClusterStateMachine {
                         "writeId %s is not among the commit's writeIds %s"
                                 .formatted(write.writeId(), commit.writeIds()));
             }
-            // The compaction would make the client's commit conflict, so the background work yields.
-            if (change instanceof CatalogChange.AppendWrite write
-                    && write.isCompaction()
-                    && tickets.hasOpenDeletion(write.tableId())) {
-                throw new SqlException(
-                        SqlState.SERIALIZATION_FAILURE, "could not compact a table that an open transaction updates");
-            }
+
             if (change instanceof CatalogChange.DropTeam(String name) && tickets.hasTickets(name)) {
                 throw new SqlException(
                         SqlState.OBJECT_IN_USE,
@@ -369,7 +380,6 @@ public final class ClusterStateMachine {
                         "Cancel them with CANCEL TICKETS.");
             }
         }
-        return catalog.applyChanges(commit.changes());
     }
 
     private void publishCatalog(Catalog newCatalog, List<CatalogChange> changes) {

@@ -32,7 +32,8 @@ public final class LiveTicket {
             long admittedAtMillis,
             long cpuMillis,
             long grantedAtClusterMillis,
-            @Nullable Long writtenRowCount) {}
+            @Nullable Long writtenRowCount,
+            long grantCatalogVersion) {}
 
     final QueryRequest request;
     final AdmissionRequest admission;
@@ -60,6 +61,9 @@ public final class LiveTicket {
     @Nullable
     Long writtenRowCount;
 
+    /** The catalog version of the latest grant. */
+    long grantCatalogVersion;
+
     LiveTicket(QueryRequest request, AdmissionRequest admission, long submittedAtMillis) {
         this.request = request;
         this.admission = admission;
@@ -79,6 +83,7 @@ public final class LiveTicket {
         cpuMillis = snapshot.cpuMillis();
         grantedAtClusterMillis = snapshot.grantedAtClusterMillis();
         writtenRowCount = snapshot.writtenRowCount();
+        grantCatalogVersion = snapshot.grantCatalogVersion();
     }
 
     long getTicketId() {
@@ -123,7 +128,8 @@ public final class LiveTicket {
                 admittedAtMillis,
                 cpuMillis,
                 grantedAtClusterMillis,
-                writtenRowCount);
+                writtenRowCount,
+                grantCatalogVersion);
     }
 
     private Ticket createStatus(

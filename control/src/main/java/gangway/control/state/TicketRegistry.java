@@ -30,6 +30,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -260,6 +261,7 @@ public final class TicketRegistry {
     void admitTickets(Catalog catalog) {
         for (AdmissionRequest request : scheduler.admitRequests(context.clusterTimeMillis, context.stateIndex)) {
             context.stateIndex = request.getGrantIndex();
+            getTicket(request).grantCatalogVersion = catalog.version();
             issueGrant(getTicket(request));
         }
         QueueExplainer explainer = scheduler.createExplainer(catalog);
@@ -277,8 +279,14 @@ public final class TicketRegistry {
         return !listTickets(ticket -> ticket.request.team().equals(teamName)).isEmpty();
     }
 
-    boolean hasOpenDeletion(long tableId) {
-        return ticketsByWriteId.values().stream().anyMatch(ticket -> ticket.request.deletedTableId() == tableId);
+    /** Returns the oldest catalog version that another open write read to change rows of a table, or {@code Long.MAX_VALUE}. */
+    long getOldestReadVersion(long tableId, Set<Long> ignoredWriteIds) {
+        return ticketsByWriteId.values().stream()
+                .filter(ticket ->
+                        ticket.request.deletedTableId() == tableId && !ignoredWriteIds.contains(ticket.writeId))
+                .mapToLong(ticket -> ticket.grantCatalogVersion)
+                .findFirst()
+                .orElse(Long.MAX_VALUE);
     }
 
     List<Long> listOpenWriteIds() {

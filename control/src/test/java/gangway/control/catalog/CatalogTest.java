@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import com.google.common.primitives.Longs;
 import gangway.columnar.DataType;
+import gangway.columnar.RowIdSet;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.plan.catalog.ColumnDefinition;
@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.roaringbitmap.RoaringBitmap;
 
 final class CatalogTest {
     private static final long TABLE_ID = 1;
@@ -112,34 +113,63 @@ final class CatalogTest {
     }
 
     @Test
-    void detectsConflictsBetweenDeletionsAndCompactions() {
+    void refusesOnlyADeletionOfARowThatIsDeletedOrTruncated() {
         addWorkers(1, 1);
         createTable(TABLE_ID, 1);
-        List<Long> readWriteIds = List.of(insertRows(5, List.of(0)), insertRows(5, List.of(0)));
+        long writeId = insertRows(5, List.of(0));
+        long readVersion = catalog.version();
+
+        long deletion = deleteRow(readVersion, writeId, 0);
+        appendFile(true, new ShardWrite(0, 4, 0, 1, List.of(0), List.of(writeId, deletion)));
+        deleteRow(readVersion, writeId, 1);
+
+        assertFails(SqlState.SERIALIZATION_FAILURE, () -> deleteRow(readVersion, writeId, 0));
+        assertThat(catalog.getRowCount(TABLE_ID)).isEqualTo(3);
+        applyChange(new CatalogChange.TruncateTable(TABLE_ID));
+        assertFails(SqlState.SERIALIZATION_FAILURE, () -> deleteRow(readVersion, writeId, 2));
+    }
+
+    @Test
+    void refusesADeletionThatIsOlderThanTheHistory() {
+        addWorkers(1, 1);
+        createTable(TABLE_ID, 1);
+        long writeId = insertRows(5, List.of(0));
+        long readVersion = catalog.version();
+        deleteRow(readVersion, writeId, 0);
+
+        applyChange(new CatalogChange.TrimHistory(TABLE_ID, catalog.version()));
+
+        assertThat(catalog.getTable(TABLE_ID).history().deletions()).isEmpty();
+        assertFails(SqlState.SERIALIZATION_FAILURE, () -> deleteRow(readVersion, writeId, 0));
+    }
+
+    @Test
+    void discardsACompactionWhoseInputsAreGoneOrMarked() {
+        addWorkers(1, 1);
+        createTable(TABLE_ID, 1);
+        long truncatedId = insertRows(5, List.of(0));
+        applyChange(new CatalogChange.TruncateTable(TABLE_ID));
+        long writeId = insertRows(1, List.of(0));
+
+        appendFile(true, new ShardWrite(0, 5, 0, 1, List.of(0), List.of(truncatedId)));
+        applyChange(new CatalogChange.RequestRewrite(TABLE_ID, true));
+        appendFile(true, new ShardWrite(0, 1, 0, 1, List.of(0), List.of(writeId)));
+
+        assertThat(catalog.getShard(TABLE_ID, 0).getWriteIds()).containsExactly(writeId);
+    }
+
+    @Test
+    void countsAWriteButNoCompactionAsAChangeOfATable() {
+        addWorkers(1, 1);
+        createTable(TABLE_ID, 1);
+        long writeId = insertRows(5, List.of(0));
+        CatalogChange guard = new CatalogChange.RequireUnchanged(TABLE_ID, 0, catalog.version());
+
+        appendFile(true, new ShardWrite(0, 5, 0, 1, List.of(0), List.of(writeId)));
+        applyChange(guard);
         insertRows(1, List.of(0));
 
-        appendFile(false, new ShardWrite(0, 0, 2, 1, List.of(0), readWriteIds));
-        assertFails(
-                SqlState.SERIALIZATION_FAILURE,
-                () -> appendFile(false, new ShardWrite(0, 0, 1, 1, List.of(0), readWriteIds)));
-        assertFails(
-                SqlState.SERIALIZATION_FAILURE,
-                () -> appendFile(true, new ShardWrite(0, 10, 0, 1, List.of(0), readWriteIds)));
-
-        List<Long> allWriteIds = Longs.asList(catalog.getShard(TABLE_ID, 0).getWriteIds());
-        long concurrentInsert = insertRows(3, List.of(0));
-        long compaction = appendFile(true, new ShardWrite(0, 9, 0, 1, List.of(0), allWriteIds));
-        assertFails(
-                SqlState.SERIALIZATION_FAILURE,
-                () -> appendFile(false, new ShardWrite(0, 0, 1, 1, List.of(0), allWriteIds)));
-        assertFails(
-                SqlState.SERIALIZATION_FAILURE,
-                () -> applyChange(new CatalogChange.RequireUnchanged(
-                        TABLE_ID, catalog.getTable(TABLE_ID).definition().schemaVersion(), catalog.version() - 2)));
-        applyChange(new CatalogChange.RequireUnchanged(
-                TABLE_ID, catalog.getTable(TABLE_ID).definition().schemaVersion(), catalog.version() - 1));
-        assertThat(catalog.getShard(TABLE_ID, 0).getWriteIds()).containsExactly(compaction, concurrentInsert);
-        assertThat(catalog.getRowCount(TABLE_ID)).isEqualTo(12);
+        assertFails(SqlState.SERIALIZATION_FAILURE, () -> applyChange(guard));
     }
 
     @Test
@@ -151,7 +181,8 @@ final class CatalogTest {
             insertRows(1, List.of(0));
             Shard shard = catalog.getShard(TABLE_ID, 0);
             assertThat(shard.segments()).hasSizeLessThan(40);
-            List<Long> selected = CompactionPolicy.selectWrites(shard.segments());
+            List<Long> selected =
+                    Lists.transform(CompactionPolicy.selectSegments(catalog.getTable(TABLE_ID), 0), Segment::writeId);
             long rowCount = shard.segments().stream()
                     .filter(segment -> selected.contains(segment.writeId()))
                     .mapToLong(Segment::rowCount)
@@ -287,7 +318,14 @@ final class CatalogTest {
     }
 
     private long appendFile(boolean isCompaction, ShardWrite file) {
-        applyChange(new CatalogChange.AppendWrite(TABLE_ID, 0, ++lastWriteId, isCompaction, List.of(file), Map.of()));
+        applyChange(new CatalogChange.AppendWrite(
+                TABLE_ID,
+                0,
+                ++lastWriteId,
+                isCompaction,
+                List.of(file),
+                Map.of(),
+                WriteFootprint.createWithoutDeletions(0, false)));
         return lastWriteId;
     }
 
@@ -300,5 +338,19 @@ final class CatalogTest {
                 .isInstanceOfSatisfying(
                         SqlException.class,
                         exception -> assertThat(exception.getState()).isEqualTo(expectedState));
+    }
+
+    private long deleteRow(long readVersion, long writeId, int rowIndex) {
+        byte[] ids = RowIdSet.fromBitmaps(Map.of(writeId, RoaringBitmap.bitmapOf(rowIndex)))
+                .encodeBytes();
+        applyChange(new CatalogChange.AppendWrite(
+                TABLE_ID,
+                0,
+                ++lastWriteId,
+                false,
+                List.of(new ShardWrite(0, 0, 1, 1, List.of(0), List.of())),
+                Map.of(),
+                new WriteFootprint(readVersion, Map.of(0, ids), false, null)));
+        return lastWriteId;
     }
 }

@@ -14,6 +14,6 @@ class CompactionPolicyTest {
             segments.add(new Segment(writeId, 10, writeId == 100 ? 1 : 0, 1));
         }
 
-        assertThat(CompactionPolicy.selectWrites(segments)).hasSize(100);
+        assertThat(CompactionPolicy.selectSmallSegments(segments)).hasSize(100);
     }
 }

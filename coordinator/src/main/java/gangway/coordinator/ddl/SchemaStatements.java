@@ -55,13 +55,7 @@ public final class SchemaStatements {
             case SchemaStatement.Alter alter -> alterObject(alter);
             case SchemaStatement.Truncate truncate -> truncateTables(truncate);
             case SchemaStatement.Comment comment -> setComment(comment);
-            case SchemaStatement.Maintain maintain -> {
-                maintain.tables().forEach(session.getCatalogView()::requireRelation);
-                if (maintain.options().contains("analyze")) {
-                    new TableAnalysis(session, queries).analyzeTables(maintain.tables());
-                }
-                yield maintain.commandTag();
-            }
+            case SchemaStatement.Maintain maintain -> new TableMaintenance(session, queries).maintainTables(maintain);
         };
     }
 

@@ -1,10 +1,10 @@
 package gangway.coordinator.execution;
 
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
-import gangway.control.catalog.CompactionPolicy;
 import gangway.control.catalog.Table;
 import gangway.plan.DistributedPlan;
 import gangway.plan.Partitioning;
@@ -27,13 +27,17 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** Plans a compaction: for each shard that needs one, a replica scans the selected writes and writes them as one. */
-record CompactionPlanner(long tableId) implements Function<ExecutionTarget, DistributedPlan> {
+/** Plans a compaction: for each shard of the job, a replica scans the selected writes and writes them as one. */
+record CompactionPlanner(CompactionJob job) implements Function<ExecutionTarget, DistributedPlan> {
     @Override
     public DistributedPlan apply(ExecutionTarget target) {
         Catalog catalog = (Catalog) target.layout();
+        long tableId = job.tableId();
+        if (catalog.findTable(tableId) == null) {
+            throw new SqlException(SqlState.QUERY_CANCELED, "table %s was dropped".formatted(tableId));
+        }
         Map<Integer, List<Integer>> shardsByWorker = new TreeMap<>();
-        for (int shard : findShards(catalog)) {
+        for (int shard : findCurrentShards(catalog.getTable(tableId))) {
             Arrays.stream(catalog.getReadableReplicas(tableId, shard))
                     .boxed()
                     .filter(worker -> !target.avoidedWorkers().contains(worker))
@@ -49,8 +53,7 @@ record CompactionPlanner(long tableId) implements Function<ExecutionTarget, Dist
         }
 
         TableDefinition table = catalog.getTable(tableId).definition();
-        List<ScanColumn> columns = Stream.concat(
-                        table.columns().stream(), Stream.of(ColumnDefinition.ROW_ID.getFirst()))
+        List<ScanColumn> columns = Stream.concat(table.columns().stream(), ColumnDefinition.ROW_ID.stream())
                 .map(ScanColumn::of)
                 .toList();
         PlanNode root = new PlanNode.TableWrite(
@@ -68,15 +71,7 @@ record CompactionPlanner(long tableId) implements Function<ExecutionTarget, Dist
                 List.of(stage), tasks, ResourceVector.of(threadsByWorker), List.of(table), List.of(), Map.of(), 0);
     }
 
-    /** Returns the shards that need compaction; none if the table was dropped. */
-    int[] findShards(Catalog catalog) {
-        Table table = catalog.tables().get(tableId);
-        if (table == null) {
-            return new int[0];
-        }
-        return table.writes().findNonEmptyShards().stream()
-                .filter(shard -> !CompactionPolicy.selectWrites(table.writes().listSegments(shard))
-                        .isEmpty())
-                .toArray();
+    private Iterable<Integer> findCurrentShards(Table table) {
+        return Iterables.filter(job.inputsByShard().keySet(), shard -> job.listLiveInputs(table, shard).length > 0);
     }
 }

@@ -1,135 +1,209 @@
 package gangway.coordinator.execution;
 
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Sets;
+import com.google.common.hash.Hashing;
 import gangway.columnar.SqlException;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.CompactionPolicy;
 import gangway.control.catalog.Table;
 import gangway.control.catalog.TeamOptions;
 import gangway.control.protocol.ReadRequest;
 import gangway.control.protocol.ReadResult;
 import gangway.control.ticket.QueryRequest;
 import gangway.expression.SessionValues;
+import gangway.rpc.query.NodeTimer;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Merges the small segments of the tables to which this coordinator has committed writes, and of those that
- * their writer has left unmerged, as after a restart. Thread-safe.
+ * Compacts this coordinator's share of the tables, which are divided by their ids among the coordinators with a lease.
+ * Thread-safe.
  *
- * <p>A compaction is an ordinary write under a ticket of its own team, so operators can limit, weight or pause it.
+ * <p>A compaction is an ordinary write under a ticket, so operators can limit, weight or pause it. Long jobs have a team
+ * and a thread of their own, so that small segments are merged while a large table is being rewritten.
  */
 final class Compactor implements AutoCloseable {
-    static final Duration CHECK_INTERVAL = Duration.ofSeconds(2);
+    static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
 
     private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
-    private static final int MIN_PASSES_PER_SWEEP = 3;
-    private static final String TEAM = "gangway_compaction";
+    private static final String SHORT_JOB_TEAM = "gangway_compaction";
+    private static final String LONG_JOB_TEAM = "gangway_rewrite";
     private static final TeamOptions TEAM_OPTIONS = new TeamOptions(1, null, null, null, null);
+    private static final long MAX_BACKOFF_MILLIS = 32_000;
 
+    /** The delay of a table's next job after consecutive failures, and the time at which it ends. */
+    private record Backoff(long delayMillis, long endMillis) {}
+
+    private final String coordinatorName;
     private final ControlPlane controlPlane;
     private final Function<QuerySpecification, QueryHandle> submitQuery;
-    private final Set<Long> writtenTableIds = ConcurrentHashMap.newKeySet();
-    private final int passesPerSweep =
-            ThreadLocalRandom.current().nextInt(MIN_PASSES_PER_SWEEP, 2 * MIN_PASSES_PER_SWEEP);
-    private @Nullable Thread thread;
+    private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+    private final Map<Long, Backoff> backoffsByTableId = new ConcurrentHashMap<>();
+    private final AtomicBoolean isPassRunning = new AtomicBoolean();
+    private volatile @Nullable CompactionJob longJob;
 
     // Confined to the running pass.
-    private long passCount;
-    private long sweptCatalogVersion = -1;
-    /** The tables that changed in the interval before the latest sweep. */
-    private Set<Long> changedTableIds = Set.of();
+    private final Set<Long> pendingTableIds = new LinkedHashSet<>();
+    private long examinedVersion = -1;
 
-    Compactor(ControlPlane controlPlane, Function<QuerySpecification, QueryHandle> submitQuery) {
+    Compactor(
+            String coordinatorName, ControlPlane controlPlane, Function<QuerySpecification, QueryHandle> submitQuery) {
+        this.coordinatorName = coordinatorName;
         this.controlPlane = controlPlane;
         this.submitQuery = submitQuery;
     }
 
-    void onCommitted(List<CatalogChange> changes) {
-        Iterables.filter(changes, CatalogChange.AppendWrite.class)
-                .forEach(write -> writtenTableIds.add(write.tableId()));
-    }
-
-    /** Starts a pass over the written tables, unless one is running. */
+    /** Starts a pass over the changed tables, unless one is running. */
     synchronized void startPass() {
-        if (thread == null || !thread.isAlive()) {
-            thread = Thread.startVirtualThread(this::runPass);
+        if (!executor.isShutdown() && isPassRunning.compareAndSet(false, true)) {
+            executor.execute(() -> {
+                try {
+                    runPass();
+                } finally {
+                    isPassRunning.set(false);
+                }
+            });
         }
     }
 
     @Override
     public synchronized void close() {
-        if (thread != null) {
-            thread.interrupt();
-        }
+        executor.shutdownNow();
     }
 
+    /** A table stays pending on every coordinator until it needs nothing, so that the loss of its owner loses no work. */
     private void runPass() {
-        if (++passCount % passesPerSweep == 0) {
-            sweepTables();
-        }
-        List.copyOf(writtenTableIds).forEach(this::compactTable);
-    }
 
-    /** Examines each version of a table once, after it has lasted a sweep interval and while no compaction is pending. */
-    private void sweepTables() {
-        Catalog catalog = controlPlane.getCatalog();
-        Set<Long> newlyChangedIds = catalog.listChangedTables(sweptCatalogVersion).stream()
-                .map(Table::getId)
-                .collect(Collectors.toSet());
-        List<Long> unmergedTableIds = Sets.difference(changedTableIds, newlyChangedIds).stream()
-                .filter(tableId -> new CompactionPlanner(tableId).findShards(catalog).length > 0)
-                .toList();
-        if (unmergedTableIds.isEmpty() || !hasPendingCompaction()) {
-            writtenTableIds.addAll(unmergedTableIds);
-            changedTableIds = newlyChangedIds;
-            sweptCatalogVersion = catalog.version();
-        }
-    }
-
-    private boolean hasPendingCompaction() {
-        return Blocking.awaitFuture(controlPlane.readState(new ReadRequest.ListTeams(), ReadResult.Teams.class))
-                .teams()
-                .stream()
-                .anyMatch(status ->
-                        status.team().name().equals(TEAM) && status.queuedCount() + status.runningCount() > 0);
-    }
-
-    private void compactTable(long tableId) {
-        writtenTableIds.remove(tableId);
-        Catalog catalog = controlPlane.getCatalog();
-        CompactionPlanner planner = new CompactionPlanner(tableId);
-        if (planner.findShards(catalog).length == 0) {
-            return;
-        }
-        String description =
-                "-- compaction of " + catalog.getTable(tableId).definition().name();
-        QueryRequest request = QueryRequest.createSessionless(
-                        TEAM, TEAM, "", null, description, /* isDetached= */ false)
-                .withWrite(true);
-        QuerySpecification.Work work = new QuerySpecification.DistributedWork(planner, 1, null);
-        try {
-            if (!catalog.teams().containsKey(TEAM)) {
-                Blocking.awaitFuture(controlPlane.commitTransaction(
-                        List.of(new CatalogChange.CreateTeam(TEAM, TEAM_OPTIONS, true)), List.of()));
+        boolean hasBacklog = true;
+        while (hasBacklog) {
+            hasBacklog = false;
+            Catalog catalog = controlPlane.getCatalog();
+            catalog.listChangedTables(examinedVersion).forEach(table -> pendingTableIds.add(table.getId()));
+            examinedVersion = catalog.version();
+            pendingTableIds.removeIf(
+                    tableId -> !needsCompaction(catalog.tables().get(tableId)));
+            backoffsByTableId.keySet().retainAll(pendingTableIds);
+            for (long tableId : listOwnTableIds()) {
+                hasBacklog |= compactTable(tableId);
             }
-            try (QueryHandle handle = submitQuery.apply(new QuerySpecification(
-                    request, SessionValues.DEFAULT, List.of(), List.of(), 0, work, Authorization.INTERNAL))) {
-                WriteResult write = handle.awaitWrite(_ -> {});
-                Blocking.awaitFuture(controlPlane.commitTransaction(write.changes(), write.writeIds()));
+        }
+    }
+
+    private static boolean needsCompaction(@Nullable Table table) {
+        return table != null
+                && table.writes().findNonEmptyShards().stream()
+                        .anyMatch(shard ->
+                                !CompactionPolicy.selectSegments(table, shard).isEmpty());
+    }
+
+    private List<Long> listOwnTableIds() {
+        if (pendingTableIds.isEmpty()) {
+            return List.of();
+        }
+        List<String> names = Blocking.awaitFuture(
+                        controlPlane.readState(new ReadRequest.ListCoordinators(), ReadResult.Coordinators.class))
+                .coordinators()
+                .stream()
+                .filter(ReadResult.CoordinatorStatus::hasLease)
+                .map(status -> status.identity().name())
+                .toList();
+
+        // Rendezvous hashing: a table changes its owner only if that one is lost, or for a new one.
+        return pendingTableIds.stream()
+                .filter(tableId -> names.stream()
+                        .allMatch(name -> computeRank(tableId, name) <= computeRank(tableId, coordinatorName)))
+                .toList();
+    }
+
+    private static long computeRank(long tableId, String name) {
+        return Hashing.murmur3_128(name.hashCode()).hashLong(tableId).asLong();
+    }
+
+    /** Starts a long job if none is running, and runs a short one. Returns whether another should follow at once. */
+    private boolean compactTable(long tableId) {
+        // It is read before the catalog, which therefore has the commit of a long job that has ended.
+        CompactionJob running = longJob;
+        Catalog catalog = controlPlane.getCatalog();
+        Table table = catalog.tables().get(tableId);
+        Backoff backoff = backoffsByTableId.get(tableId);
+        if (table == null || (backoff != null && backoff.endMillis() > NodeTimer.readClockMillis())) {
+            return false;
+        }
+        if (running == null) {
+            CompactionJob job = CompactionJob.selectLongJob(catalog, table);
+            if (!job.inputsByShard().isEmpty()) {
+                running = job;
+                longJob = job;
+                executor.execute(() -> {
+                    try {
+                        runJob(job, table);
+                    } finally {
+                        longJob = null;
+                    }
+                });
+            }
+        }
+        CompactionJob job = CompactionJob.selectShortJob(catalog, table, running);
+        return !job.inputsByShard().isEmpty() && runJob(job, table) && job.isFull();
+    }
+
+    /** Returns whether the job has replaced segments. If not, the table's next job is delayed. */
+    private boolean runJob(CompactionJob job, Table table) {
+        try {
+            if (writeAndCommit(job, table)) {
+                backoffsByTableId.remove(job.tableId());
+                return true;
             }
         } catch (SqlException exception) {
-            LOG.info("The compaction of table {} will be repeated: {}", tableId, exception.getMessage());
-            writtenTableIds.add(tableId);
+            LOG.info(
+                    "The compaction of table {} will be repeated: {}",
+                    table.definition().name(),
+                    exception.getMessage());
+        }
+        backoffsByTableId.compute(job.tableId(), (_, previous) -> {
+            long delayMillis = previous == null
+                    ? CHECK_INTERVAL.toMillis()
+                    : Math.min(2 * previous.delayMillis(), MAX_BACKOFF_MILLIS);
+            return new Backoff(delayMillis, NodeTimer.readClockMillis() + delayMillis);
+        });
+        return false;
+    }
+
+    private boolean writeAndCommit(CompactionJob job, Table table) {
+        String team = job.isLong() ? LONG_JOB_TEAM : SHORT_JOB_TEAM;
+        if (!controlPlane.getCatalog().teams().containsKey(team)) {
+            Blocking.awaitFuture(controlPlane.commitTransaction(
+                    List.of(new CatalogChange.CreateTeam(team, TEAM_OPTIONS, true)), List.of()));
+        }
+        QueryRequest request = QueryRequest.createSessionless(
+                        team,
+                        team,
+                        "",
+                        null,
+                        "-- compaction of " + table.definition().name(),
+                        /* isDetached= */ false)
+                .withWrite(true);
+        QuerySpecification.Work work = new QuerySpecification.DistributedWork(new CompactionPlanner(job), 1, null);
+        try (QueryHandle handle = submitQuery.apply(new QuerySpecification(
+                request, SessionValues.DEFAULT, List.of(), List.of(), 0, work, Authorization.INTERNAL))) {
+            WriteResult write = handle.awaitWrite(_ -> {});
+            Table compacted = Blocking.awaitFuture(controlPlane.commitTransaction(write.changes(), write.writeIds()))
+                    .tables()
+                    .get(job.tableId());
+            return compacted != null
+                    && compacted.writes().getContents().writes().stream()
+                            .anyMatch(live -> write.writeIds().contains(live.writeId()));
         }
     }
 }

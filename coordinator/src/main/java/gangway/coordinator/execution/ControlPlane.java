@@ -62,7 +62,7 @@ public final class ControlPlane {
     private final RpcEndpoint endpoint;
     private final CoordinatorController controller;
     private final Consumer<CoordinatorEffect> queryEffects;
-    private final Consumer<List<CatalogChange>> onCommitted;
+
     private final Map<Long, CompletableFuture<Catalog>> pendingRequests = new HashMap<>();
     private final Map<Long, CompletableFuture<ReadResult>> pendingReads = new HashMap<>();
     private final Map<Long, SnapshotPin> pinsByRequestId = new HashMap<>();
@@ -70,12 +70,8 @@ public final class ControlPlane {
     private volatile Catalog catalog = Catalog.INITIAL;
 
     /** {@code queryEffects} receives the effects that concern queries, in order and under a lock, so it only enqueues. */
-    ControlPlane(
-            NodeConfig config,
-            RpcEndpoint endpoint,
-            Consumer<CoordinatorEffect> queryEffects,
-            Consumer<List<CatalogChange>> onCommitted) {
-        this.onCommitted = onCommitted;
+    ControlPlane(NodeConfig config, RpcEndpoint endpoint, Consumer<CoordinatorEffect> queryEffects) {
+
         this.endpoint = endpoint;
         this.queryEffects = queryEffects;
         controller = new CoordinatorController(
@@ -111,12 +107,8 @@ public final class ControlPlane {
             List<CatalogChange> changes, List<Long> writeIds, @Nullable RequestRecord request) {
         List<CatalogChange> committedChanges = List.copyOf(changes);
         return sendRequest(
-                        pendingRequests,
-                        requestId -> controller.commitTransaction(requestId, committedChanges, writeIds, request))
-                .thenApply(updated -> {
-                    onCommitted.accept(committedChanges);
-                    return updated;
-                });
+                pendingRequests,
+                requestId -> controller.commitTransaction(requestId, committedChanges, writeIds, request));
     }
 
     /** Starts to pin the latest catalog version. The caller closes the pin, even if it never gets its catalog. */

@@ -316,7 +316,11 @@ final class QueryExecution implements Attempt.Listener {
         WriteResult write = result.failure() != null || writeNode == null
                 ? null
                 : WriteResult.fromReports(
-                        specification, writeNode.table(), grant.grantIndex(), ended.getCatalog(), result.reports());
+                        specification,
+                        writeNode.table(),
+                        grant.grantIndex(),
+                        handle.getReadSet().catalogVersion(),
+                        result.reports());
         RetryPolicy.Action action = retries.onAttemptEnded(write == null ? result.failure() : findConflict(write));
         if (!(action instanceof RetryPolicy.Succeed) && !retries.isResultPublished()) {
             ended.getSpool().close();

@@ -6,7 +6,6 @@ import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.util.concurrent.MoreExecutors;
 import gangway.columnar.SqlError;
 import gangway.control.catalog.Catalog;
-import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.Worker;
 import gangway.control.coordinator.CoordinatorEffect;
 import gangway.control.protocol.ClusterHealth;
@@ -55,8 +54,8 @@ public final class QueryService implements AutoCloseable {
     public QueryService(NodeConfig config, RpcEndpoint endpoint) throws IOException {
         SpoolSpace spoolSpace = SpoolSpace.create(
                 config.dataDirectory().resolve("spool"), Runtime.getRuntime().maxMemory() / 8);
-        ControlPlane controlPlane = new ControlPlane(config, endpoint, this::routeEffect, this::onCommitted);
-        compactor = new Compactor(controlPlane, this::submitQuery);
+        ControlPlane controlPlane = new ControlPlane(config, endpoint, this::routeEffect);
+        compactor = new Compactor(config.name(), controlPlane, this::submitQuery);
         RetainedResults retainedResults = new RetainedResults(endpoint, spoolSpace);
         WorkerDirectory workers = new WorkerDirectory(endpoint, config.managers(), controlPlane::getCatalog);
         QueryProfiles profiles = new QueryProfiles(
@@ -161,10 +160,6 @@ public final class QueryService implements AutoCloseable {
         services.controlPlane().stop();
         timer.close();
         compactor.close();
-    }
-
-    private void onCommitted(List<CatalogChange> changes) {
-        compactor.onCommitted(changes);
     }
 
     private QueryExecution createExecution(long queryId, QuerySpecification specification, Mailbox mailbox) {

@@ -1,12 +1,10 @@
 package gangway.coordinator.execution;
 
-import com.google.common.primitives.Longs;
 import gangway.columnar.Batch;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
-import gangway.control.catalog.CompactionPolicy;
 import gangway.control.catalog.Table;
 import gangway.control.ticket.QueryRequest;
 import gangway.control.ticket.RequestKey;
@@ -91,15 +89,22 @@ public record QuerySpecification(
         return key == null ? null : new RequestRecord(request.team(), List.of(key), List.of());
     }
 
+    @Nullable
+    CompactionJob findCompactionJob() {
+        return work instanceof DistributedWork distributed
+                        && distributed.planner() instanceof CompactionPlanner(CompactionJob job)
+                ? job
+                : null;
+    }
+
     boolean isCompaction() {
-        return work instanceof DistributedWork distributed && distributed.planner() instanceof CompactionPlanner;
+        return findCompactionJob() != null;
     }
 
     /** Returns the writes of {@code shard} that the statement reads. */
     long[] selectWriteIds(Table table, int shard) {
-        return isCompaction()
-                ? Longs.toArray(CompactionPolicy.selectWrites(table.writes().listSegments(shard)))
-                : table.writes().getWriteIds(shard);
+        CompactionJob job = findCompactionJob();
+        return job != null ? job.listLiveInputs(table, shard) : table.writes().getWriteIds(shard);
     }
 
     @Nullable

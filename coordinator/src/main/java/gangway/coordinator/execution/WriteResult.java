@@ -2,11 +2,10 @@ package gangway.coordinator.execution;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import com.google.common.primitives.Longs;
 import gangway.columnar.ColumnStatistics;
-import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.ShardWrite;
+import gangway.control.catalog.WriteFootprint;
 import gangway.plan.catalog.TableDefinition;
 import gangway.rpc.query.QueryReport;
 import gangway.rpc.query.TaskReport;
@@ -14,50 +13,73 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A write whose files are durable but not yet visible. Its owner must pass it to {@link ControlPlane#commitTransaction}
- * or {@link ControlPlane#abortWrites}. Both lists are empty if the statement joined a ticket that has committed.
+ * or {@link ControlPlane#abortWrites}.
  *
  * @param rowCount the number of inserted, updated or deleted rows
  */
 public record WriteResult(long rowCount, List<CatalogChange> changes, List<Long> writeIds) {
 
-    /** Merges the reports of the table writers of an attempt that read {@code catalog}. */
+    /** Merges the reports of the table writers of an attempt that read the committed version {@code readVersion}. */
     static WriteResult fromReports(
             QuerySpecification specification,
             TableDefinition table,
             long writeId,
-            Catalog catalog,
+            long readVersion,
             List<QueryReport> reports) {
         List<ShardWrite> shards = new ArrayList<>();
         Map<Integer, ColumnStatistics> statistics = new TreeMap<>();
-        long rowCount = 0;
+        Map<Integer, byte[]> deletedIdsByShard = new TreeMap<>();
+        CompactionJob compaction = specification.findCompactionJob();
+        long insertedRowCount = 0;
+        long deletedRowCount = 0;
         for (TaskReport task : Iterables.concat(Lists.transform(reports, QueryReport::tasks))) {
             TaskReport.Write write = task.write();
             if (write == null) {
                 continue;
             }
             write.statistics().forEach((columnId, added) -> statistics.merge(columnId, added, ColumnStatistics::merge));
-            rowCount -= write.updatedRowCount();
+            insertedRowCount -= write.updatedRowCount();
             for (TaskReport.ShardFile file : write.files()) {
-                rowCount += file.rowCount() + file.deletedRowCount();
-                List<Long> readWriteIds = file.deletedRowCount() == 0 && !specification.isCompaction()
-                        ? List.of()
-                        : List.copyOf(
-                                Longs.asList(specification.selectWriteIds(catalog.getTable(table.id()), file.shard())));
+                insertedRowCount += file.rowCount();
+                deletedRowCount += file.deletedRowCount();
+                if (compaction == null && file.deletedRowCount() > 0) {
+                    deletedIdsByShard.put(file.shard(), file.deletedIds());
+                }
                 shards.add(new ShardWrite(
                         file.shard(),
                         file.rowCount(),
                         file.deletedRowCount(),
                         file.byteCount(),
                         file.durableWorkers(),
-                        readWriteIds));
+                        compaction == null ? List.of() : compaction.listInputs(file.shard())));
             }
         }
 
+        WriteFootprint footprint = new WriteFootprint(
+                readVersion,
+                deletedIdsByShard,
+                compaction == null && insertedRowCount > 0,
+                findMergeKeyColumnIds(specification));
         CatalogChange change = new CatalogChange.AppendWrite(
-                table.id(), table.schemaVersion(), writeId, specification.isCompaction(), shards, statistics);
-        return new WriteResult(rowCount, shards.isEmpty() ? List.of() : List.of(change), List.of(writeId));
+                table.id(),
+                table.schemaVersion(),
+                writeId,
+                compaction != null,
+                shards,
+                statistics,
+                footprint.limitSize());
+        return new WriteResult(
+                insertedRowCount + deletedRowCount, shards.isEmpty() ? List.of() : List.of(change), List.of(writeId));
+    }
+
+    private static @Nullable List<Integer> findMergeKeyColumnIds(QuerySpecification specification) {
+        return specification.work() instanceof QuerySpecification.DistributedWork work
+                        && work.planner() instanceof StatementPlanner planner
+                ? planner.query().findMergeKeyColumnIds()
+                : null;
     }
 }

@@ -138,9 +138,9 @@ public final class Transaction {
     /** Adds the files of a succeeded write, whose ticket ends with the transaction. */
     public void addWrite(long ticketId, WriteResult result) {
         result.writeIds().forEach(writeId -> writes.add(new Write(writeId, ticketId)));
-        // The write ran on a catalog that may be newer than that of its analysis.
-        getCatalog();
-        result.changes().forEach(this::addChange);
+        // All changes are applied as one commit, in which a write does not conflict with earlier ones.
+        changes.addAll(result.changes());
+        overlay = null;
     }
 
     public void dropTableOnCommit(long tableId) {

@@ -41,12 +41,14 @@ public record AnalyzedStatement(
      *
      * @param actions the operations whose privileges it needs: those in the clauses of a {@code MERGE}, or else its own
      * @param mayRepeatRows whether a join can produce a row id more than once, in which case one of the rows counts
+     * @param mergeKeyColumnIds the columns that the condition of a {@code MERGE} equates with other values; otherwise null
      */
     public record Write(
             TableDefinition table,
             TableWrite.Operation operation,
             Set<TableWrite.Operation> actions,
-            boolean mayRepeatRows) {}
+            boolean mayRepeatRows,
+            @Nullable List<Integer> mergeKeyColumnIds) {}
 
     /** Evaluates the session-dependent literals that are not parameters. The result must not be shared between sessions. */
     public AnalyzedStatement bindLiterals(EvaluationContext context) {

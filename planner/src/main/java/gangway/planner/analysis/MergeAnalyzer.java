@@ -2,6 +2,7 @@ package gangway.planner.analysis;
 
 import com.google.common.collect.Lists;
 import gangway.columnar.DataType;
+import gangway.columnar.TypeKind;
 import gangway.expression.ComparisonOperator;
 import gangway.expression.Expression;
 import gangway.expression.Expression.And;
@@ -10,6 +11,7 @@ import gangway.expression.Expression.Comparison;
 import gangway.expression.Expression.Constant;
 import gangway.expression.Expression.IsNull;
 import gangway.expression.Expression.Not;
+import gangway.expression.Expressions;
 import gangway.plan.node.PlanNode.TableWrite.Operation;
 import gangway.planner.algebra.Definition;
 import gangway.planner.algebra.QueryNode;
@@ -22,8 +24,11 @@ import gangway.planner.syntax.MergeClause;
 import gangway.planner.syntax.MergeClause.MatchKind;
 import gangway.planner.syntax.SqlExpression;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Analyzes {@code MERGE} into one join of source and target, in which each row selects a clause. */
@@ -52,7 +57,8 @@ final class MergeAnalyzer {
     }
 
     WriteAnalyzer.Result analyzeMerge() {
-        NodeBuilder builder = new NodeBuilder(context, joinInputs());
+        QueryNode join = joinInputs();
+        NodeBuilder builder = new NodeBuilder(context, join);
         Expression noChange = new Constant(null, DataType.INTEGER);
         List<Case.Branch> choices = new ArrayList<>();
         List<RowChange> changes = new ArrayList<>();
@@ -76,7 +82,7 @@ final class MergeAnalyzer {
         return new WriteAnalyzer.Result(
                 builder.getNode(),
                 QueryNodes.concatenate(target.rowId(), values),
-                new AnalyzedStatement.Write(target.table(), Operation.MERGE, actions, false));
+                new AnalyzedStatement.Write(target.table(), Operation.MERGE, actions, false, listKeyColumnIds(join)));
     }
 
     /** Preserves the unmatched rows of an input only if a clause applies to them. */
@@ -91,6 +97,32 @@ final class MergeAnalyzer {
         return new JoinAnalyzer(context, scope)
                 .analyzeJoin(join, source, target.source())
                 .node();
+    }
+
+    /** Returns the target's columns that the condition equates with other values. Missing one only adds conflicts. */
+    private List<Integer> listKeyColumnIds(QueryNode node) {
+        Set<Expression> operands = new HashSet<>();
+        if (node instanceof QueryNode.Join join) {
+            for (Expression conjunct : Expressions.splitConjuncts(join.condition())) {
+                if (conjunct instanceof Comparison(ComparisonOperator operator, Expression left, Expression right)
+                        && operator == ComparisonOperator.EQUAL) {
+                    operands.addAll(List.of(removeWideningCast(left), removeWideningCast(right)));
+                }
+            }
+        }
+        List<Expression> values = target.replaceValues(Map.of());
+        return IntStream.range(0, values.size())
+                .filter(index -> operands.contains(values.get(index)))
+                .mapToObj(index -> target.table().columns().get(index).id())
+                .toList();
+    }
+
+    private static Expression removeWideningCast(Expression expression) {
+        return expression instanceof Expression.Cast(Expression operand, DataType type, boolean _)
+                        && ((operand.type().equals(DataType.INTEGER) && type.equals(DataType.BIGINT))
+                                || (operand.type().kind() == TypeKind.VARCHAR && type.equals(DataType.TEXT)))
+                ? operand
+                : expression;
     }
 
     private Namespace getVisibleNames(MatchKind matchKind) {

@@ -67,7 +67,7 @@ final class WriteAnalyzer {
     }
 
     Result analyzeInsert(Insert insert) {
-        Write write = new Write(table, Operation.INSERT, Set.of(Operation.INSERT), false);
+        Write write = new Write(table, Operation.INSERT, Set.of(Operation.INSERT), false, null);
         Query source = insert.source();
         QueryBody.ValuesList values =
                 source == null ? new QueryBody.ValuesList(List.of(List.of())) : findPlainValues(source);
@@ -175,7 +175,8 @@ final class WriteAnalyzer {
         if (readIds.intersects(QueryNodes.getOutputIds(target.source().node()))) {
             context.readRelations.add(table);
         }
-        return new Result(builder.getNode(), outputs, new Write(table, operation, Set.of(operation), !from.isEmpty()));
+        return new Result(
+                builder.getNode(), outputs, new Write(table, operation, Set.of(operation), !from.isEmpty(), null));
     }
 
     TargetScan scanTarget(FromItem.TableReference reference) {

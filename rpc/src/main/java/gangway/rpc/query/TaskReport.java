@@ -35,7 +35,12 @@ public record TaskReport(
      */
     public record Write(List<ShardFile> files, Map<Integer, ColumnStatistics> statistics, long updatedRowCount) {}
 
-    /** One segment. Each of {@code durableWorkers} has completed an fsync of it. */
+    /** One segment. Each of {@code durableWorkers} has completed an fsync of it. {@code deletedIds} is an encoded {@code RowIdSet}. */
     public record ShardFile(
-            int shard, long rowCount, long deletedRowCount, long byteCount, List<Integer> durableWorkers) {}
+            int shard,
+            long rowCount,
+            long deletedRowCount,
+            long byteCount,
+            List<Integer> durableWorkers,
+            byte[] deletedIds) {}
 }

@@ -5,6 +5,7 @@ import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.FileId;
 import gangway.control.catalog.ShardWrite;
+import gangway.control.catalog.WriteFootprint;
 import gangway.control.coordinator.CoordinatorEffect;
 import gangway.control.query.AttemptTracker;
 import gangway.control.ticket.Grant;
@@ -87,7 +88,14 @@ final class SimulatedAttempt {
                         access.writers(),
                         access.readWriteIds()))
                 .toList();
-        return new CatalogChange.AppendWrite(QueryModel.TABLE_ID, 0, grant.grantIndex(), isCompaction, files, Map.of());
+        return new CatalogChange.AppendWrite(
+                QueryModel.TABLE_ID,
+                0,
+                grant.grantIndex(),
+                isCompaction,
+                files,
+                Map.of(),
+                WriteFootprint.createWithoutDeletions(catalog.version(), !isCompaction));
     }
 
     private void sendMessage(int workerIndex, TaskMessage message) {

@@ -1,5 +1,6 @@
 package gangway.worker.task;
 
+import gangway.columnar.RowIdSet;
 import gangway.rpc.query.TaskReport;
 import gangway.storage.PendingSegment;
 import gangway.storage.RowOrder;
@@ -48,8 +49,14 @@ final class ShardWriter implements AutoCloseable {
         replicator.addSegment(id, file);
     }
 
-    TaskReport.ShardFile describeFile(List<Integer> durableWorkers) {
-        return new TaskReport.ShardFile(id.shard(), encoder.getRowCount(), deletedRowCount, byteCount, durableWorkers);
+    TaskReport.ShardFile describeFile(List<Integer> durableWorkers, boolean isCompaction) {
+        return new TaskReport.ShardFile(
+                id.shard(),
+                encoder.getRowCount(),
+                deletedRowCount,
+                byteCount,
+                durableWorkers,
+                (isCompaction ? RowIdSet.EMPTY : encoder.getDeletedIds()).encodeBytes());
     }
 
     @Override

@@ -9,6 +9,7 @@ import gangway.columnar.LongVector;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.columnar.StatisticsCollector;
+import gangway.columnar.Vector;
 import gangway.engine.context.BatchSink;
 import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.node.PlanNode;
@@ -16,9 +17,11 @@ import gangway.rpc.query.TaskAssignment;
 import gangway.rpc.query.TaskReport;
 import gangway.storage.SegmentEncoder;
 import gangway.storage.SegmentId;
+import gangway.storage.ShardVersion;
 import gangway.storage.StoredColumn;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -34,7 +37,8 @@ final class TableWriter implements BatchSink, AutoCloseable {
     private final QueryContext query;
     private final TaskServices services;
     private final List<ColumnDefinition> columns;
-    private final List<StoredColumn> storedColumns;
+    private final boolean isCompaction;
+    private final List<StoredColumn> storedColumns = new ArrayList<>();
     private final RowClustering clustering;
     private final List<StatisticsCollector> statistics;
     private final Map<Integer, ShardWriter> writersByShard = new TreeMap<>();
@@ -45,15 +49,22 @@ final class TableWriter implements BatchSink, AutoCloseable {
     private long reservedBytes;
     private long updatedRowCount;
 
-    TableWriter(PlanNode.TableWrite node, QueryContext query, TaskServices services, Runnable checkpoint) {
+    TableWriter(
+            PlanNode.TableWrite node,
+            boolean isCompaction,
+            QueryContext query,
+            TaskServices services,
+            Runnable checkpoint) {
         clustering = new RowClustering(node.table(), checkpoint);
         this.node = node;
+        this.isCompaction = isCompaction;
         this.query = query;
         this.services = services;
         columns = node.table().columns();
-        storedColumns = columns.stream()
-                .map(column -> new StoredColumn(column.id(), column.type()))
-                .toList();
+        columns.forEach(column -> storedColumns.add(new StoredColumn(column.id(), column.type())));
+        if (isCompaction) {
+            storedColumns.addAll(List.of(StoredColumn.WRITE_ID, StoredColumn.ROW_INDEX));
+        }
         statistics = columns.stream()
                 .map(column -> new StatisticsCollector(column.type()))
                 .toList();
@@ -61,12 +72,17 @@ final class TableWriter implements BatchSink, AutoCloseable {
         rowOffsetsByShard = new int[node.table().getShardCount() + 1];
     }
 
-    /** Creates a segment for each shard of which {@code scan} reads a write, even if no row follows. */
+    /** Starts a compaction's segment for each shard of {@code scan}, with the deletions that the scan can't apply. */
     void openScannedShards(TaskAssignment.ShardScan scan) {
         for (int index = 0; index < scan.shards().length; index++) {
-            if (scan.writeIds().get(index).length > 0) {
-                getWriter(scan.shards()[index]);
-            }
+            ShardWriter writer = getWriter(scan.shards()[index]);
+            services.store()
+                    .findExternalDeletions(
+                            node.table().id(),
+                            new ShardVersion(
+                                    scan.shards()[index], scan.writeIds().get(index)))
+                    .forEachWrite((writeId, rowIndexes) ->
+                            rowIndexes.forEach((int rowIndex) -> writer.deleteRow(writeId, rowIndex)));
         }
     }
 
@@ -76,7 +92,10 @@ final class TableWriter implements BatchSink, AutoCloseable {
         if (rows.rowCount() == 0) {
             return;
         }
-        node.table().checkNotNullConstraints(rows);
+        // A compaction also copies rows that another segment deletes, and those may precede a constraint.
+        if (!isCompaction) {
+            node.table().checkNotNullConstraints(rows);
+        }
         for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
             statistics.get(columnIndex).addVector(rows.getColumn(columnIndex), rows.rowCount());
         }
@@ -100,7 +119,7 @@ final class TableWriter implements BatchSink, AutoCloseable {
         }
         return new TaskReport.Write(
                 writersByShard.values().stream()
-                        .map(writer -> writer.describeFile(durableWorkers.get(writer.getId())))
+                        .map(writer -> writer.describeFile(durableWorkers.get(writer.getId()), isCompaction))
                         .toList(),
                 statisticsByColumnId,
                 updatedRowCount);
@@ -163,13 +182,14 @@ final class TableWriter implements BatchSink, AutoCloseable {
         for (int rowIndex = 0; rowIndex < rows.rowCount(); rowIndex++) {
             selection[rowOffsetsByShard[(int) shards[rowIndex]]++] = rowIndex;
         }
+        Batch storedRows = isCompaction ? removeShardColumn(rows) : rows;
         int startOffset = 0;
         for (int shard = 0; startOffset < rows.rowCount(); shard++) {
             int endOffset = rowOffsetsByShard[shard];
             if (endOffset > startOffset) {
                 SegmentEncoder encoder = getWriter(shard).getEncoder();
                 retainedBytes -= encoder.getRetainedBytes();
-                encoder.appendRows(rows, selection, startOffset, endOffset - startOffset);
+                encoder.appendRows(storedRows, selection, startOffset, endOffset - startOffset);
                 retainedBytes += encoder.getRetainedBytes();
             }
             startOffset = endOffset;
@@ -198,6 +218,12 @@ final class TableWriter implements BatchSink, AutoCloseable {
                         new SegmentId(node.table().id(), shard, query.getGrant().grantIndex()),
                         storedColumns,
                         clustering));
+    }
+
+    private Batch removeShardColumn(Batch rows) {
+        Vector[] vectors = new Vector[storedColumns.size()];
+        Arrays.setAll(vectors, index -> rows.getColumn(index < node.getShardColumn() ? index : index + 1));
+        return new Batch(rows.rowCount(), vectors);
     }
 
     private static long[] getLongs(Batch batch, int columnIndex) {

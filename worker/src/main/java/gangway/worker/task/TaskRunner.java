@@ -56,7 +56,8 @@ public final class TaskRunner implements TaskContext {
                 propagateEarlyEnd(root);
             }
             if (root instanceof PlanNode.TableWrite node) {
-                try (TableWriter writer = new TableWriter(node, query, services, driver::checkpoint)) {
+                try (TableWriter writer =
+                        new TableWriter(node, assignment.isCompaction(), query, services, driver::checkpoint)) {
                     if (assignment.isCompaction()) {
                         assignment.scans().forEach(writer::openScannedShards);
                     }

@@ -1,0 +1,117 @@
+package gangway.tests.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.Closer;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Interleaves the transactions of two to four connections, with writes, schema changes, request ids, lost replies and
+ * compaction. Each reply is that of a model, or 40001 with a cause, and the tables always equal the model's.
+ *
+ * <p>The properties {@code gangway.transactions.seed} and {@code gangway.transactions.seeds} give the first seed and their number.
+ */
+class InterleavedTransactionTest extends ClientTestBase {
+    private static final int STEP_COUNT = 70;
+    private static final int CONCURRENT_SEED_COUNT = 12;
+
+    @Test
+    void everyOutcomeIsThatOfTheModelOrAConflictThatChangedNothing() throws Exception {
+        long firstSeed = Long.getLong("gangway.transactions.seed", 0);
+        List<Callable<String>> runs = LongStream.range(
+                        firstSeed, firstSeed + Integer.getInteger("gangway.transactions.seeds", 48))
+                .<Callable<String>>mapToObj(seed -> () -> findFailure(seed))
+                .toList();
+        try (ExecutorService executor = Executors.newFixedThreadPool(CONCURRENT_SEED_COUNT)) {
+            List<String> failures = executor.invokeAll(runs).stream()
+                    .map(Future::resultNow)
+                    .filter(Objects::nonNull)
+                    .toList();
+            assertThat(failures)
+                    .withFailMessage("%s seeds failed:%n%s", failures.size(), String.join("\n\n", failures))
+                    .isEmpty();
+        }
+    }
+
+    /** Returns the violation with the statements that led to it, or null. */
+    private static String findFailure(long seed) throws IOException {
+        List<String> transcript = new ArrayList<>();
+        try (Closer closer = Closer.create()) {
+            runSeed(seed, transcript, closer);
+            return null;
+        } catch (AssertionError violation) {
+            return "seed %s: %s%n%s".formatted(seed, violation.getMessage(), String.join("\n", transcript));
+        }
+    }
+
+    private static void runSeed(long seed, List<String> transcript, Closer closer) throws IOException {
+        Random random = new Random(new SplittableRandom(seed).nextLong());
+        ModelDatabase model = new ModelDatabase();
+        String schema = "seed_" + seed;
+        List<InterleavedClient> clients = new ArrayList<>();
+        for (int index = random.nextInt(2, 5); index >= 0; index--) {
+            InterleavedClient client = new InterleavedClient(
+                    getSqlPort(random.nextInt(2)), schema, "client" + index, random, model, transcript);
+            closer.register(client::close);
+            clients.add(client);
+        }
+        InterleavedClient observer = clients.removeLast();
+        createTables(observer, schema, model);
+
+        for (int step = 0; step < STEP_COUNT; step++) {
+            switch (random.nextInt(STEP_COUNT)) {
+                case 0 ->
+                    assertThat(observer.sendSql(random.nextBoolean() ? "VACUUM a, b, c" : "VACUUM FULL a, b, c"))
+                            .isEqualTo("VACUUM");
+                case 1, 2 -> assertTablesEqual(observer, model);
+                default -> clients.get(random.nextInt(clients.size())).runStep();
+            }
+        }
+        for (InterleavedClient client : clients) {
+            while (client.hasOpenTransaction()) {
+                client.runStep();
+            }
+        }
+        assertTablesEqual(observer, model);
+        observer.sendSql("DROP SCHEMA %s CASCADE".formatted(schema));
+    }
+
+    private static void createTables(InterleavedClient client, String schema, ModelDatabase model) throws IOException {
+        client.sendSql("""
+                CREATE SCHEMA %s;
+                CREATE TABLE commits (request_id text, process_id int);
+                CREATE TABLE a (k int, v int) WITH (shards = 3) DISTRIBUTED BY (k);
+                CREATE TABLE b (k int, v int) DISTRIBUTED REPLICATED;
+                CREATE TABLE c (k int, v int)""".formatted(schema));
+        int rowCount = TransactionGenerator.KEY_COUNT * 3 / 4;
+        for (String name : TransactionGenerator.TABLE_NAMES) {
+            client.sendSql("INSERT INTO %s SELECT k, 0 FROM generate_series(0, %s) k".formatted(name, rowCount - 1));
+            model.createTable(
+                    name,
+                    new Object(),
+                    IntStream.range(0, rowCount)
+                            .mapToObj(key -> new ModelDatabase.Row(key, 0, true))
+                            .toList());
+        }
+    }
+
+    private static void assertTablesEqual(InterleavedClient client, ModelDatabase model) throws IOException {
+        for (String name : TransactionGenerator.TABLE_NAMES) {
+            assertThat(client.sendSql(ModelDatabase.formatQuery(name)))
+                    .as("committed rows")
+                    .isEqualTo(model.formatRows(name));
+        }
+    }
+}

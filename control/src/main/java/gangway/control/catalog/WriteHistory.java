@@ -1,0 +1,119 @@
+package gangway.control.catalog;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
+import com.google.common.primitives.Longs;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+import org.pcollections.PVector;
+import org.pcollections.TreePVector;
+
+/**
+ * The recent commits of a table with which an open write may conflict. It is empty while there is no such write.
+ *
+ * @param completeAfterVersion every commit of a later catalog version is listed
+ * @param deletionBytes the estimated size of {@code deletions}
+ */
+public record WriteHistory(
+        long completeAfterVersion, List<Deletion> deletions, long deletionBytes, List<Insertion> insertions) {
+    public static final WriteHistory EMPTY = startAfter(0);
+
+    private static final long MAX_DELETION_BYTES = 3L * WriteFootprint.MAX_BYTES;
+    private static final int DELETION_OVERHEAD_BYTES = 100;
+    private static final int MAX_INSERTION_COUNT = 256;
+
+    /** The rows that a commit deleted, as in {@link WriteFootprint}. */
+    public record Deletion(long commitVersion, Map<Integer, byte[]> idsByShard) {
+        long estimateBytes() {
+            return DELETION_OVERHEAD_BYTES + WriteFootprint.countBytes(idsByShard);
+        }
+    }
+
+    /** The rows that were inserted up to {@code commitVersion}, and after that of the previous element. */
+    public record Insertion(long commitVersion, Map<Integer, KeySummary> keysByColumnId) {}
+
+    /** Returns a history with which every write that read an earlier version than {@code version} conflicts. */
+    static WriteHistory startAfter(long version) {
+        return new WriteHistory(version, List.of(), 0, List.of());
+    }
+
+    WriteHistory addWrite(CatalogChange.AppendWrite write, long commitVersion) {
+        WriteFootprint footprint = write.footprint();
+        WriteHistory history = footprint.hasInsertions()
+                ? addInsertion(new Insertion(
+                        commitVersion,
+                        ImmutableMap.copyOf(Maps.transformValues(write.statistics(), KeySummary::fromStatistics))))
+                : this;
+        return footprint.deletedIdsByShard().isEmpty()
+                ? history
+                : history.addDeletion(new Deletion(commitVersion, footprint.deletedIdsByShard()));
+    }
+
+    /** Removes the commits up to {@code version}. */
+    WriteHistory trimThrough(long version) {
+        List<Deletion> remaining = listDeletionsAfter(version);
+        List<Deletion> removed = deletions.subList(0, deletions.size() - remaining.size());
+        List<Insertion> remainingInsertions = listInsertionsAfter(version);
+        int removedInsertionCount = insertions.size() - remainingInsertions.size();
+        return new WriteHistory(
+                Longs.max(
+                        completeAfterVersion,
+                        removed.isEmpty() ? 0 : removed.getLast().commitVersion(),
+                        removedInsertionCount == 0
+                                ? 0
+                                : insertions.get(removedInsertionCount - 1).commitVersion()),
+                remaining,
+                deletionBytes
+                        - removed.stream().mapToLong(Deletion::estimateBytes).sum(),
+                remainingInsertions);
+    }
+
+    List<Deletion> listDeletionsAfter(long version) {
+        return listAfter(deletions, Deletion::commitVersion, version);
+    }
+
+    List<Insertion> listInsertionsAfter(long version) {
+        return listAfter(insertions, Insertion::commitVersion, version);
+    }
+
+    private WriteHistory addDeletion(Deletion deletion) {
+        WriteHistory history = new WriteHistory(
+                completeAfterVersion,
+                TreePVector.from(deletions).plus(deletion),
+                deletionBytes + deletion.estimateBytes(),
+                insertions);
+        while (history.deletionBytes > MAX_DELETION_BYTES
+                && history.deletions.getFirst().commitVersion() < deletion.commitVersion()) {
+            history = history.trimThrough(history.deletions.getFirst().commitVersion());
+        }
+        return history;
+    }
+
+    private WriteHistory addInsertion(Insertion insertion) {
+        PVector<Insertion> all = TreePVector.from(insertions).plus(insertion);
+        // Other commits are never merged into the current one, whose insertions its own MERGE ignores.
+        if (all.size() > MAX_INSERTION_COUNT && all.get(1).commitVersion() < insertion.commitVersion()) {
+            Map<Integer, KeySummary> keys = new TreeMap<>(all.get(1).keysByColumnId());
+            all.getFirst()
+                    .keysByColumnId()
+                    .forEach((columnId, summary) -> keys.merge(columnId, summary, KeySummary::merge));
+            all = all.minus(0).with(0, new Insertion(all.get(1).commitVersion(), keys));
+        }
+        return new WriteHistory(completeAfterVersion, deletions, deletionBytes, all);
+    }
+
+    private static <T> List<T> listAfter(List<T> commits, ToLongFunction<T> commitVersion, long version) {
+        int startIndex = 0;
+        for (int endIndex = commits.size(); startIndex < endIndex; ) {
+            int middleIndex = (startIndex + endIndex) >>> 1;
+            if (commitVersion.applyAsLong(commits.get(middleIndex)) <= version) {
+                startIndex = middleIndex + 1;
+            } else {
+                endIndex = middleIndex;
+            }
+        }
+        return TreePVector.from(commits).subList(startIndex, commits.size());
+    }
+}

@@ -1,0 +1,90 @@
+package gangway.coordinator.ddl;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.Lists;
+import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.CompactionPolicy;
+import gangway.control.catalog.Table;
+import gangway.coordinator.execution.Blocking;
+import gangway.coordinator.execution.ControlPlane;
+import gangway.coordinator.query.QueryRunner;
+import gangway.coordinator.state.CatalogView;
+import gangway.coordinator.state.SessionState;
+import gangway.plan.catalog.Relation;
+import gangway.plan.catalog.TableDefinition;
+import gangway.planner.syntax.SchemaStatement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** {@code VACUUM} and {@code ANALYZE}. Neither blocks another statement. */
+final class TableMaintenance {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+    private final SessionState session;
+    private final QueryRunner queries;
+    private final ControlPlane controlPlane;
+
+    TableMaintenance(SessionState session, QueryRunner queries) {
+        this.queries = queries;
+        this.session = session;
+        controlPlane = session.getServices().getControlPlane();
+    }
+
+    /** Returns the command tag. */
+    String maintainTables(SchemaStatement.Maintain statement) {
+        List<TableDefinition> tables = selectTables(statement);
+        if (statement.options().contains("vacuum")) {
+            vacuumTables(tables, statement.options().contains("full"));
+        }
+        if (statement.options().contains("analyze")) {
+            tables.forEach(new TableAnalysis(session, queries)::analyzeTable);
+        }
+        return statement.commandTag();
+    }
+
+    /** Without names, a statement applies to all tables that the user owns. */
+    private List<TableDefinition> selectTables(SchemaStatement.Maintain statement) {
+        CatalogView view = session.getCatalogView();
+        List<? extends Relation> relations = statement.tables().isEmpty()
+                ? view.getCatalog().tables().values().stream()
+                        .filter(table -> !table.writes().isEmpty())
+                        .map(Table::definition)
+                        .filter(table ->
+                                !CatalogView.isTemporarySchema(table.name().schema()))
+                        .toList()
+                : statement.tables().stream().map(view::requireRelation).toList();
+        List<TableDefinition> tables = new ArrayList<>();
+        for (Relation relation : relations) {
+            if (relation instanceof TableDefinition table && view.getAccess().isOwner(table)) {
+                tables.add(table);
+            } else if (!statement.tables().isEmpty()) {
+                session.sendNotice("skipping \"%s\", because only a table's owner can %s it"
+                        .formatted(relation.name().name(), Ascii.toLowerCase(statement.commandTag())));
+            }
+        }
+        return tables;
+    }
+
+    /** Marks the shards that have deleted rows or, if {@code isFull}, all shards, and waits for their compaction. */
+    private void vacuumTables(List<TableDefinition> tables, boolean isFull) {
+        session.requireConnection();
+        session.getTransaction().requireSingleStatement("VACUUM");
+        List<CatalogChange> marks =
+                Lists.transform(tables, table -> new CatalogChange.RequestRewrite(table.id(), isFull));
+        session.getCancellation().awaitFuture(controlPlane.commitTransaction(marks, List.of()));
+        for (TableDefinition table : tables) {
+            while (hasMarkedSegment(table.id())) {
+                session.getCancellation().throwIfCanceled();
+                Blocking.sleep(POLL_INTERVAL);
+            }
+        }
+    }
+
+    private boolean hasMarkedSegment(long tableId) {
+        Table table = controlPlane.getCatalog().tables().get(tableId);
+        return table != null
+                && table.writes().findNonEmptyShards().stream()
+                        .anyMatch(shard -> CompactionPolicy.hasMarkedSegment(table, shard));
+    }
+}

@@ -1,0 +1,99 @@
+package gangway.coordinator.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.primitives.Longs;
+import gangway.control.catalog.Catalog;
+import gangway.control.catalog.CompactionPolicy;
+import gangway.control.catalog.Segment;
+import gangway.control.catalog.Table;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The segments that one ticket merges, into one for each shard.
+ *
+ * @param catalogVersion the version in which they were selected
+ * @param isLong whether it rewrites large shards, which can take minutes
+ * @param isFull whether it has reached its size limit, so that other shards may be waiting
+ */
+record CompactionJob(
+        long tableId, long catalogVersion, Map<Integer, List<Segment>> inputsByShard, boolean isLong, boolean isFull) {
+    private static final long MIN_LONG_ROW_COUNT = 1_250_000;
+
+    /** A worker encodes its shards side by side, so this bounds its buffers. It also bounds the work that a failure wastes. */
+    private static final long MAX_ROW_COUNT_PER_WORKER = 1 << 17;
+
+    /** Returns the next merge of large shards, which may have no inputs. */
+    static CompactionJob selectLongJob(Catalog catalog, Table table) {
+        return selectJob(
+                catalog,
+                table,
+                /* isLong= */ true,
+                shard -> {
+                    List<Segment> segments = CompactionPolicy.selectSegments(table, shard);
+                    return countRows(segments) >= MIN_LONG_ROW_COUNT ? segments : List.of();
+                });
+    }
+
+    /** Returns the next merge that takes seconds at most, and leaves the inputs of {@code running} alone. */
+    static CompactionJob selectShortJob(Catalog catalog, Table table, @Nullable CompactionJob running) {
+        return selectJob(
+                catalog,
+                table,
+                /* isLong= */ false,
+                shard -> {
+                    if (running != null
+                            && running.tableId == table.getId()
+                            && running.inputsByShard.containsKey(shard)) {
+                        return CompactionPolicy.selectRecentSegments(table, shard, running.catalogVersion);
+                    }
+                    List<Segment> segments = CompactionPolicy.selectSegments(table, shard);
+                    return countRows(segments) < MIN_LONG_ROW_COUNT
+                            ? segments
+                            : CompactionPolicy.selectRecentSegments(table, shard, -1);
+                });
+    }
+
+    /** Returns the write ids of a shard's inputs, or none unless {@code table} still has them all. */
+    long[] listLiveInputs(Table table, int shard) {
+        List<Long> writeIds = listInputs(shard);
+        return new HashSet<>(Longs.asList(table.writes().getWriteIds(shard))).containsAll(writeIds)
+                ? Longs.toArray(writeIds)
+                : new long[0];
+    }
+
+    List<Long> listInputs(int shard) {
+        return requireNonNull(inputsByShard.get(shard)).stream()
+                .map(Segment::writeId)
+                .toList();
+    }
+
+    private static CompactionJob selectJob(
+            Catalog catalog, Table table, boolean isLong, IntFunction<List<Segment>> selector) {
+        Map<Integer, List<Segment>> inputsByShard = new TreeMap<>();
+        long remainingRowCount = MAX_ROW_COUNT_PER_WORKER * catalog.liveWorkers().length;
+        // The shards with the most segments come first, so that none is passed over for ever.
+        List<Integer> shards = table.writes().findNonEmptyShards().stream()
+                .boxed()
+                .sorted(Comparator.comparingInt(shard -> -table.writes().getWriteIds(shard).length))
+                .toList();
+        for (int shard : shards) {
+            List<Segment> inputs = remainingRowCount > 0 ? selector.apply(shard) : List.of();
+            if (!inputs.isEmpty() && catalog.getReadableReplicas(table.getId(), shard).length > 0) {
+                inputsByShard.put(shard, inputs);
+                remainingRowCount -= Math.min(countRows(inputs), MAX_ROW_COUNT_PER_WORKER);
+            }
+        }
+        return new CompactionJob(table.getId(), catalog.version(), inputsByShard, isLong, remainingRowCount <= 0);
+    }
+
+    private static long countRows(List<Segment> segments) {
+        return segments.stream().mapToLong(Segment::rowCount).sum();
+    }
+}

@@ -1,0 +1,112 @@
+package gangway.storage;
+
+import static java.util.Objects.requireNonNull;
+
+import gangway.columnar.LongVector;
+import gangway.columnar.RowIdSet;
+import gangway.columnar.RowSelection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Finds rows in one segment by their ids. Thread-safe.
+ *
+ * <p>A compacted segment stores its rows' ids in two columns, which have to be searched. Successive versions of a shard
+ * differ in few deletions, so the latest result is kept, and only the difference is searched for.
+ */
+final class RowLocator {
+    /** Receives a row's index in this segment, and its id. */
+    interface RowConsumer {
+        void acceptRow(int position, long writeId, int rowIndex);
+    }
+
+    private record Result(RowIdSet ids, RoaringBitmap positions) {}
+
+    private final long writeId;
+    private final List<RowGroup> rowGroups;
+    private final boolean storesIds;
+    private volatile Result latestResult = new Result(RowIdSet.EMPTY, new RoaringBitmap());
+
+    RowLocator(long writeId, List<RowGroup> rowGroups) {
+        this.writeId = writeId;
+        this.rowGroups = rowGroups;
+        storesIds = !rowGroups.isEmpty() && rowGroups.getFirst().hasChunk(StoredColumn.WRITE_ID.columnId());
+    }
+
+    /** Returns the indexes in the segment of the rows with {@code ids}, or null if there are none. */
+    @Nullable
+    RoaringBitmap findPositions(RowIdSet ids) {
+        if (!storesIds || ids.isEmpty()) {
+            return ids.findRowIndexes(writeId);
+        }
+        Result result = latestResult;
+        if (!result.ids().equals(ids)) {
+            RoaringBitmap changedPositions = new RoaringBitmap();
+            searchRows(
+                    ids.computeSymmetricDifference(result.ids()), (position, _, _) -> changedPositions.add(position));
+            result = new Result(
+                    ids,
+                    changedPositions.isEmpty()
+                            ? result.positions()
+                            : RoaringBitmap.xor(result.positions(), changedPositions));
+            latestResult = result;
+        }
+        return result.positions().isEmpty() ? null : result.positions();
+    }
+
+    /** Returns those of {@code ids} whose rows are in this segment. */
+    RowIdSet filterStoredIds(RowIdSet ids) {
+        Map<Long, RoaringBitmap> storedIds = new HashMap<>();
+        if (storesIds) {
+            searchRows(
+                    ids,
+                    (_, originId, rowIndex) -> storedIds
+                            .computeIfAbsent(originId, _ -> new RoaringBitmap())
+                            .add(rowIndex));
+        } else {
+            storedIds.computeIfAbsent(writeId, ids::findRowIndexes);
+        }
+        return RowIdSet.fromBitmaps(storedIds);
+    }
+
+    private void searchRows(RowIdSet ids, RowConsumer consumer) {
+        ColumnReader writeIdReader = new ColumnReader(StoredColumn.WRITE_ID);
+        ColumnReader rowIndexReader = new ColumnReader(StoredColumn.ROW_INDEX);
+        RowSelection selection = new RowSelection();
+        for (RowGroup rowGroup : rowGroups) {
+            Chunk writeIds = requireNonNull(writeIdReader.findChunk(rowGroup));
+            if (!ids.hasIdWithin(writeIds.minimum(), writeIds.maximum(), 0, Integer.MAX_VALUE)) {
+                continue;
+            }
+            Chunk rowIndexes = requireNonNull(rowIndexReader.findChunk(rowGroup));
+            for (int blockIndex = 0; blockIndex < rowGroup.getBlockCount(); blockIndex++) {
+                IntegerBlock writeIdZone = writeIds.blocks().get(blockIndex);
+                IntegerBlock rowIndexZone = rowIndexes.blocks().get(blockIndex);
+                if (ids.hasIdWithin(
+                        writeIdZone.minimum(), writeIdZone.maximum(), rowIndexZone.minimum(), rowIndexZone.maximum())) {
+                    RowRange range = RowRange.ofBlock(rowGroup, blockIndex);
+                    selection.selectAll(range.rowCount());
+                    searchBlock(
+                            ids,
+                            range,
+                            ((LongVector) writeIdReader.readVector(range, selection)).values(),
+                            ((LongVector) rowIndexReader.readVector(range, selection)).values(),
+                            consumer);
+                }
+            }
+        }
+    }
+
+    private static void searchBlock(
+            RowIdSet ids, RowRange range, long[] writeIds, long[] rowIndexes, RowConsumer consumer) {
+        for (int index = 0; index < range.rowCount(); index++) {
+            RoaringBitmap searchedIndexes = ids.findRowIndexes(writeIds[index]);
+            if (searchedIndexes != null && searchedIndexes.contains((int) rowIndexes[index])) {
+                consumer.acceptRow(range.getFirstRowIndex() + index, writeIds[index], (int) rowIndexes[index]);
+            }
+        }
+    }
+}
