@@ -78,11 +78,13 @@ class AggregationTest {
         }
         TestRows.assertSameRowsInAnyOrder(
                 host.runPlan(createSingleStep(input, keys, calls)), computeExpected(rows, keys, calls));
-    }
+ calls.removeIf(call -> !call.hasPartialStep());
+TestRows.assertSameRowsInAnyOrder(host.runPlan(createTwoSteps(input, keys, calls)), computeExpected(rows, keys, calls));
+}
 
-    @ParameterizedTest
-    @EnumSource
-    void aggregatesManyGroups(TestHost.Mode mode) {
+ @ParameterizedTest
+ @EnumSource
+ void aggregatesManyGroups(TestHost.Mode mode) {
         int groupCount = 60_000;
         TestHost host = new TestHost(mode);
         PlanNode input = host.addTable(
@@ -309,10 +311,7 @@ class AggregationTest {
                 new PlanNode.Aggregate(input, PlanNode.Aggregate.Step.PARTIAL, keys, calls),
                 PlanNode.Aggregate.Step.FINAL,
                 IntStream.range(0, keys.size()).boxed().toList(),
-                calls.stream()
-                        .map(call ->
-                                new AggregateCall(call.function(), List.of(), call.argumentTypes(), call.resultType()))
-                        .toList());
+                calls);
     }
 
     private static List<List<Object>> computeExpected(

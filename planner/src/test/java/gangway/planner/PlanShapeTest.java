@@ -56,11 +56,12 @@ class PlanShapeTest {
     }
 
     @Test
-    void scansOnceForEachDistinctArgumentAndOnceForPlainAggregates() {
+    void scansOnceAndCopiesNoRowForSeveralDistinctAggregates() {
         DistributedPlan plan = planQuery(
                 "SELECT count(DISTINCT lane_id), count(DISTINCT ship_day), max(ship_day), count(*) FROM shipments");
 
-        assertThat(findNodes(plan, TableScan.class)).hasSize(3);
+ assertThat(findNodes(plan, TableScan.class)).hasSize(1);
+ assertThat(findNodes(plan, PlanNode.Expand.class)).isEmpty();
     }
 
     @Test

@@ -4,12 +4,11 @@ import gangway.columnar.Batch;
 import gangway.columnar.Vector;
 
 /** Computes one aggregate function for groups numbered from 0. Not thread-safe. */
-public interface Accumulator {
+public interface Accumulator extends GroupedRowConsumer {
     /** Adds empty groups until there are {@code groupCount}. */
     void growGroups(int groupCount);
 
-    /** Adds each of the first {@code rowCount} rows of {@code arguments} to the group at its index in {@code groups}. */
-    void addValues(int[] groups, Vector[] arguments, int rowCount);
+    
 
     /** Returns the results of up to {@link Batch#MAX_ROW_COUNT} groups, valid until the next call on this accumulator. */
     Vector getResults(int startGroup, int count);

@@ -12,7 +12,7 @@ public final class Accumulators {
 
     /**
      * Returns a {@link MergeableAccumulator} if the function has state types. An ordered-set function expects each
-     * group's non-null values in order, with their count as an extra, last argument.
+     * group's non-null values in order, with two more arguments: the rows that have the value, and the rows of the group.
      */
     public static Accumulator create(AggregateCall call) {
         DataType type = call.resultType();

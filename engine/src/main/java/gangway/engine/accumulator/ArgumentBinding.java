@@ -1,5 +1,6 @@
 package gangway.engine.accumulator;
 
+import gangway.plan.node.SortKey;
 import com.google.common.primitives.Ints;
 import gangway.columnar.Batch;
 import gangway.columnar.Buffers;
@@ -29,22 +30,36 @@ public final class ArgumentBinding {
     private @Nullable RowSelection selection;
     private int[] selectedGroups = {};
 
-    /** Binds the arguments of {@code call}, followed by its {@code ORDER BY} columns. */
+    /** Binds the columns of {@link #listColumns}. */
     public ArgumentBinding(AggregateCall call, List<DataType> inputTypes) {
+        this(call, inputTypes, Ints.toArray(listColumns(call)), call.filterColumn());
+    }
+
+    /** Binds {@code argumentColumns} and {@code filterColumn} instead of the columns that {@code call} names. */
+    public ArgumentBinding(AggregateCall call, List<DataType> inputTypes, int[] argumentColumns, int filterColumn) {
         this.inputTypes = inputTypes;
-        List<Integer> columns = new ArrayList<>(call.argumentColumns());
-        call.orderBy().forEach(key -> columns.add(key.column()));
-        argumentColumns = Ints.toArray(columns);
-        filterColumn = call.filterColumn();
-        ignoresNulls = !call.argumentColumns().isEmpty() && call.function().ignoresNulls();
+        this.argumentColumns = argumentColumns;
+        this.filterColumn = filterColumn;
+        ignoresNulls = argumentColumns.length > 0 && call.function().ignoresNulls();
         isCount = call.function() == AggregateFunction.COUNT && call.isDecomposable();
+    }
+
+    /** Returns the arguments of {@code call}, followed by its other {@code ORDER BY} columns. */
+    public static List<Integer> listColumns(AggregateCall call) {
+        List<Integer> columns = new ArrayList<>(call.argumentColumns());
+        for (SortKey key : call.orderBy()) {
+            if (!columns.contains(key.column())) {
+                columns.add(key.column());
+            }
+        }
+        return columns;
     }
 
     public List<DataType> getArgumentTypes() {
         return Columns.selectTypes(inputTypes, argumentColumns);
     }
 
-    public void addRows(Accumulator accumulator, int[] groups, Batch batch) {
+    public void addRows(GroupedRowConsumer accumulator, int[] groups, Batch batch) {
         Vector[] arguments = Columns.selectColumns(batch, argumentColumns);
         int rowCount = batch.rowCount();
         boolean[] nulls = ignoresNulls ? arguments[0].nulls() : null;
@@ -65,7 +80,10 @@ public final class ArgumentBinding {
             selection.retainFlags(nulls, false);
             arguments[0] = arguments[0].withNulls(null);
         }
-        selectedGroups = Buffers.ensureCapacity(selectedGroups, rowCount);
+        if (selection.getCount() == 0) {
+ return;
+}
+ selectedGroups = Buffers.ensureCapacity(selectedGroups, rowCount);
         selection.gatherInts(groups, selectedGroups);
         accumulator.addValues(
                 selectedGroups,

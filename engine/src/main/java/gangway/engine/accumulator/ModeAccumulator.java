@@ -1,12 +1,13 @@
 package gangway.engine.accumulator;
 
+import gangway.columnar.LongVector;
 import gangway.columnar.DataType;
 import gangway.columnar.Values;
 import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
 import org.jspecify.annotations.Nullable;
 
-/** Computes {@code mode} from sorted, non-null values: the first of the longest runs. */
+/** Computes {@code mode} from sorted, non-null values and their row counts: the first of the longest runs. */
 final class ModeAccumulator extends ObjectStateAccumulator<ModeAccumulator.State> {
     static final class State {
         @Nullable
@@ -32,7 +33,8 @@ final class ModeAccumulator extends ObjectStateAccumulator<ModeAccumulator.State
             state.runValue = value;
             state.runLength = 0;
         }
-        if (++state.runLength > state.longestRunLength) {
+        state.runLength += ((LongVector) arguments[1]).values()[rowIndex];
+ if (state.runLength > state.longestRunLength) {
             state.longestRunLength = state.runLength;
             state.result = state.runValue;
         }

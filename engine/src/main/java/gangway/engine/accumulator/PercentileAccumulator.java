@@ -14,7 +14,7 @@ import gangway.columnar.VectorBuilder;
 import gangway.expression.value.Intervals;
 import org.jspecify.annotations.Nullable;
 
-/** Computes {@code percentile_cont} or {@code percentile_disc} from sorted rows of (value, fraction, group size). */
+/** Computes {@code percentile_cont} or {@code percentile_disc} from sorted rows of (value, fraction, row count, group size). */
 public final class PercentileAccumulator extends ObjectStateAccumulator<PercentileAccumulator.State> {
     static final class State {
 
@@ -40,8 +40,10 @@ public final class PercentileAccumulator extends ObjectStateAccumulator<Percenti
             return previous;
         }
         State state = previous == null ? createState(arguments, rowIndex) : previous;
-        long valueIndex = state.valueCount++;
-        if (Math.abs(valueIndex - state.position) < 1) {
+        long firstIndex = state.valueCount;
+ state.valueCount += ((LongVector) arguments[2]).values()[rowIndex];
+ long endIndex = Math.min(state.valueCount, (long) Math.ceil(state.position) + 1);
+ for (long index = Math.max(firstIndex, (long) state.position); index < endIndex; index++) {
             Object value = requireNonNull(Values.getValue(resultType, arguments[0], rowIndex));
             state.result = state.result == null ? value : interpolateValues(state.result, value, state.position % 1);
         }
@@ -57,8 +59,7 @@ public final class PercentileAccumulator extends ObjectStateAccumulator<Percenti
         State state = new State();
         state.position = computePosition(
                 ((DoubleVector) arguments[1]).values()[rowIndex],
-                ((LongVector) arguments[2]).values()[rowIndex],
-                isContinuous);
+                ((LongVector) arguments[3]).values()[rowIndex], isContinuous);
         return state;
     }
 

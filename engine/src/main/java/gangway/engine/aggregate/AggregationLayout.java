@@ -1,5 +1,8 @@
 package gangway.engine.aggregate;
 
+import gangway.expression.AggregateFunction;
+import org.jspecify.annotations.Nullable;
+import gangway.plan.node.PartialLayout;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Iterables;
@@ -17,7 +20,11 @@ public final class AggregationLayout {
     final List<AggregateCall> calls;
     final List<DataType> inputTypes;
     final boolean hasStateInput;
-    final boolean isMergeable;
+    /** Whether the output has the states of the functions, and not their results. */
+ final boolean isDisjoint;
+
+ final boolean isMergeable;
+ final PartialLayout partial;
     final List<DataType> keyTypes;
     final int[] inputKeyColumns;
     final int[] stateKeyColumns;
@@ -29,17 +36,15 @@ public final class AggregationLayout {
         calls = node.calls();
         inputTypes = node.input().getOutputTypes();
         hasStateInput = node.step().readsStates();
-        isMergeable = Iterables.all(calls, AggregateCall::isDecomposable);
+        isMergeable = Iterables.all(calls, AggregateCall::hasPartialStep);
         inputKeyColumns = Ints.toArray(node.groupColumns());
         stateKeyColumns = Columns.createRange(0, inputKeyColumns.length);
         keyTypes = Columns.selectTypes(inputTypes, inputKeyColumns);
-        stateRowTypes = new ArrayList<>(keyTypes);
+        isDisjoint = node.step() == PlanNode.Aggregate.Step.DISJOINT;
+        partial = PartialLayout.of(keyTypes, calls);
+        stateRowTypes = partial.types();
         stateColumns = new int[calls.size()][];
-        for (int callIndex = 0; callIndex < stateColumns.length; callIndex++) {
-            List<DataType> stateTypes = calls.get(callIndex).getStateTypes();
-            stateColumns[callIndex] = Columns.createRange(stateRowTypes.size(), stateTypes.size());
-            stateRowTypes.addAll(stateTypes);
-        }
+        Arrays.setAll(stateColumns, callIndex -> Ints.toArray(partial.stateColumns().get(callIndex)));
         checkArgument(
                 !hasStateInput || Arrays.equals(inputKeyColumns, stateKeyColumns),
                 "groupColumns of a final step must be the leading columns, got %s",
@@ -54,8 +59,23 @@ public final class AggregationLayout {
         return isStateRow ? stateKeyColumns : inputKeyColumns;
     }
 
+    /** Returns the columns by whose hash the rows can be aggregated in independent parts. */
+    int[] getPartitionColumns() {
+        return isDisjoint ? Ints.toArray(partial.getValueColumns()) : getKeyColumns(isMergeable);
+    }
+
+    /** Returns the call that computes the state of the call at {@code callIndex}, or null if it only collects values. */
+    @Nullable AggregateCall getStateCall(int callIndex) {
+        AggregateCall call = calls.get(callIndex);
+        if (!call.collectsValues()) {
+            return call;
+        }
+        return stateColumns[callIndex].length == 0 ? null
+                : new AggregateCall(AggregateFunction.ANY_VALUE, List.of(call.argumentColumns().getLast()), List.of(DataType.DOUBLE), DataType.DOUBLE);
+    }
+
     /** Returns whether the memory of a table follows from its group count. */
     boolean hasFixedSizeStates() {
-        return isMergeable && Columns.haveFixedSize(stateRowTypes);
+        return isMergeable && partial.valueSets().isEmpty() && Columns.haveFixedSize(stateRowTypes);
     }
 }

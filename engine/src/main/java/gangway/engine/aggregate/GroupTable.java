@@ -1,58 +1,81 @@
 package gangway.engine.aggregate;
 
-import gangway.columnar.Batch;
-import gangway.columnar.Buffers;
-import gangway.columnar.LongVector;
-import gangway.columnar.Vector;
+import gangway.engine.vector.ConstantVectors;
+import gangway.plan.node.PartialLayout;
 import gangway.engine.accumulator.Accumulator;
 import gangway.engine.accumulator.Accumulators;
+import gangway.plan.node.AggregateCall;
 import gangway.engine.accumulator.ArgumentBinding;
-import gangway.engine.accumulator.MergeableAccumulator;
+import java.util.Arrays;
+import gangway.columnar.Batch;
 import gangway.engine.context.BatchReader;
 import gangway.engine.key.BitmapKeyIndex;
+import gangway.columnar.Buffers;
+import gangway.engine.holistic.CollectedValues;
+import java.util.Collections;
+import gangway.engine.vector.Columns;
+import java.util.function.Consumer;
+import gangway.engine.pipeline.Driver;
+import java.util.Iterator;
 import gangway.engine.key.KeyFinder;
 import gangway.engine.key.KeyNumbering;
+import java.util.LinkedHashMap;
+import java.util.List;
+import com.google.common.collect.Lists;
+import gangway.columnar.LongVector;
+import java.util.Map;
 import gangway.engine.memory.MemoryReservation;
-import gangway.engine.pipeline.Driver;
-import gangway.engine.pipeline.Pipeline;
-import gangway.engine.pipeline.RangeReader;
-import gangway.engine.vector.Columns;
-import gangway.engine.vector.Selections;
-import gangway.plan.node.AggregateCall;
-import java.util.Arrays;
+import gangway.engine.accumulator.MergeableAccumulator;
 import org.jspecify.annotations.Nullable;
+import gangway.engine.pipeline.RangeReader;
+import gangway.engine.vector.Selections;
+import gangway.engine.holistic.SortedInputAccumulator;
+import gangway.columnar.Vector;
+import static java.util.Objects.requireNonNull;
 
-/** The groups of one driver or one partition, with the state of every call. Not thread-safe. */
+/** The groups of one driver or one partition, with the state or the collected values of every call. Not thread-safe. */
 final class GroupTable {
     private static final int PRESET_BYTES_PER_VALUE = 4 * Long.BYTES;
+    private static final int SCRATCH_BYTES_PER_STATE = 16;
+    private static final int SCRATCH_BYTES_PER_SET = 48;
 
     private record PresetKeys(BitmapKeyIndex index, KeyFinder finder, long[] buffer) {}
 
+    private record CallState(Accumulator accumulator, ArgumentBinding binding, int[] stateColumns) {}
+
     private final AggregationLayout layout;
     private final KeyNumbering keys;
-    private final Accumulator[] accumulators;
-    private final ArgumentBinding[] bindings;
+    private final Map<Integer, CallState> statesByCall = new LinkedHashMap<>();
+    private final CallState[] states;
+    private final CollectedValues[] valueSets;
+    private final EntryWriter entryWriter;
     private final MemoryReservation memory;
-
+    /** Covers the per-batch arrays of the calls, which spilling would not free. */
+    private final MemoryReservation scratchMemory;
     /** If not null, it numbers the groups instead of {@link #keys}. */
     private @Nullable PresetKeys presetKeys;
 
+    private @Nullable Consumer<Batch> entryBypass;
     private int[] groups = {};
 
     GroupTable(AggregationLayout layout, Driver driver) {
         this.layout = layout;
         keys = KeyNumbering.createForGroups(layout.keyTypes);
+        entryWriter = new EntryWriter(layout, keys);
         memory = driver.resources().createReservation();
-        accumulators = new Accumulator[layout.calls.size()];
-        bindings = new ArgumentBinding[accumulators.length];
-        for (int callIndex = 0; callIndex < accumulators.length; callIndex++) {
-            AggregateCall call = layout.calls.get(callIndex);
-            bindings[callIndex] = new ArgumentBinding(call, layout.inputTypes);
-            accumulators[callIndex] = call.isDecomposable()
-                    ? Accumulators.create(call)
-                    : BufferingAccumulator.create(call, bindings[callIndex].getArgumentTypes(), driver);
-            accumulators[callIndex].growGroups(getGroupCount());
+        scratchMemory = driver.resources().createReservation();
+        for (int callIndex = 0; callIndex < layout.calls.size(); callIndex++) {
+            AggregateCall call = layout.getStateCall(callIndex);
+            if (call != null) {
+                ArgumentBinding binding = new ArgumentBinding(call, layout.inputTypes);
+                Accumulator accumulator = call.isDecomposable() ? Accumulators.create(call) : new SortedInputAccumulator(call, binding.getArgumentTypes(), driver);
+                statesByCall.put(callIndex, new CallState(accumulator, binding, layout.stateColumns[callIndex]));
+            }
         }
+        states = statesByCall.values().toArray(new CallState[0]);
+        valueSets = new CollectedValues[layout.partial.valueSets().size()];
+        Arrays.setAll(valueSets, index -> new CollectedValues(layout.partial, layout.partial.valueSets().get(index), layout.calls, layout.inputTypes, driver));
+        growStates();
     }
 
     /** Without key columns there is one group, even before the first row. */
@@ -63,8 +86,22 @@ final class GroupTable {
         return layout.keyTypes.isEmpty() ? 1 : keys.getKeyCount();
     }
 
+    /** Returns the number of rows that {@link #moveGroups} would emit. */
+    long getStateRowCount() {
+        long rowCount = getGroupCount();
+        for (CollectedValues values : valueSets) {
+            rowCount += values.getEntryCount();
+        }
+        return rowCount;
+    }
+
     void expectGroups(int groupCount) {
         keys.expectKeys(groupCount);
+    }
+
+    /** Permits the table to pass values that rarely repeat to {@code consumer} as state rows, instead of collecting them. */
+    void setEntryBypass(Consumer<Batch> consumer) {
+        entryBypass = consumer;
     }
 
     /**
@@ -84,17 +121,18 @@ final class GroupTable {
             return;
         }
         assignGroups(batch, layout.inputKeyColumns);
-        for (int callIndex = 0; callIndex < accumulators.length; callIndex++) {
-            bindings[callIndex].addRows(accumulators[callIndex], groups, batch);
+        for (CallState state : states) {
+            state.binding.addRows(state.accumulator, groups, batch);
         }
+        collectValues(batch, false);
     }
 
     void addStateRows(Batch batch) {
         assignGroups(batch, layout.stateKeyColumns);
-        for (int callIndex = 0; callIndex < accumulators.length; callIndex++) {
-            ((MergeableAccumulator) accumulators[callIndex])
-                    .addStates(groups, Columns.selectColumns(batch, layout.stateColumns[callIndex]), batch.rowCount());
+        for (CallState state : states) {
+            ((MergeableAccumulator) state.accumulator).addStates(groups, Columns.selectColumns(batch, state.stateColumns), batch.rowCount());
         }
+        collectValues(batch, true);
     }
 
     /** Returns how many of the {@code rowCount} rows that were added last have a group below {@code groupLimit}. */
@@ -106,30 +144,33 @@ final class GroupTable {
         return count;
     }
 
-    /** Returns one state row for each input row. A table that is used for this must hold no groups. */
+    /** Returns one state row for each input row. A table that is used for this must hold no groups and no value sets. */
     Batch convertToStateRows(Batch batch) {
         if (layout.hasStateInput) {
             return batch;
         }
-        for (int callIndex = 0; callIndex < accumulators.length; callIndex++) {
-            accumulators[callIndex].clear();
-            accumulators[callIndex].growGroups(batch.rowCount());
-            bindings[callIndex].addRows(accumulators[callIndex], Selections.getIdentity(), batch);
+        for (CallState state : states) {
+            state.accumulator.clear();
+            state.accumulator.growGroups(batch.rowCount());
+            state.binding.addRows(state.accumulator, Selections.getIdentity(), batch);
         }
         return createStateRows(Columns.selectColumns(batch, layout.inputKeyColumns), 0, batch.rowCount());
     }
 
     /** Reserves the memory to hold the groups and to grow their arrays; returns false if the table must not grow. */
     boolean tryReserveMemory() {
-        return memory.tryResize(2 * getRetainedBytes());
+        return memory.tryResize(2 * (getGroupBytes() + getValueBytes()));
     }
 
-    private long getRetainedBytes() {
-        long retainedBytes = keys.getRetainedBytes();
-        for (Accumulator accumulator : accumulators) {
-            retainedBytes += accumulator.getRetainedBytes();
+    /** Moves the collected values to sorters, which can spill, and returns true if they held most of the memory. */
+    boolean trySortValues() {
+        if (getValueBytes() <= getGroupBytes()) {
+            return false;
         }
-        return retainedBytes;
+        for (CollectedValues values : valueSets) {
+            values.sortEntries(getGroupCount());
+        }
+        return true;
     }
 
     /** Returns a finder of the groups. Afterwards only rows of existing groups may be added. */
@@ -137,24 +178,33 @@ final class GroupTable {
         return presetKeys == null ? keys.createFinder() : presetKeys.finder;
     }
 
-    /** Pushes the state rows to {@code consumer}, and releases the table. */
-    void moveGroups(Pipeline consumer) {
-        Pipeline.transferBatches(readStateRows(), consumer);
+    /** Passes the state rows to {@code consumer}, and releases the table. */
+    void moveGroups(Consumer<Batch> consumer) {
+        BatchReader stateRows = readGroups((startGroup, count) -> createStateRows(getKeys(startGroup, count), startGroup, count));
+        for (Batch batch = stateRows.readBatch(); batch != null; batch = stateRows.readBatch()) {
+            consumer.accept(batch);
+        }
+        for (int index = 0; index < valueSets.length; index++) {
+            valueSets[index].moveEntries(entryWriter.writeTo(index, consumer));
+        }
         release();
     }
 
-    BatchReader readStateRows() {
-        return new RangeReader(
-                getGroupCount(),
-                getRetainedBytes() / 2,
-                (startGroup, count) -> createStateRows(getKeys(startGroup, count), startGroup, count));
-    }
-
     BatchReader readResults() {
-        return new RangeReader(getGroupCount(), getRetainedBytes() / 2, (startGroup, count) -> {
-            Vector[] results = new Vector[accumulators.length];
-            Arrays.setAll(results, callIndex -> accumulators[callIndex].getResults(startGroup, count));
-            return new Batch(count, Columns.concatenateColumns(getKeys(startGroup, count), results));
+        CollectedValues.CallOutput[] outputs = new CollectedValues.CallOutput[layout.calls.size()];
+        statesByCall.forEach((callIndex, state) -> outputs[callIndex] = CollectedValues.createOutput(state.accumulator, layout.isDisjoint));
+        for (int index = 0; index < valueSets.length; index++) {
+            Iterator<CollectedValues.CallOutput> setOutputs = valueSets[index]
+                    .computeOutputs(getGroupCount(), layout.isDisjoint, callIndex -> requireNonNull(statesByCall.get(callIndex)).accumulator)
+                    .iterator();
+            layout.partial.valueSets().get(index).callIndexes().forEach(callIndex -> outputs[callIndex] = setOutputs.next());
+        }
+        return readGroups((startGroup, count) -> {
+            List<Vector> columns = Lists.newArrayList(getKeys(startGroup, count));
+            for (CollectedValues.CallOutput output : outputs) {
+                Collections.addAll(columns, output.getColumns(startGroup, count));
+            }
+            return new Batch(count, columns.toArray(new Vector[0]));
         });
     }
 
@@ -162,30 +212,65 @@ final class GroupTable {
     void clear() {
         keys.clear();
         presetKeys = null;
-        for (Accumulator accumulator : accumulators) {
-            accumulator.clear();
-            accumulator.growGroups(getGroupCount());
+        for (CallState state : states) {
+            state.accumulator.clear();
         }
+        growStates();
+        Arrays.asList(valueSets).forEach(CollectedValues::clear);
     }
 
     /** Frees the reservations and files. The table must not be used again. */
     void release() {
         memory.release();
-        for (int callIndex = 0; callIndex < accumulators.length; callIndex++) {
-            if (!layout.calls.get(callIndex).isDecomposable()) {
-                accumulators[callIndex].clear();
+        scratchMemory.release();
+        for (CallState state : states) {
+            if (state.accumulator instanceof SortedInputAccumulator) {
+                state.accumulator.clear();
             }
         }
+        Arrays.asList(valueSets).forEach(CollectedValues::clear);
+    }
+
+    private void collectValues(Batch batch, boolean hasEntries) {
+        for (int index = 0; index < valueSets.length; index++) {
+            valueSets[index].addRows(groups, batch, hasEntries, entryBypass == null ? null : entryWriter.writeTo(index, entryBypass));
+        }
+    }
+
+    private BatchReader readGroups(RangeReader.RangeFunction function) {
+        // About half of the memory is spare capacity.
+        return new RangeReader(getGroupCount(), getGroupBytes() / 2, function);
+    }
+
+    private long getGroupBytes() {
+        long retainedBytes = keys.getRetainedBytes();
+        for (CallState state : states) {
+            retainedBytes += state.accumulator.getRetainedBytes();
+        }
+        return retainedBytes;
+    }
+
+    private long getValueBytes() {
+        long retainedBytes = 0;
+        for (CollectedValues values : valueSets) {
+            retainedBytes += values.getRetainedBytes();
+        }
+        return retainedBytes;
     }
 
     private void assignGroups(Batch batch, int[] keyColumns) {
         groups = Buffers.ensureCapacity(groups, batch.rowCount());
+        scratchMemory.resize((long) groups.length * (SCRATCH_BYTES_PER_STATE * states.length + SCRATCH_BYTES_PER_SET * valueSets.length));
         if (keyColumns.length > 0) {
             KeyFinder numbering = presetKeys == null ? keys::insertKeys : presetKeys.finder;
             numbering.findKeys(Columns.selectColumns(batch, keyColumns), batch.rowCount(), groups);
-            for (Accumulator accumulator : accumulators) {
-                accumulator.growGroups(getGroupCount());
-            }
+            growStates();
+        }
+    }
+
+    private void growStates() {
+        for (CallState state : states) {
+            state.accumulator.growGroups(getGroupCount());
         }
     }
 
@@ -199,9 +284,12 @@ final class GroupTable {
 
     private Batch createStateRows(Vector[] keyColumns, int startGroup, int count) {
         Vector[] columns = Arrays.copyOf(keyColumns, layout.stateRowTypes.size());
-        for (int callIndex = 0; callIndex < accumulators.length; callIndex++) {
-            Vector[] states = ((MergeableAccumulator) accumulators[callIndex]).getStates(startGroup, count);
-            System.arraycopy(states, 0, columns, layout.stateColumns[callIndex][0], states.length);
+        for (CallState state : states) {
+            Vector[] stateVectors = ((MergeableAccumulator) state.accumulator).getStates(startGroup, count);
+            System.arraycopy(stateVectors, 0, columns, state.stateColumns[0], stateVectors.length);
+        }
+        for (PartialLayout.ValueSet set : layout.partial.valueSets()) {
+            set.columns().forEach(column -> columns[column] = ConstantVectors.getNulls(layout.stateRowTypes.get(column)));
         }
         return new Batch(count, columns);
     }

@@ -47,8 +47,11 @@ abstract class LocalAggregation implements Operator {
         if (table == null) {
             table = new GroupTable(layout, driver);
             tableRowCount = 0;
-            revisitCount = 0;
-        }
+ revisitCount = 0;
+ if (!isMergeLocal()) {
+ table.setEntryBypass(stateConsumer::processBatch);
+}
+}
         if (isBypassed) {
             stateConsumer.processBatch(table.convertToStateRows(batch));
             return;
@@ -66,7 +69,7 @@ abstract class LocalAggregation implements Operator {
                 && (groupCount + revisitCount) * groupCount > 2 * revisitCount * MAX_CACHED_GROUP_COUNT;
         boolean isPartitioningCheaper = isMergeLocal() && isPartitioningCheaper(table, batch.rowCount());
         if (!table.tryReserveMemory() || isPartitioningCheaper || (isRarelyRevisited && isMergeExpected())) {
-            isBypassed = isPartitioningCheaper || tableRowCount - groupCount < tableRowCount / 3;
+            isBypassed = layout.partial.valueSets().isEmpty() && (isPartitioningCheaper || tableRowCount - groupCount < tableRowCount / 3);
             flushGroups();
         }
     }
@@ -86,7 +89,10 @@ abstract class LocalAggregation implements Operator {
 
     /** Removes and returns the groups that have not been flushed, if there are any. */
     final @Nullable GroupTable removeGroups() {
-        GroupTable groups = tableRowCount == 0 ? null : table;
+        if (table != null && tableRowCount == 0) {
+ table.release();
+}
+ GroupTable groups = tableRowCount == 0 ? null : table;
         table = null;
         return groups;
     }
@@ -94,7 +100,7 @@ abstract class LocalAggregation implements Operator {
     final void flushGroups() {
         GroupTable groups = removeGroups();
         if (groups != null) {
-            groups.moveGroups(stateConsumer);
+            groups.moveGroups(stateConsumer::processBatch);
         }
     }
 }

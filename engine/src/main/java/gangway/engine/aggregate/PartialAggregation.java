@@ -10,7 +10,7 @@ public final class PartialAggregation extends LocalAggregation {
 
     public PartialAggregation(AggregationLayout layout, Driver driver, OperatorFactory consumer) {
         super(layout, driver, consumer);
-        checkArgument(layout.isMergeable, "calls of a partial step must be decomposable, got %s", layout.calls);
+        checkArgument(layout.isMergeable, "calls of a partial step must all have one, got %s", layout.calls);
     }
 
     @Override

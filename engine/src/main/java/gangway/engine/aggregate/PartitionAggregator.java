@@ -72,7 +72,7 @@ final class PartitionAggregator {
                 BatchReader reader = partition.openReader(driver);
                 Operator results = output;
                 KeyQuotient quotient = rows.getKeyQuotient();
-                if (hasStateRows && quotient != null) {
+                if (hasStateRows && !layout.isDisjoint && quotient != null) {
                     reader = quotient.divideKeys(reader);
                     results = quotient.restoreKeys(partitionIndex, output);
                 }
@@ -89,7 +89,7 @@ final class PartitionAggregator {
         PartitionedRows overflow = null;
         for (Batch batch = reader.readBatch(); batch != null; batch = reader.readBatch()) {
             addRows(table, batch);
-            if (!table.tryReserveMemory() && keyColumns.length > 0) {
+            if (!table.tryReserveMemory() && !table.trySortValues() && keyColumns.length > 0) {
                 overflow = PartitionedRows.createOnDisk(types, keyColumns, level + 1, driver.resources());
                 divertNewGroups(reader, table, overflow);
             }
@@ -118,7 +118,8 @@ final class PartitionAggregator {
             finder.findKeys(Columns.selectColumns(batch, keyColumns), batch.rowCount(), groups);
             int existingCount = Selections.selectNonNegative(groups, batch.rowCount(), selection);
             addRows(table, gatherer.gatherRows(batch.columns(), selection, existingCount));
-            int newCount = Selections.selectNegative(groups, batch.rowCount(), selection);
+            var _ = table.trySortValues();
+ int newCount = Selections.selectNegative(groups, batch.rowCount(), selection);
             writer.processBatch(gatherer.gatherRows(batch.columns(), selection, newCount));
         }
         writer.finish();

@@ -75,7 +75,7 @@ public final class SharedAggregation {
         PartitionedRows rows = getPartitions();
         Pipeline writer = new Pipeline(_ -> rows.createWriter(), driver);
         while (!finishedTables.isEmpty()) {
-            finishedTables.remove().moveGroups(writer);
+            finishedTables.remove().moveGroups(writer::processBatch);
         }
         writer.finish();
         rows.finishWriting();
@@ -101,16 +101,13 @@ public final class SharedAggregation {
         if (finishedTables.isEmpty()) {
             return new GroupTable(layout, driver);
         }
-        GroupTable merged = Collections.max(finishedTables, Comparator.comparingInt(GroupTable::getGroupCount));
+        GroupTable merged = Collections.max(finishedTables, Comparator.comparingLong(GroupTable::getStateRowCount));
         finishedTables.remove(merged);
         while (!finishedTables.isEmpty()) {
-            GroupTable table = finishedTables.remove();
-            BatchReader stateRows = table.readStateRows();
-            for (Batch batch = stateRows.readBatch(); batch != null; batch = stateRows.readBatch()) {
-                merged.addStateRows(batch);
-                driver.checkpoint();
-            }
-            table.release();
+            finishedTables.remove().moveGroups(batch -> {
+ merged.addStateRows(batch);
+ driver.checkpoint();
+});
             if (!merged.tryReserveMemory()) {
                 finishedTables.add(merged);
                 return null;
@@ -122,7 +119,7 @@ public final class SharedAggregation {
     private synchronized PartitionedRows getPartitions() {
         if (partitions == null) {
             partitions = new PartitionedRows(
-                    layout.getRowTypes(layout.isMergeable), layout.getKeyColumns(layout.isMergeable), 0, resources);
+                    layout.getRowTypes(layout.isMergeable), layout.getPartitionColumns(), 0, resources);
         }
         return partitions;
     }
@@ -147,8 +144,8 @@ public final class SharedAggregation {
             GroupTable groups = removeGroups();
             if (groups != null) {
                 if (partitions != null
-                        || (isMergeExpected() && groups.getGroupCount() > MAX_SERIAL_MERGE_GROUP_COUNT)) {
-                    groups.moveGroups(stateConsumer);
+                        || (isMergeExpected() && groups.getStateRowCount() > MAX_SERIAL_MERGE_GROUP_COUNT)) {
+                    groups.moveGroups(stateConsumer::processBatch);
                 } else {
                     finishedTables.add(groups);
                 }

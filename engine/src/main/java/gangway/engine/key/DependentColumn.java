@@ -73,6 +73,12 @@ final class DependentColumn {
         return slice.build();
     }
 
+    Vector gatherValues(int[] ids, int count) {
+        slice.clear();
+        slice.appendSelected(values.build(), ids, 0, count);
+        return slice.build();
+    }
+
     void clear() {
         values.clear();
     }

@@ -65,6 +65,15 @@ final class DependentKeyTable implements KeyNumbering {
     }
 
     @Override
+    public Vector[] gatherKeys(int[] ids, int count) {
+        Vector[] keys = Arrays.copyOf(table.gatherKeys(ids, count), types.size());
+        for (int index = 0; index < dependents.size(); index++) {
+            keys[index + 1] = dependents.get(index).gatherValues(ids, count);
+        }
+        return keys;
+    }
+
+    @Override
     public KeyFinder createFinder() {
         indexAllColumns(getKeyCount());
         return table.createFinder();

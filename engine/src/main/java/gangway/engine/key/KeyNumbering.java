@@ -22,6 +22,9 @@ public sealed interface KeyNumbering permits KeyTable, DependentKeyTable {
     /** Returns the {@code count} keys from id {@code startId}, valid until the next call on this numbering. */
     Vector[] getKeys(int startId, int count);
 
+    /** Like {@link #getKeys}, for the first {@code count} of {@code ids}. */
+    Vector[] gatherKeys(int[] ids, int count);
+
     /** Returns a finder for one thread. No new key may be inserted afterwards. */
     KeyFinder createFinder();
 

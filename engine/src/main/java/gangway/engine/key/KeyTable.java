@@ -1,5 +1,8 @@
 package gangway.engine.key;
 
+import java.util.function.BiConsumer;
+import gangway.columnar.Buffers;
+import gangway.columnar.Gatherer;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -93,20 +96,17 @@ public final class KeyTable implements KeyNumbering {
 
     @Override
     public Vector[] getKeys(int startId, int count) {
-        Vector[] keys = new Vector[encoders.length];
-        for (int columnIndex = 0; columnIndex < keys.length; columnIndex++) {
-            VectorBuilder values = firstValues[columnIndex];
-            if (values != null) {
-                VectorBuilder slice = new VectorBuilder(values.getType());
-                slice.appendRange(values.build(), startId, count);
-                keys[columnIndex] = slice.build();
-            } else {
-                LongVector codes = unpackCodes(columnIndex, startId, count);
-                keys[columnIndex] =
-                        encoders[columnIndex] instanceof TextKeyEncoder text ? text.decodeValues(codes, count) : codes;
-            }
+        return decodeKeys(index.keyWords, startId, count, (slice, values) -> slice.appendRange(values, startId, count));
+    }
+
+    @Override
+    public Vector[] gatherKeys(int[] ids, int count) {
+        long[][] words = workspace.words;
+        for (int wordIndex = 0; wordIndex < words.length; wordIndex++) {
+            words[wordIndex] = Buffers.ensureCapacity(words[wordIndex], count);
+            Gatherer.gatherLongs(index.keyWords[wordIndex], ids, 0, count, words[wordIndex], 0);
         }
-        return keys;
+        return decodeKeys(words, 0, count, (slice, values) -> slice.appendSelected(values, ids, 0, count));
     }
 
     @Override
@@ -159,6 +159,23 @@ public final class KeyTable implements KeyNumbering {
                 currentLayout.getField(columnIndex).rejectOutliers(codes[columnIndex], rowCount, ids);
             }
         }
+    }
+
+    /** Decodes packed keys. {@code copier} appends the same keys from a column of {@link #firstValues}. */
+    private Vector[] decodeKeys(long[][] words, int startIndex, int count, BiConsumer<VectorBuilder, Vector> copier) {
+        Vector[] keys = new Vector[encoders.length];
+        for (int columnIndex = 0; columnIndex < keys.length; columnIndex++) {
+            VectorBuilder values = firstValues[columnIndex];
+            if (values != null) {
+                VectorBuilder slice = new VectorBuilder(values.getType());
+                copier.accept(slice, values.build());
+                keys[columnIndex] = slice.build();
+            } else {
+                LongVector codes = fields.unpackCodes(requireNonNull(layout), columnIndex, words, startIndex, count);
+                keys[columnIndex] = encoders[columnIndex] instanceof TextKeyEncoder text ? text.decodeValues(codes, count) : codes;
+            }
+        }
+        return keys;
     }
 
     private static LongVector[] encodeKeys(KeyEncoder[] encoders, Vector[] keys, int rowCount) {

@@ -10,7 +10,8 @@ import java.util.List;
  * One aggregate of an {@code Aggregate} or a {@code Window}.
  *
  * @param argumentColumns in the order that {@link AggregateFunction} states; a constant argument, such as a delimiter
- *     or a fraction, is a column too. Empty in a final step.
+ *     or a fraction,  is a column too. A step that reads states only compares the column indexes of its calls, to derive the
+ *     {@link PartialLayout}.
  * @param argumentTypes the types of the original arguments, also in a final step
  * @param filterColumn a boolean column that selects the rows to aggregate, or {@link #NO_FILTER}
  * @param orderBy the order of {@code ORDER BY} or {@code WITHIN GROUP}, over input columns
@@ -35,11 +36,21 @@ public record AggregateCall(
     }
 
     /** Returns whether the call can be split into a partial and a final step. */
+    public boolean hasPartialStep() {
+        return isDecomposable() || collectsValues();
+    }
+
+    /** Returns whether the result follows from the distinct values of a group and, for an ordered set, their counts. */
+    public boolean collectsValues() {
+        return (isDistinct || function.isOrderedSet()) && orderBy.stream().allMatch(key -> argumentColumns.contains(key.column()));
+    }
+
+    /** Returns whether the call has a state of bounded size that can be merged. */
     public boolean isDecomposable() {
         return !isDistinct && orderBy.isEmpty() && !getStateTypes().isEmpty();
     }
 
-    /** Returns the types of the columns that a partial step emits, or none if the function has no partial step. */
+    /** Returns the types of the columns of the function's state, or none if it has no state of bounded size. */
     public List<DataType> getStateTypes() {
         return switch (function.getState()) {
             case RESULT -> List.of(resultType);

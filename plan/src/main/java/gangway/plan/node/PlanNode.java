@@ -138,15 +138,20 @@ public sealed interface PlanNode {
         public enum Step {
             /** From rows to results. */
             SINGLE,
-            /** From rows to states. It may emit a group more than once. */
+            /** From rows to a {@link PartialLayout}. It may emit a group more than once. */
             PARTIAL,
             /** From states to fewer states, in the same layout. It may emit a group more than once. */
             INTERMEDIATE,
+            /**
+             * From the output layout of a partial step to that of the same calls without {@code DISTINCT}. No two tasks may
+             * receive the same value for the same group.
+             */
+            DISJOINT,
             /** From the output layout of a partial step to results. */
             FINAL;
 
             public boolean readsStates() {
-                return this == INTERMEDIATE || this == FINAL;
+                return this == INTERMEDIATE || this == DISJOINT || this == FINAL;
             }
 
             public boolean emitsStates() {
@@ -156,9 +161,11 @@ public sealed interface PlanNode {
 
         @Override
         public List<DataType> getOutputTypes() {
-            return appendTypes(
-                    selectTypes(input.getOutputTypes(), groupColumns),
-                    step.emitsStates()
+            List<DataType> keyTypes = selectTypes(input.getOutputTypes(), groupColumns);
+            if (step.emitsStates()) {
+                return PartialLayout.of(keyTypes, calls).types();
+            }
+            return appendTypes(keyTypes, step == Step.DISJOINT
                             ? calls.stream().flatMap(call -> call.getStateTypes().stream())
                             : calls.stream().map(AggregateCall::resultType));
         }

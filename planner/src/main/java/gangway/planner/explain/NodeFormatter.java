@@ -1,5 +1,6 @@
 package gangway.planner.explain;
 
+import gangway.plan.node.PartialLayout;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.Iterables;
@@ -203,28 +204,35 @@ final class NodeFormatter {
 
     private Description describeAggregate(Aggregate aggregate, List<String> names) {
         List<String> keyNames = selectNames(aggregate.groupColumns(), names);
+        PartialLayout layout = PartialLayout.of(List.of(), aggregate.calls());
+        List<Integer> callByColumn = new ArrayList<>();
+        for (int index = 0; index < aggregate.calls().size(); index++) {
+            callByColumn.addAll(Collections.nCopies(layout.stateColumns().get(index).size(), index));
+        }
+        List<Integer> firstColumns = new ArrayList<>(Lists.transform(layout.stateColumns(), columns -> Iterables.getFirst(columns, 0)));
+        for (PartialLayout.ValueSet set : layout.valueSets()) {
+            callByColumn.addAll(Collections.nCopies(set.columns().size(), set.callIndexes().getFirst()));
+            set.callIndexes().forEach(index -> firstColumns.set(index, set.columns().getFirst()));
+        }
         List<String> calls = new ArrayList<>();
-        int stateIndex = keyNames.size();
         for (AggregateCall call : aggregate.calls()) {
-            calls.add(
-                    aggregate.step().readsStates()
-                            ? formatName(call.function()) + "(" + names.get(stateIndex) + ")"
-                            : formatAggregateCall(call, names));
-            stateIndex += call.getStateTypes().size();
+            calls.add(aggregate.step().readsStates()
+                    ? formatName(call.function()) + "(" + (call.isDistinct() ? "DISTINCT " : "") + names.get(keyNames.size() + firstColumns.get(calls.size())) + ")"
+                    : formatAggregateCall(call, names));
         }
-        String title =
-                aggregate.step() == Aggregate.Step.SINGLE ? "Aggregate" : formatTitle(aggregate.step()) + " aggregate";
+        String title = aggregate.step() == Aggregate.Step.SINGLE ? "Aggregate" : formatTitle(aggregate.step()) + " aggregate";
         Description description = defineColumns(title + formatClause(" by ", keyNames), keyNames, calls, List.of());
-        if (!aggregate.step().emitsStates()) {
-            return description;
+        List<String> callNames = description.columnNames.subList(keyNames.size(), description.columnNames.size());
+        List<String> outputNames = new ArrayList<>(keyNames);
+        if (aggregate.step().emitsStates()) {
+            outputNames.addAll(selectNames(callByColumn, callNames));
+        } else {
+            for (int index = 0; index < calls.size(); index++) {
+                int columnCount = aggregate.step() == Aggregate.Step.DISJOINT ? aggregate.calls().get(index).getStateTypes().size() : 1;
+                outputNames.addAll(Collections.nCopies(columnCount, callNames.get(index)));
+            }
         }
-        List<String> stateNames = new ArrayList<>(keyNames);
-        for (int index = 0; index < calls.size(); index++) {
-            stateNames.addAll(Collections.nCopies(
-                    aggregate.calls().get(index).getStateTypes().size(),
-                    description.columnNames.get(keyNames.size() + index)));
-        }
-        return new Description(description.text, stateNames);
+        return new Description(description.text, outputNames);
     }
 
     private Description describeSource(String title, int columnCount) {

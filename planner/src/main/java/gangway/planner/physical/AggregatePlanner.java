@@ -45,10 +45,9 @@ final class AggregatePlanner {
         double stateCount = Cardinality.estimatePartialGroups(
                 groupCount, states.rowCount(), states.locality().taskCount());
         boolean mergesLocally = !states.locality().keepsGroupsTogether(keys)
-                && stateCount < MAX_PARTIAL_FRACTION * states.rowCount()
-                && aggregation.measures().stream().allMatch(Measure::isStateResult);
+                && stateCount < MAX_PARTIAL_FRACTION * states.rowCount();
         return mergeStates(
-                mergesLocally ? aggregation.addFinalStep(states, stateCount) : states, aggregation, groupCount);
+                mergesLocally ? aggregation.addMergingStep(states, Aggregate.Step.INTERMEDIATE, aggregation.isDecomposable() ? stateCount : states.rowCount()) : states, aggregation, groupCount);
     }
 
     /** Aggregates {@code input}, whose columns include all inputs of {@code aggregation}. */
@@ -56,6 +55,10 @@ final class AggregatePlanner {
         List<Expression> keys = aggregation.keys();
         double groupCount = input.context().estimateGroups(keys, input.rowCount());
         if (!input.locality().keepsGroupsTogether(keys)) {
+            Subplan disjoint = DistinctAggregatePlanner.planIfDisjoint(input, aggregation, groupCount);
+            if (disjoint != null) {
+                return disjoint;
+            }
             double stateCount = Cardinality.estimatePartialGroups(
                     groupCount, input.rowCount(), input.locality().taskCount());
             // The estimate for several or computed keys is only an upper bound, and small inputs are gathered.
@@ -66,15 +69,12 @@ final class AggregatePlanner {
                     && !Costs.isHotKey(
                             input.context().estimateValues(keys.getFirst()).estimateLargestShare(true),
                             input.locality().taskCount());
-            if (aggregation.isDecomposable() && !isPartialUseless) {
+            if (aggregation.hasPartialStep() && !isPartialUseless) {
                 return mergeStates(
-                        aggregation.addStep(input, Aggregate.Step.PARTIAL, stateCount), aggregation, groupCount);
+                        aggregation.addStep(input, Aggregate.Step.PARTIAL, aggregation.estimatePartialRows(input)), aggregation, groupCount);
             }
         }
-        Subplan rewritten = DistinctAggregatePlanner.planIfApplicable(input, aggregation, groupCount);
-        if (rewritten != null) {
-            return rewritten;
-        }
+        
         Subplan result = aggregation.addStep(input.colocateGroups(keys), Aggregate.Step.SINGLE, groupCount);
         return aggregation.measures().stream().allMatch(Measure::isOrderIndependent)
                 ? result
@@ -88,15 +88,19 @@ final class AggregatePlanner {
         Subplan grouped;
         if (states.locality().keepsGroupsTogether(keys)) {
             grouped = states.forbidReplication();
-        } else if (keys.isEmpty() || fitsOneTask(states, aggregation, groupCount)) {
+        } else if (fitsOneTask(states, aggregation, groupCount)) {
             grouped = states.gatherRows();
         } else {
-            grouped = states.repartitionRows(chooseExchangeKeys(states.context(), keys, groupCount));
+            Subplan merged = DistinctAggregatePlanner.mergeByValueIfSkewed(states, aggregation, groupCount);
+ if (merged != null) {
+ return merged;
+}
+ grouped = keys.isEmpty() ? states.gatherRows() : states.repartitionRows(chooseExchangeKeys(states.context(), keys, groupCount));
         }
-        return aggregation.addFinalStep(grouped, groupCount);
+        return aggregation.addMergingStep(grouped, Aggregate.Step.FINAL, groupCount);
     }
 
-    private static boolean fitsOneTask(Subplan input, Aggregation aggregation, double groupCount) {
+    static boolean fitsOneTask(Subplan input, Aggregation aggregation, double groupCount) {
         double work = Costs.estimateTransfer(input.rowCount(), input.getRowBytes())
                 + aggregation.estimateWork(input.rowCount(), groupCount);
         return Costs.chooseTaskCount(work, 1, input.context().getWorkerCount()) == 1;

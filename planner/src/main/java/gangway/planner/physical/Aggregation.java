@@ -1,5 +1,7 @@
 package gangway.planner.physical;
 
+import com.google.common.collect.Iterables;
+import gangway.plan.node.PartialLayout;
 import com.google.common.collect.Lists;
 import gangway.columnar.DataType;
 import gangway.columnar.TypeKind;
@@ -22,6 +24,32 @@ import java.util.stream.Stream;
 record Aggregation(List<Expression> keys, List<Measure> measures) {
     boolean isDecomposable() {
         return measures.stream().allMatch(Measure::isDecomposable);
+    }
+
+    boolean hasPartialStep() {
+        return toCalls().stream().allMatch(AggregateCall::hasPartialStep);
+    }
+
+    /** Returns the different argument lists whose values a partial step collects. */
+    List<List<Expression>> getCollectedArguments() {
+        return measures.stream().filter(measure -> !measure.isDecomposable()).map(measure -> measure.function().isOrderedSet() ? measure.arguments().subList(0, 1) : measure.arguments()).distinct().toList();
+    }
+
+    Aggregation withoutDistinct() {
+        return new Aggregation(keys, measures.stream().map(Measure::withoutDistinct).toList());
+    }
+
+    /** Estimates the output of a partial step in all tasks of {@code input}. */
+    double estimatePartialRows(Subplan input) {
+        return Stream.concat(Stream.of(List.<Expression>of()), getCollectedArguments().stream())
+                .mapToDouble(arguments -> Cardinality.estimatePartialGroups(
+                        input.context().estimateGroups(Lists.newArrayList(Iterables.concat(keys, arguments)), input.rowCount()), input.rowCount(), input.locality().taskCount()))
+                .sum();
+    }
+
+    /** Returns the columns of {@code states}, which has the layout of a partial step, that hold collected values. */
+    List<ColumnReference> getValueColumns(Subplan states) {
+        return PartialLayout.of(Lists.transform(keys, Expression::type), toCalls()).getValueColumns().stream().map(states.columns()::get).toList();
     }
 
     /** Returns measures whose results are the states of all measures, in order. */
@@ -63,18 +91,18 @@ record Aggregation(List<Expression> keys, List<Measure> measures) {
                 input.addProjection(layout),
                 step,
                 keys.stream().map(layout::indexOf).toList(),
-                measures.stream().map(measure -> measure.toCall(layout)).toList(),
+                toCalls(),
                 rowCount);
     }
 
-    /** Adds a final step to each task of {@code states}, which has the output layout of a partial step. */
-    Subplan addFinalStep(Subplan states, double rowCount) {
-        return addNode(
-                states,
-                Aggregate.Step.FINAL,
-                IntStream.range(0, keys.size()).boxed().toList(),
-                measures.stream().map(Measure::toFinalCall).toList(),
-                rowCount);
+    /** Adds a step that reads states to each task of {@code states}, which has the output layout of a partial step. */
+    Subplan addMergingStep(Subplan states, Aggregate.Step step, double rowCount) {
+        return addNode(states, step, IntStream.range(0, keys.size()).boxed().toList(), toCalls(), rowCount);
+    }
+
+    private List<AggregateCall> toCalls() {
+        List<Expression> layout = getInputs();
+        return measures.stream().map(measure -> measure.toCall(layout)).toList();
     }
 
     /** Estimates the cost of aggregating {@code rowCount} rows, including the exchange that {@code locality} needs. */
@@ -96,7 +124,7 @@ record Aggregation(List<Expression> keys, List<Measure> measures) {
                 .filter(key -> key.type().getRepresentation() == TypeKind.Representation.TEXT)
                 .count();
         return Costs.estimateAggregation(rowCount, groupsPerTask, keys.size() + measures.size())
-                + Costs.estimateTextKeys(rowCount, groupsPerTask, textKeyCount);
+                + Costs.estimateTextKeys(rowCount, groupsPerTask, textKeyCount) + getCollectedArguments().size() * Costs.estimateAggregation(rowCount, groupsPerTask, 2);
     }
 
     private Subplan addNode(
@@ -109,11 +137,9 @@ record Aggregation(List<Expression> keys, List<Measure> measures) {
         List<ColumnReference> columns = new ArrayList<>(Lists.transform(groupColumns, input.columns()::get));
         // The sum of n different counts is at least n * n / 2.
         double countValueCount = Math.min(rowCount, Math.sqrt(2 * input.rowCount()));
-        for (AggregateCall call : calls) {
-            for (DataType type : step == Aggregate.Step.PARTIAL ? call.getStateTypes() : List.of(call.resultType())) {
-                columns.add(input.context()
-                        .createColumn(type, call.function() == AggregateFunction.COUNT ? countValueCount : rowCount));
-            }
+        for (DataType type : Iterables.skip(node.getOutputTypes(), groupColumns.size())) {
+            boolean isCount = !step.emitsStates() && step != Aggregate.Step.DISJOINT && calls.get(columns.size() - groupColumns.size()).function() == AggregateFunction.COUNT;
+            columns.add(input.context().createColumn(type, isCount ? countValueCount : rowCount));
         }
         return input.addNode(
                 node,

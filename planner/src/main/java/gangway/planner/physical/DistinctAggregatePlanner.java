@@ -1,111 +1,74 @@
 package gangway.planner.physical;
 
-import gangway.expression.Expression;
-import gangway.expression.Expression.ColumnReference;
-import gangway.expression.Expression.Constant;
-import gangway.plan.node.PlanNode.Aggregate;
-import gangway.planner.cost.Cardinality;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.LinkedHashSet;
+import gangway.planner.cost.Cardinality;
+import gangway.expression.Expression.ColumnReference;
+import gangway.planner.cost.Costs;
+import gangway.expression.Expression;
+import com.google.common.collect.Iterables;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Stream;
+import com.google.common.collect.Lists;
 import org.jspecify.annotations.Nullable;
+import gangway.plan.node.PlanNode.Aggregate;
 
-/** Spreads {@code DISTINCT} aggregates over the workers by their arguments, so that few or skewed groups scale too. */
+/** Spreads {@code DISTINCT} aggregates over the workers by their values, so that few or skewed groups scale too. */
 final class DistinctAggregatePlanner {
+    /** The states of up to this many groups can go to one task, so the exchange need not hash the keys. */
+    private static final double MAX_UNHASHED_GROUP_COUNT = 4096;
+
     private DistinctAggregatePlanner() {}
 
-    /** Returns null if {@code aggregation} has no distinct measure, or if each group is best computed in one task. */
-    static @Nullable Subplan planIfApplicable(Subplan input, Aggregation aggregation, double groupCount) {
-        List<Measure> measures = aggregation.measures();
-        List<List<Expression>> argumentLists = findDistinctArguments(aggregation);
-        if (argumentLists.isEmpty()) {
+    /** Returns whether {@code aggregation} has {@code DISTINCT} measures, all of which can merge states of disjoint values. */
+    static boolean canDivideValues(Aggregation aggregation) {
+        return !aggregation.isDecomposable() && aggregation.withoutDistinct().isDecomposable();
+    }
+
+    /** Returns whether each value of each {@code DISTINCT} measure is in one task for given values of {@code keys}. */
+    static boolean areValuesDisjoint(Subplan input, List<Expression> keys, Aggregation aggregation) {
+        return aggregation.getCollectedArguments().stream()
+                .allMatch(arguments -> input.locality().keepsGroupsTogether(Lists.newArrayList(Iterables.concat(keys, arguments))));
+    }
+
+    /** Returns a plan that sends no value to another task, or null if there is none. */
+    static @Nullable Subplan planIfDisjoint(Subplan input, Aggregation aggregation, double groupCount) {
+        if (!canDivideValues(aggregation) || !areValuesDisjoint(input, aggregation.keys(), aggregation)) {
             return null;
         }
-        if (argumentLists.size() == 1
-                && measures.stream()
-                        .allMatch(measure -> measure.isDistinct()
-                                && !measure.hasFilter()
-                                && measure.orderBy().isEmpty())) {
-            return removeDuplicatesFirst(input, aggregation);
+        if (aggregation.measures().stream().anyMatch(measure -> measure.getStateMeasures().isEmpty())) {
+            return mergeDisjointValues(aggregation.addStep(input, Aggregate.Step.PARTIAL, aggregation.estimatePartialRows(input)), aggregation, groupCount);
         }
-        if (input.locality().keepsGroupsTogether(aggregation.keys())
-                || measures.stream()
-                        .anyMatch(measure -> measure.getStateMeasures().isEmpty())) {
-            return null;
-        }
-        return argumentLists.size() == 1
-                ? mergeDisjointStates(input, aggregation, groupCount)
-                : expandByArguments(input, aggregation, argumentLists, groupCount);
-    }
-
-    static List<List<Expression>> findDistinctArguments(Aggregation aggregation) {
-        return aggregation.measures().stream()
-                .filter(Measure::isDistinct)
-                .map(Measure::arguments)
-                .distinct()
-                .toList();
-    }
-
-    private static Subplan removeDuplicatesFirst(Subplan input, Aggregation aggregation) {
-        Subplan distinctRows =
-                AggregatePlanner.aggregateRows(input, new Aggregation(aggregation.getInputs(), List.of()));
-        List<Measure> measures =
-                aggregation.measures().stream().map(Measure::withoutDistinct).toList();
-        return AggregatePlanner.aggregateRows(distinctRows, new Aggregation(aggregation.keys(), measures));
-    }
-
-    /** Puts each distinct value of a group into one task. The tasks' states then merge like those of a partial step. */
-    private static Subplan mergeDisjointStates(Subplan input, Aggregation aggregation, double groupCount) {
-        List<Expression> partitionKeys = Stream.concat(
-                        aggregation.keys().stream(),
-                        findDistinctArguments(aggregation).stream().flatMap(List::stream))
-                .distinct()
-                .toList();
-        Subplan partitioned = input.colocateGroups(partitionKeys);
-
-        double stateCount = Cardinality.estimatePartialGroups(
-                groupCount, input.rowCount(), partitioned.locality().taskCount());
         Subplan states = new Aggregation(aggregation.keys(), aggregation.getStateMeasures())
-                .addStep(partitioned, Aggregate.Step.SINGLE, stateCount);
-        return AggregatePlanner.mergeStates(states, aggregation, groupCount);
+                .addStep(input, Aggregate.Step.SINGLE, estimateStates(input, groupCount));
+        return AggregatePlanner.mergeStates(states, aggregation.withoutDistinct(), groupCount);
     }
 
-    /**
-     * Copies each row once for each list of distinct arguments, with the other lists set to NULL. A filter restricts each
-     * measure to its copy, and the plain measures use the first copy.
-     */
-    private static Subplan expandByArguments(
-            Subplan input, Aggregation aggregation, List<List<Expression>> argumentLists, double groupCount) {
-        int copyCount = argumentLists.size();
-        Set<List<Expression>> valuesByColumn = new LinkedHashSet<>();
-        aggregation.keys().forEach(key -> valuesByColumn.add(Collections.nCopies(copyCount, key)));
-        List<List<List<Expression>>> inputsByMeasure = new ArrayList<>();
-        for (Measure measure : aggregation.measures()) {
-            int copyIndex = measure.isDistinct() ? argumentLists.indexOf(measure.arguments()) : 0;
-            inputsByMeasure.add(Stream.concat(Stream.of(measure.filter()), measure.arguments().stream())
-                    .map(value -> placeInCopy(value, copyIndex, copyCount))
-                    .toList());
-            valuesByColumn.addAll(inputsByMeasure.getLast());
-        }
-        List<List<Expression>> layout = List.copyOf(valuesByColumn);
-        Subplan expanded = input.addExpansion(layout);
-
-        List<Measure> measures = new ArrayList<>();
-        for (Measure measure : aggregation.measures()) {
-            List<ColumnReference> columns = inputsByMeasure.get(measures.size()).stream()
-                    .map(values -> expanded.columns().get(layout.indexOf(values)))
-                    .toList();
-            measures.add(measure.withInputs(columns.subList(1, columns.size()), columns.getFirst()));
-        }
-        return mergeDisjointStates(expanded, new Aggregation(aggregation.keys(), measures), groupCount);
+    static boolean hasFewGroups(double groupCount) {
+        return groupCount <= MAX_UNHASHED_GROUP_COUNT;
     }
 
-    private static List<Expression> placeInCopy(Expression value, int copyIndex, int copyCount) {
-        List<Expression> values = new ArrayList<>(Collections.nCopies(copyCount, new Constant(null, value.type())));
-        values.set(copyIndex, value);
-        return values;
+    /** Merges the output of a partial step by value, or returns null if each group is best merged in one task. */
+    static @Nullable Subplan mergeByValueIfSkewed(Subplan states, Aggregation aggregation, double groupCount) {
+        if (!canDivideValues(aggregation)) {
+            return null;
+        }
+        List<ColumnReference> exchangeKeys = new ArrayList<>(aggregation.getValueColumns(states));
+        if (!hasFewGroups(groupCount)) {
+            List<ColumnReference> keys = states.columns().subList(0, aggregation.keys().size());
+            if (!keys.stream().allMatch(key -> Costs.isHotKey(states.context().estimateValues(key).estimateLargestShare(true), states.context().getWorkerCount()))) {
+                return null;
+            }
+            exchangeKeys.addAll(keys);
+        }
+        return mergeDisjointValues(states.repartitionRows(exchangeKeys), aggregation, groupCount);
+    }
+
+    /** Merges the output of a partial step in which no two tasks have the same value for the same group. */
+    static Subplan mergeDisjointValues(Subplan values, Aggregation aggregation, double groupCount) {
+        return AggregatePlanner.mergeStates(
+                aggregation.addMergingStep(values, Aggregate.Step.DISJOINT, estimateStates(values, groupCount)), aggregation.withoutDistinct(), groupCount);
+    }
+
+    private static double estimateStates(Subplan input, double groupCount) {
+        return Cardinality.estimatePartialGroups(groupCount, input.rowCount(), input.locality().taskCount());
     }
 }

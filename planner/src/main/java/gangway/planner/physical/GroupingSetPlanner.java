@@ -1,5 +1,8 @@
 package gangway.planner.physical;
 
+import com.google.common.collect.Lists;
+import gangway.plan.node.PlanNode;
+import java.util.function.UnaryOperator;
 import com.google.common.collect.Iterables;
 import gangway.expression.Expression;
 import gangway.planner.algebra.QueryNode;
@@ -19,10 +22,10 @@ final class GroupingSetPlanner {
 
     /**
      * Plans an aggregation over the fields of {@code input}. Returns null unless {@code input} is an expansion, and each
-     * measure has a mergeable state and the same inputs in all copies.
+     * measure has a partial step and the same inputs in all copies.
      */
     static @Nullable Subplan planIfApplicable(RelPlanner planner, QueryNode input, Aggregation aggregation) {
-        if (!(input instanceof QueryNode.Expand expand) || !aggregation.isDecomposable()) {
+        if (!(input instanceof QueryNode.Expand expand) || !aggregation.hasPartialStep()) {
             return null;
         }
         List<Aggregation> copies = expand.rows().stream()
@@ -36,15 +39,44 @@ final class GroupingSetPlanner {
         List<Measure> measures = copies.getFirst().measures();
         if (allKeys.isEmpty()
                 || copies.stream().anyMatch(copy -> !copy.measures().equals(measures))
-                || measures.stream()
-                        .anyMatch(measure -> measure.getStateMeasures().isEmpty())) {
+                ) {
             return null;
         }
-        Subplan groups = planner.planAggregation(
-                expand.input(), new Aggregation(allKeys, copies.getFirst().getStateMeasures()));
+        Aggregation finest = new Aggregation(allKeys, measures);
+        if (measures.stream().allMatch(measure -> measure.isDecomposable() && !measure.getStateMeasures().isEmpty())) {
+            // As an ordinary aggregation, the first one can move below joins.
+            Subplan groups = planner.planAggregation(expand.input(), new Aggregation(allKeys, finest.getStateMeasures()));
+            return AggregatePlanner.mergeRepeatedStates(expandStates(groups, allKeys, copies), aggregation);
+        }
+        PlannedRel fields = planner.planFields(expand.input(), RelPlanner.findFields(finest.getInputs()));
+        Subplan rows = fields.plan().addProjection(Lists.transform(finest.getInputs(), fields::resolveFields));
+        return mergePartialStep(rows, finest.withInputs(rows.columns()), states -> expandStates(states, allKeys, copies), aggregation.keys().size());
+    }
+
+    /** Plans a partial step by all keys, whose rows {@code expander} copies for each set. Values are exchanged only once, if possible. */
+    private static Subplan mergePartialStep(Subplan rows, Aggregation finest, UnaryOperator<Subplan> expander, int keyCount) {
+        Subplan states = finest.addStep(rows, PlanNode.Aggregate.Step.PARTIAL, finest.estimatePartialRows(rows));
+        boolean isDisjoint = false;
+        if (rows.locality().isPartitioned() && DistinctAggregatePlanner.canDivideValues(finest)) {
+            isDisjoint = DistinctAggregatePlanner.areValuesDisjoint(rows, List.of(), finest);
+            double finestGroupCount = rows.context().estimateGroups(finest.keys(), rows.rowCount());
+            if (!isDisjoint && DistinctAggregatePlanner.hasFewGroups(finestGroupCount) && !AggregatePlanner.fitsOneTask(states, finest, finestGroupCount)) {
+                states = states.repartitionRows(finest.getValueColumns(states));
+                isDisjoint = true;
+            }
+        }
+        Subplan expanded = expander.apply(states);
+        Aggregation merge = new Aggregation(List.copyOf(expanded.columns().subList(0, keyCount)), finest.measures());
+        return isDisjoint
+                ? DistinctAggregatePlanner.mergeDisjointValues(expanded, merge, rows.context().estimateGroups(merge.keys(), expanded.rowCount()))
+                : AggregatePlanner.mergeRepeatedStates(expanded, merge);
+    }
+
+    /** Copies {@code groups}, whose leading columns are {@code allKeys}, with the keys of each of {@code copies}. */
+    private static Subplan expandStates(Subplan groups, List<Expression> allKeys, List<Aggregation> copies) {
 
         List<List<Expression>> valuesByColumn = new ArrayList<>();
-        for (int keyIndex = 0; keyIndex < aggregation.keys().size(); keyIndex++) {
+        for (int keyIndex = 0; keyIndex < copies.getFirst().keys().size(); keyIndex++) {
             List<Expression> values = new ArrayList<>();
             for (Aggregation copy : copies) {
                 Expression key = copy.keys().get(keyIndex);
@@ -55,6 +87,6 @@ final class GroupingSetPlanner {
         for (Expression state : Iterables.skip(groups.columns(), allKeys.size())) {
             valuesByColumn.add(Collections.nCopies(copies.size(), state));
         }
-        return AggregatePlanner.mergeRepeatedStates(groups.addExpansion(valuesByColumn), aggregation);
+        return groups.addExpansion(valuesByColumn);
     }
 }

@@ -60,8 +60,8 @@ record Measure(
                 type);
     }
 
-    /** Returns the call that merges this measure's states. */
-    AggregateCall toFinalCall() {
+    /** Returns a call of the function alone, without columns or clauses. */
+ private AggregateCall toPlainCall() {
         return new AggregateCall(function, List.of(), getArgumentTypes(), type);
     }
 
@@ -70,12 +70,12 @@ record Measure(
     }
 
     boolean isDecomposable() {
-        return !isDistinct && orderBy.isEmpty() && toFinalCall().isDecomposable();
+        return !isDistinct && orderBy.isEmpty() && toPlainCall().isDecomposable();
     }
 
     /** Returns whether the state is the result, so that merged states can be merged again. */
     boolean isStateResult() {
-        return orderBy.isEmpty() && toFinalCall().getStateTypes().size() == 1;
+        return orderBy.isEmpty() && toPlainCall().getStateTypes().size() == 1;
     }
 
     /** Returns whether the result is exactly the same for any order of the rows. */
@@ -104,7 +104,7 @@ record Measure(
                         isDistinct,
                         filter,
                         orderBy,
-                        toFinalCall().getStateTypes().getFirst()),
+                        toPlainCall().getStateTypes().getFirst()),
                 new Measure(AggregateFunction.COUNT, arguments, isDistinct, filter, orderBy, DataType.BIGINT));
     }
 
@@ -127,9 +127,7 @@ record Measure(
                 type);
     }
 
-    Measure withInputs(List<? extends Expression> newArguments, Expression newFilter) {
-        return new Measure(function, List.copyOf(newArguments), isDistinct, newFilter, orderBy, type);
-    }
+    
 
     Measure withoutDistinct() {
         return new Measure(function, arguments, false, filter, orderBy, type);

@@ -160,10 +160,7 @@ final class RelPlanner {
 
     /** Plans an aggregation whose column references are fields of {@code input}. */
     Subplan planAggregation(QueryNode input, Aggregation overFields) {
-        Subplan separateScans = SeparateScanPlanner.planIfApplicable(this, input, overFields);
-        if (separateScans != null) {
-            return separateScans;
-        }
+        
         JoinGraph graph = new JoinGraphBuilder(this).buildGraph(input, overFields.getInputs());
         Aggregation requested = overFields.withInputs(graph.getOutputs());
         // Different fields can turn out to be the same expression.

@@ -1,5 +1,8 @@
-package gangway.engine.aggregate;
+package gangway.engine.holistic;
 
+import gangway.engine.accumulator.ArgumentBinding;
+import gangway.engine.vector.ConstantVectors;
+import gangway.columnar.Gatherer;
 import com.google.common.primitives.Longs;
 import gangway.columnar.Batch;
 import gangway.columnar.Buffers;
@@ -28,16 +31,20 @@ import org.jspecify.annotations.Nullable;
  * a bounded state. It sorts the rows by group, on disk if necessary, and passes them to the function's accumulator one
  * batch of groups at a time. Results must therefore be requested once, in group order.
  */
-final class SortedInputAccumulator implements Accumulator {
-    private final AggregateCall call;
+public final class SortedInputAccumulator implements Accumulator {
+    private static final int NO_COLUMN = -1;
+
+ private final AggregateCall call;
     private final Driver driver;
     private final int argumentCount;
-    /** The arguments, the {@code ORDER BY} values, and the group id. */
+ private final int countColumn;
+    /** The bound columns, and the group id. */
     private final List<DataType> rowTypes;
 
     private final ExternalSorter sorter;
     private final RowComparator comparator;
     private final Accumulator function;
+
     private final MemoryReservation functionMemory;
     private final BatchGatherer argumentGatherer;
     private long[] groupSizes = {};
@@ -49,16 +56,17 @@ final class SortedInputAccumulator implements Accumulator {
     private int currentRow;
     private @Nullable Batch lastRowOfPreviousBatch;
 
-    /** {@code boundTypes} are the types of the arguments, followed by those of the {@code ORDER BY} values. */
-    SortedInputAccumulator(AggregateCall call, List<DataType> boundTypes, Driver driver) {
+    /** {@code boundTypes} are those of {@link ArgumentBinding#listColumns}, optionally followed by that of a row count. */
+ public SortedInputAccumulator(AggregateCall call, List<DataType> boundTypes, Driver driver) {
         this.call = call;
         this.driver = driver;
         argumentCount = call.argumentColumns().size();
         rowTypes = Columns.concatenateTypes(boundTypes, List.of(DataType.INTEGER));
         List<SortKey> keys = new ArrayList<>(List.of(new SortKey(boundTypes.size(), false, false)));
-        for (int index = 0; index < call.orderBy().size(); index++) {
-            SortKey key = call.orderBy().get(index);
-            keys.add(new SortKey(argumentCount + index, key.isDescending(), key.isNullsFirst()));
+        List<Integer> boundColumns = ArgumentBinding.listColumns(call);
+        countColumn = boundTypes.size() > boundColumns.size() ? boundColumns.size() : NO_COLUMN;
+        for (SortKey key : call.orderBy()) {
+            keys.add(new SortKey(boundColumns.indexOf(key.column()), key.isDescending(), key.isNullsFirst()));
         }
         for (int index = 0; call.isDistinct() && index < argumentCount; index++) {
             keys.add(new SortKey(index, false, false));
@@ -66,6 +74,7 @@ final class SortedInputAccumulator implements Accumulator {
         sorter = new ExternalSorter(rowTypes, keys, driver.resources());
         comparator = new RowComparator(rowTypes, keys);
         function = Accumulators.create(call);
+ 
         functionMemory = driver.resources().createReservation();
         argumentGatherer = new BatchGatherer(boundTypes.subList(0, argumentCount));
     }
@@ -77,14 +86,15 @@ final class SortedInputAccumulator implements Accumulator {
 
     @Override
     public void addValues(int[] groups, Vector[] arguments, int rowCount) {
-        boolean skipsNulls = argumentCount > 0 && call.function() != AggregateFunction.ARRAY_AGG;
+        long[] counts = countColumn == NO_COLUMN ? null : ((LongVector) arguments[countColumn]).values();
+ boolean skipsNulls = argumentCount > 0 && call.function() != AggregateFunction.ARRAY_AGG;
         rowValues = Buffers.ensureCapacity(rowValues, rowCount);
         selection = Buffers.ensureCapacity(selection, rowCount);
         int selectedCount = 0;
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             if (!skipsNulls || !arguments[0].isNull(rowIndex)) {
                 rowValues[rowIndex] = groups[rowIndex];
-                groupSizes[groups[rowIndex]]++;
+                groupSizes[groups[rowIndex]] += counts == null ? 1 : counts[rowIndex];
                 selection[selectedCount++] = rowIndex;
             }
         }
@@ -94,19 +104,28 @@ final class SortedInputAccumulator implements Accumulator {
 
     @Override
     public Vector getResults(int startGroup, int count) {
+        return accumulateGroups(startGroup, count, null).getResults(0, count);
+    }
+
+    /**
+     * Returns the function's accumulator with the next {@code count} groups, numbered from 0.
+     *
+     * @param fractions a percentile's fraction for each of these groups, unless it is a bound column
+     */
+    Accumulator accumulateGroups(int startGroup, int count, @Nullable Vector fractions) {
         if (sortedRows == null) {
             sortedRows = sorter.readSorted(driver);
             currentBatch = sortedRows.readBatch();
         }
         function.clear();
         function.growGroups(count);
-        while (currentBatch != null && addSortedRows(currentBatch, startGroup, count)) {
+        while (currentBatch != null && addSortedRows(currentBatch, startGroup, count, fractions)) {
             lastRowOfPreviousBatch = BatchBuffer.copyRow(rowTypes, currentBatch, currentRow - 1);
             currentBatch = sortedRows.readBatch();
             currentRow = 0;
             driver.checkpoint();
         }
-        return function.getResults(0, count);
+        return function;
     }
 
     @Override
@@ -122,7 +141,7 @@ final class SortedInputAccumulator implements Accumulator {
     }
 
     /** Passes on the next rows of the {@code count} groups, and returns whether that exhausted {@code batch}. */
-    private boolean addSortedRows(Batch batch, int startGroup, int count) {
+    private boolean addSortedRows(Batch batch, int startGroup, int count, @Nullable Vector fractions) {
         long[] groups = ((LongVector) batch.getColumn(rowTypes.size() - 1)).values();
         selection = Buffers.ensureCapacity(selection, batch.rowCount());
         selectedGroups = Buffers.ensureCapacity(selectedGroups, batch.rowCount());
@@ -139,8 +158,12 @@ final class SortedInputAccumulator implements Accumulator {
         Vector[] arguments = argumentGatherer
                 .gatherRows(batch.columns(), selection, selectedCount)
                 .columns();
+        if (fractions != null) {
+            arguments = Columns.concatenateColumns(arguments, new Gatherer(DataType.DOUBLE).gather(fractions, selectedGroups, selectedCount));
+        }
         if (call.function().isOrderedSet()) {
-            arguments = Columns.concatenateColumns(arguments, new LongVector(rowValues, null));
+            Vector counts = countColumn == NO_COLUMN ? ConstantVectors.ONES : new Gatherer(DataType.BIGINT).gather(batch.getColumn(countColumn), selection, selectedCount);
+            arguments = Columns.concatenateColumns(arguments, counts, new LongVector(rowValues, null));
         }
         function.addValues(selectedGroups, arguments, selectedCount);
         functionMemory.resize(function.getRetainedBytes());

@@ -1,0 +1,58 @@
+package gangway.engine.aggregate;
+
+import gangway.engine.accumulator.Accumulators;
+import gangway.plan.node.AggregateCall;
+import java.util.Arrays;
+import gangway.columnar.Batch;
+import gangway.engine.vector.ConstantVectors;
+import java.util.function.Consumer;
+import gangway.engine.accumulator.GroupedRowConsumer;
+import com.google.common.math.IntMath;
+import gangway.engine.key.KeyNumbering;
+import gangway.engine.accumulator.MergeableAccumulator;
+import gangway.columnar.Vector;
+
+/** Turns the entries of value sets into rows of the partial layout. Not thread-safe. */
+final class EntryWriter {
+    private final AggregationLayout layout;
+    private final KeyNumbering keys;
+    /** Empty states and NULL values, for {@link #capacity} rows. */
+    private final Vector[] emptyRows;
+
+    private int capacity;
+
+    EntryWriter(AggregationLayout layout, KeyNumbering keys) {
+        this.layout = layout;
+        this.keys = keys;
+        emptyRows = new Vector[layout.stateRowTypes.size()];
+    }
+
+    /** Returns a consumer of the entries of the set at {@code setIndex}, which pushes their rows to {@code output}. */
+    GroupedRowConsumer writeTo(int setIndex, Consumer<Batch> output) {
+        int firstColumn = layout.partial.valueSets().get(setIndex).columns().getFirst();
+        return (groups, entries, count) -> {
+            growEmptyRows(count);
+            Vector[] columns = emptyRows.clone();
+            System.arraycopy(keys.gatherKeys(groups, count), 0, columns, 0, layout.keyTypes.size());
+            System.arraycopy(entries, 0, columns, firstColumn, entries.length);
+            output.accept(new Batch(count, columns));
+        };
+    }
+
+    private void growEmptyRows(int rowCount) {
+        if (rowCount <= capacity) {
+            return;
+        }
+        capacity = IntMath.ceilingPowerOfTwo(rowCount);
+        Arrays.setAll(emptyRows, column -> ConstantVectors.getNulls(layout.stateRowTypes.get(column)));
+        for (int callIndex = 0; callIndex < layout.calls.size(); callIndex++) {
+            AggregateCall call = layout.getStateCall(callIndex);
+            if (call != null) {
+                MergeableAccumulator empty = (MergeableAccumulator) Accumulators.create(call);
+                empty.growGroups(capacity);
+                Vector[] states = empty.getStates(0, capacity);
+                System.arraycopy(states, 0, emptyRows, layout.stateColumns[callIndex][0], states.length);
+            }
+        }
+    }
+}

@@ -1,0 +1,203 @@
+package gangway.engine.holistic;
+
+import gangway.engine.accumulator.Accumulator;
+import gangway.engine.accumulator.Accumulators;
+import gangway.plan.node.AggregateCall;
+import gangway.expression.AggregateFunction;
+import gangway.engine.accumulator.ArgumentBinding;
+import java.util.ArrayList;
+import java.util.Arrays;
+import gangway.columnar.Batch;
+import gangway.columnar.Buffers;
+import gangway.columnar.Codes;
+import gangway.engine.vector.Columns;
+import gangway.engine.vector.ConstantVectors;
+import gangway.columnar.DataType;
+import gangway.columnar.DoubleVector;
+import gangway.engine.pipeline.Driver;
+import gangway.engine.accumulator.GroupedRowConsumer;
+import java.util.function.IntFunction;
+import com.google.common.primitives.Ints;
+import java.util.List;
+import com.google.common.collect.Lists;
+import gangway.columnar.LongVector;
+import gangway.engine.accumulator.MergeableAccumulator;
+import org.jspecify.annotations.Nullable;
+import gangway.plan.node.PartialLayout;
+import gangway.engine.vector.RowBuffer;
+import gangway.plan.node.SortKey;
+import gangway.columnar.Vector;
+import static java.util.Objects.requireNonNull;
+
+/** One {@link PartialLayout.ValueSet} of a table of groups, and the calls that are computed from it. Confined to one driver. */
+public final class CollectedValues {
+    /** A set of up to this size stays in the CPU cache, so it is cheap even if it removes few rows. */
+    private static final long MAX_CACHED_BYTES = 1 << 20;
+
+    /** The result or state columns of one call. Groups must be requested once, in order. */
+    @FunctionalInterface
+    public interface CallOutput {
+        Vector[] getColumns(int startGroup, int count);
+    }
+
+    private final PartialLayout.ValueSet definition;
+    private final List<AggregateCall> calls;
+    private final List<DataType> entryTypes;
+    private final Driver driver;
+    private final ArgumentBinding inputBinding;
+    private final ArgumentBinding entryBinding;
+    private final DuplicateSampler sampler = new DuplicateSampler();
+    /** Counted entries that skipped {@link #values}, each followed by its group. */
+    private final RowBuffer skippedEntries;
+    /** One for each call, once entries have had to be sorted. */
+    private final List<SortedInputAccumulator> sortedEntries = new ArrayList<>();
+
+    private GroupedValues values;
+    private long[] wideGroups = {};
+
+    public CollectedValues(PartialLayout layout, PartialLayout.ValueSet definition, List<AggregateCall> allCalls, List<DataType> inputTypes, Driver driver) {
+        this.definition = definition;
+        this.driver = driver;
+        calls = Lists.transform(definition.callIndexes(), allCalls::get);
+        AggregateCall call = calls.getFirst();
+        int[] entryColumns = Ints.toArray(definition.columns());
+        entryTypes = Columns.selectTypes(layout.types(), entryColumns);
+        inputBinding = new ArgumentBinding(call, inputTypes, Ints.toArray(call.argumentColumns().subList(0, definition.getValueColumnCount())), call.filterColumn());
+        entryBinding = new ArgumentBinding(call, layout.types(), entryColumns, call.function().ignoresNulls() ? AggregateCall.NO_FILTER : definition.columns().getLast());
+        skippedEntries = new RowBuffer(Columns.concatenateTypes(entryTypes, List.of(DataType.INTEGER)));
+        values = createValues();
+    }
+
+    /**
+     * Adds rows of the aggregation's input, or of its partial layout if {@code hasEntries}.
+     *
+     * @param bypass if not null, it receives the entries whose duplicates are not worth removing
+     */
+    public void addRows(int[] groups, Batch batch, boolean hasEntries, @Nullable GroupedRowConsumer bypass) {
+        boolean needsCounts = definition.isCounted() && !hasEntries;
+        (hasEntries ? entryBinding : inputBinding).addRows(
+                (entryGroups, columns, count) -> addEntries(entryGroups, needsCounts ? Columns.concatenateColumns(columns, ConstantVectors.ONES) : columns, count, bypass),
+                groups, batch);
+    }
+
+    public long getEntryCount() {
+        return values.getEntryCount() + skippedEntries.getRowCount();
+    }
+
+    public long getRetainedBytes() {
+        return values.getRetainedBytes() + skippedEntries.getRetainedBytes();
+    }
+
+    /** Removes the entries, and passes them to {@code consumer}. */
+    public void moveEntries(GroupedRowConsumer consumer) {
+        boolean ignoresCounts = definition.isCounted() && calls.getFirst().isDistinct();
+        values.readEntries(true, (groups, columns, count) -> {
+            if (ignoresCounts) {
+                columns[columns.length - 1] = ConstantVectors.ONES;
+            }
+            consumer.addValues(groups, columns, count);
+            driver.checkpoint();
+        });
+        values = createValues();
+        int[] groups = new int[(int) Math.min(skippedEntries.getRowCount(), Batch.MAX_ROW_COUNT)];
+        for (Batch batch : skippedEntries.removeBatches()) {
+            Codes.narrowCodes(((LongVector) batch.getColumn(entryTypes.size())).values(), batch.rowCount(), groups);
+            consumer.addValues(groups, Arrays.copyOf(batch.columns(), entryTypes.size()), batch.rowCount());
+            driver.checkpoint();
+        }
+    }
+
+    /** Frees the memory of the entries by moving them to sorters, which can spill. Afterwards only {@link #computeOutputs} reads them. */
+    public void sortEntries(int groupCount) {
+        while (sortedEntries.size() < calls.size()) {
+            sortedEntries.add(new SortedInputAccumulator(bindToEntries(calls.get(sortedEntries.size())), entryTypes, driver));
+        }
+        sortedEntries.forEach(sorted -> sorted.growGroups(groupCount));
+        moveEntries((groups, columns, count) -> sortedEntries.forEach(sorted -> sorted.addValues(groups, columns, count)));
+    }
+
+    /**
+     * Returns the output of each call of the set, after the last row.
+     *
+     * @param fractions gives the accumulator of the fraction of the percentile at an index among all calls
+     */
+    public List<CallOutput> computeOutputs(int groupCount, boolean emitsStates, IntFunction<Accumulator> fractions) {
+        boolean isInMemory = sortedEntries.isEmpty();
+        if (isInMemory && calls.stream().allMatch(CollectedValues::acceptsAnyOrder)) {
+            return accumulateEntries(groupCount).stream().map(function -> createOutput(function, emitsStates)).toList();
+        }
+        PercentileSelector selector = isInMemory && calls.stream().allMatch(PercentileSelector::canCompute) ? new PercentileSelector(groupCount, Math.toIntExact(getEntryCount()), driver::checkpoint) : null;
+        if (selector == null) {
+            sortEntries(groupCount);
+        } else {
+            moveEntries(selector);
+        }
+        List<CallOutput> outputs = new ArrayList<>();
+        for (AggregateCall call : calls) {
+            int index = outputs.size();
+            outputs.add((startGroup, count) -> {
+                Vector fraction = call.argumentTypes().size() > definition.getValueColumnCount()
+                        ? fractions.apply(definition.callIndexes().get(index)).getResults(startGroup, count)
+                        : null;
+                return selector == null
+                        ? createOutput(sortedEntries.get(index).accumulateGroups(startGroup, count, fraction), emitsStates).getColumns(0, count)
+                        : new Vector[] {selector.selectPercentiles(call, startGroup, count, (DoubleVector) requireNonNull(fraction))};
+            });
+        }
+        return outputs;
+    }
+
+    public static CallOutput createOutput(Accumulator accumulator, boolean emitsStates) {
+        return emitsStates ? ((MergeableAccumulator) accumulator)::getStates : (startGroup, count) -> new Vector[] {accumulator.getResults(startGroup, count)};
+    }
+
+    /** Removes all entries, and frees the sorters' memory and files. */
+    public void clear() {
+        values = createValues();
+        skippedEntries.removeBatches();
+        sortedEntries.forEach(Accumulator::clear);
+        sortedEntries.clear();
+    }
+
+    /** Returns {@code call} with the column indexes of the entries, which lack a percentile's fraction. */
+    private AggregateCall bindToEntries(AggregateCall call) {
+        return new AggregateCall(call.function(), Ints.asList(Columns.createRange(0, definition.getValueColumnCount())), call.argumentTypes(), call.isDistinct(), AggregateCall.NO_FILTER,
+                call.orderBy().stream().map(key -> new SortKey(call.argumentColumns().indexOf(key.column()), key.isDescending(), key.isNullsFirst())).toList(),
+                call.resultType());
+    }
+
+    private static boolean acceptsAnyOrder(AggregateCall call) {
+        return call.orderBy().isEmpty() && !call.getStateTypes().isEmpty();
+    }
+
+    private List<Accumulator> accumulateEntries(int groupCount) {
+        List<Accumulator> functions = calls.stream().map(Accumulators::create).toList();
+        functions.forEach(function -> function.growGroups(groupCount));
+        values.readEntries(calls.stream().anyMatch(call -> call.function() != AggregateFunction.COUNT), (groups, columns, count) -> {
+            functions.forEach(function -> function.addValues(groups, columns, count));
+            driver.checkpoint();
+        });
+        return functions;
+    }
+
+    private void addEntries(int[] groups, Vector[] columns, int count, @Nullable GroupedRowConsumer bypass) {
+        if ((bypass == null && !definition.isCounted()) || !sampler.skipRows(count)) {
+            long previousCount = values.getEntryCount();
+            values.addValues(groups, columns, count);
+            if (values.getRetainedBytes() > MAX_CACHED_BYTES || (bypass == null && definition.isCounted())) {
+                sampler.recordLookups(count, values.getEntryCount() - previousCount);
+            }
+        } else if (bypass != null) {
+            bypass.addValues(groups, columns, count);
+        } else {
+            wideGroups = Buffers.ensureCapacity(wideGroups, count);
+            Codes.widenCodes(groups, 0, count, wideGroups);
+            skippedEntries.appendBatch(new Batch(count, Columns.concatenateColumns(columns, new LongVector(wideGroups, null))));
+        }
+    }
+
+    private GroupedValues createValues() {
+        List<DataType> valueTypes = entryTypes.subList(0, definition.getValueColumnCount());
+        return definition.isCounted() ? new CountedValues(valueTypes) : new DistinctValues(valueTypes);
+    }
+}

@@ -1,0 +1,140 @@
+package gangway.engine.holistic;
+
+import gangway.columnar.Batch;
+import gangway.columnar.Buffers;
+import gangway.columnar.Codes;
+import gangway.columnar.DataType;
+import gangway.engine.accumulator.GroupedRowConsumer;
+import gangway.engine.key.KeyTable;
+import java.util.List;
+import gangway.columnar.LongVector;
+import com.google.common.primitives.Longs;
+import org.jspecify.annotations.Nullable;
+import gangway.columnar.simd.ReductionLoops;
+import gangway.columnar.Vector;
+
+/**
+ * Numbers the values of all groups together, and records the groups in which each occurs. With few groups or few values
+ * that is a bitmap, so a row costs one lookup in a table that is no larger than for one group.
+ */
+final class DistinctValues implements GroupedValues {
+    private static final long MIN_BITMAP_BITS = 1 << 21;
+    private static final long MAX_BITMAP_BITS = 1L << 31;
+    private static final int MAX_BITS_PER_ENTRY = 256;
+
+    private final KeyTable values;
+    /** Has the bit {@code valueId << groupBitCount | group} of each entry. */
+    private long[] bitmap = {};
+
+    private int groupBitCount;
+    /** Replaces the bitmap once that would be too sparse. */
+    private @Nullable GroupedKeyTable sparseEntries;
+
+    private long entryCount;
+    private int[] valueIds = {};
+    private long[] wideValueIds = {};
+
+    DistinctValues(List<DataType> types) {
+        values = new KeyTable(types);
+    }
+
+    @Override
+    public void addValues(int[] groups, Vector[] columns, int rowCount) {
+        valueIds = Buffers.ensureCapacity(valueIds, rowCount);
+        values.insertKeys(columns, rowCount, valueIds);
+        if (sparseEntries == null) {
+            growBitmap(ReductionLoops.findBounds(groups, rowCount).maximum());
+        }
+        addEntries(groups, valueIds, rowCount);
+    }
+
+    @Override
+    public long getEntryCount() {
+        return entryCount;
+    }
+
+    @Override
+    public void readEntries(boolean needsValues, GroupedRowConsumer consumer) {
+        EntryConsumer decoder = (groups, ids, count) -> consumer.addValues(groups, needsValues ? values.gatherKeys(ids, count) : new Vector[0], count);
+        if (sparseEntries == null) {
+            readBitmap(bitmap, groupBitCount, entryCount, decoder);
+            return;
+        }
+        sparseEntries.readEntries((groups, columns, count) -> {
+            valueIds = Buffers.ensureCapacity(valueIds, count);
+            Codes.narrowCodes(((LongVector) columns[0]).values(), count, valueIds);
+            decoder.acceptEntries(groups, valueIds, count);
+        });
+    }
+
+    @Override
+    public long getRetainedBytes() {
+        return values.getRetainedBytes() + (sparseEntries == null ? (long) Long.BYTES * bitmap.length : sparseEntries.getRetainedBytes());
+    }
+
+    private interface EntryConsumer {
+        void acceptEntries(int[] groups, int[] valueIds, int count);
+    }
+
+    /** Makes room for all values and for the groups up to {@code maxGroup}, or gives up the bitmap. */
+    private void growBitmap(int maxGroup) {
+        int previousBitCount = groupBitCount;
+        groupBitCount = Math.max(groupBitCount, Integer.SIZE - Integer.numberOfLeadingZeros(maxGroup));
+        long bitCount = (long) values.getKeyCount() << groupBitCount;
+        boolean isSparse = bitCount > Math.clamp(MAX_BITS_PER_ENTRY * (entryCount + Batch.MAX_ROW_COUNT), MIN_BITMAP_BITS, MAX_BITMAP_BITS);
+        int wordCount = isSparse ? 0 : (int) Math.ceilDiv(bitCount, Long.SIZE);
+        if (!isSparse && groupBitCount == previousBitCount) {
+            bitmap = Longs.ensureCapacity(bitmap, wordCount, wordCount);
+            return;
+        }
+        long[] previousBitmap = bitmap;
+        long previousEntryCount = entryCount;
+        bitmap = new long[wordCount];
+        sparseEntries = isSparse ? new GroupedKeyTable(List.of(DataType.INTEGER)) : null;
+        entryCount = 0;
+        readBitmap(previousBitmap, previousBitCount, previousEntryCount, this::addEntries);
+    }
+
+    private void addEntries(int[] groups, int[] ids, int count) {
+        if (sparseEntries == null) {
+            entryCount += setBits(bitmap, groupBitCount, groups, ids, count);
+            return;
+        }
+        wideValueIds = Buffers.ensureCapacity(wideValueIds, count);
+        Codes.widenCodes(ids, 0, count, wideValueIds);
+        sparseEntries.insertEntries(groups, new Vector[] {new LongVector(wideValueIds, null)}, count);
+        entryCount = sparseEntries.getEntryCount();
+    }
+
+    /** Returns the number of bits that were clear. */
+    private static int setBits(long[] bitmap, int groupBitCount, int[] groups, int[] ids, int count) {
+        int newCount = 0;
+        for (int index = 0; index < count; index++) {
+            int bitIndex = (ids[index] << groupBitCount) | groups[index];
+            long word = bitmap[bitIndex >>> 6];
+            newCount += (int) (~word >>> bitIndex) & 1;
+            bitmap[bitIndex >>> 6] = word | (1L << bitIndex);
+        }
+        return newCount;
+    }
+
+    private static void readBitmap(long[] bitmap, int groupBitCount, long entryCount, EntryConsumer consumer) {
+        int[] groups = new int[(int) Math.min(entryCount, Batch.MAX_ROW_COUNT)];
+        int[] ids = new int[groups.length];
+        int count = 0;
+        for (int wordIndex = 0; wordIndex < bitmap.length; wordIndex++) {
+            if (count + Long.bitCount(bitmap[wordIndex]) > groups.length) {
+                consumer.acceptEntries(groups, ids, count);
+                count = 0;
+            }
+            for (long word = bitmap[wordIndex]; word != 0; word &= word - 1) {
+                int bitIndex = wordIndex * Long.SIZE + Long.numberOfTrailingZeros(word);
+                groups[count] = bitIndex & ((1 << groupBitCount) - 1);
+                ids[count++] = bitIndex >>> groupBitCount;
+            }
+        }
+        if (count > 0) {
+            consumer.acceptEntries(groups, ids, count);
+        }
+    }
+}
