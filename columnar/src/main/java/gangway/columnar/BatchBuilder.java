@@ -14,7 +14,7 @@ public class BatchBuilder {
     }
 
     /** Creates a builder whose text columns keep source dictionaries of up to {@code maxEntryCount} entries in total. */
-    protected BatchBuilder(List<DataType> types, int maxEntryCount, int expectedRowCount) {
+    public BatchBuilder(List<DataType> types, int maxEntryCount, int expectedRowCount) {
         columns = new ColumnBuffer[types.size()];
         Arrays.setAll(
                 columns, columnIndex -> new ColumnBuffer(types.get(columnIndex), maxEntryCount, expectedRowCount));

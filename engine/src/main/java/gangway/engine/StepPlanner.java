@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import gangway.columnar.BatchBuilder;
 import gangway.columnar.DataType;
 import gangway.columnar.SortBound;
+import gangway.columnar.TypeKind;
 import gangway.engine.aggregate.AggregationLayout;
 import gangway.engine.aggregate.PartialAggregation;
 import gangway.engine.aggregate.SharedAggregation;
@@ -28,6 +29,7 @@ import gangway.engine.pipeline.OperatorMeter;
 import gangway.engine.pipeline.Pipeline;
 import gangway.engine.pipeline.RangeReader;
 import gangway.engine.pipeline.Step;
+import gangway.engine.sort.RankLimitOperator;
 import gangway.engine.sort.SharedSort;
 import gangway.engine.vector.Columns;
 import gangway.engine.window.SharedWindow;
@@ -148,11 +150,12 @@ final class StepPlanner {
             case PlanNode.WorkTable _ -> addStoredRows(requireNonNull(recursion).getWorkTable(), consumer);
             case PlanNode.Window window -> {
                 SharedWindow sharedWindow = new SharedWindow(window, resources);
-                addNode(window.input(), List.of(), _ -> sharedWindow.createCollector());
+                addNode(sharedWindow.getInput(), List.of(), _ -> sharedWindow.createCollector());
                 addStep(_ -> sharedWindow.startOutput(consumer));
             }
-            case PlanNode.Sort sort -> addSort(sort.input(), sort.keys(), SharedSort.NO_LIMIT, consumer);
-            case PlanNode.TopN topN -> addSort(topN.input(), topN.keys(), topN.rowCount(), consumer);
+            case PlanNode.RankLimit limit -> addRankLimit(limit, consumer);
+            case PlanNode.Sort sort -> addSort(sort.input(), sort.keys(), sort.offset(), SharedSort.NO_LIMIT, consumer);
+            case PlanNode.TopN topN -> addSort(topN.input(), topN.keys(), 0, topN.rowCount(), consumer);
             case PlanNode.Limit limit -> {
                 AtomicLong inputRowCount = new AtomicLong();
                 addNode(
@@ -324,8 +327,19 @@ final class StepPlanner {
                 driver -> Pipeline.runPipeline(rows.getPartition(0).openReader(driver), consumer, driver)));
     }
 
-    private void addSort(PlanNode input, List<SortKey> keys, long rowLimit, OperatorFactory consumer) {
-        SharedSort sort = new SharedSort(input.getOutputTypes(), keys, rowLimit);
+    private void addRankLimit(PlanNode.RankLimit node, OperatorFactory consumer) {
+        SortKey key = node.key();
+        // This bound excludes nothing, but lets a scan begin where the first rows are likely to be.
+        List<RuntimeFilter> filters =
+                node.getOutputTypes().get(key.column()).getRepresentation() == TypeKind.Representation.LONG
+                        ? List.of(new RuntimeFilter(
+                                key.column(), () -> null, new SortBound(key.isDescending(), key.isNullsFirst())))
+                        : List.of();
+        addNode(node.input(), filters, driver -> new RankLimitOperator(node, driver, consumer));
+    }
+
+    private void addSort(PlanNode input, List<SortKey> keys, long offset, long rowLimit, OperatorFactory consumer) {
+        SharedSort sort = new SharedSort(input.getOutputTypes(), keys, offset, rowLimit);
         SortBound bound = sort.getBound();
         addNode(
                 input,
@@ -333,6 +347,7 @@ final class StepPlanner {
                         ? List.of()
                         : List.of(new RuntimeFilter(keys.getFirst().column(), () -> null, bound)),
                 sort::createCollector);
+        addStep(sort::startSorting);
         addStep(Step.createSerial(driver -> sort.emitRows(consumer, driver)));
     }
 }

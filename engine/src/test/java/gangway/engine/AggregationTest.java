@@ -78,13 +78,14 @@ class AggregationTest {
         }
         TestRows.assertSameRowsInAnyOrder(
                 host.runPlan(createSingleStep(input, keys, calls)), computeExpected(rows, keys, calls));
- calls.removeIf(call -> !call.hasPartialStep());
-TestRows.assertSameRowsInAnyOrder(host.runPlan(createTwoSteps(input, keys, calls)), computeExpected(rows, keys, calls));
-}
+        calls.removeIf(call -> !call.hasPartialStep());
+        TestRows.assertSameRowsInAnyOrder(
+                host.runPlan(createTwoSteps(input, keys, calls)), computeExpected(rows, keys, calls));
+    }
 
- @ParameterizedTest
- @EnumSource
- void aggregatesManyGroups(TestHost.Mode mode) {
+    @ParameterizedTest
+    @EnumSource
+    void aggregatesManyGroups(TestHost.Mode mode) {
         int groupCount = 60_000;
         TestHost host = new TestHost(mode);
         PlanNode input = host.addTable(

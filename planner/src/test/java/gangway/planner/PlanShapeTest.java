@@ -60,8 +60,8 @@ class PlanShapeTest {
         DistributedPlan plan = planQuery(
                 "SELECT count(DISTINCT lane_id), count(DISTINCT ship_day), max(ship_day), count(*) FROM shipments");
 
- assertThat(findNodes(plan, TableScan.class)).hasSize(1);
- assertThat(findNodes(plan, PlanNode.Expand.class)).isEmpty();
+        assertThat(findNodes(plan, TableScan.class)).hasSize(1);
+        assertThat(findNodes(plan, PlanNode.Expand.class)).isEmpty();
     }
 
     @Test

@@ -8,8 +8,6 @@ public interface Accumulator extends GroupedRowConsumer {
     /** Adds empty groups until there are {@code groupCount}. */
     void growGroups(int groupCount);
 
-    
-
     /** Returns the results of up to {@link Batch#MAX_ROW_COUNT} groups, valid until the next call on this accumulator. */
     Vector getResults(int startGroup, int count);
 

@@ -1,6 +1,5 @@
 package gangway.engine.accumulator;
 
-import gangway.plan.node.SortKey;
 import com.google.common.primitives.Ints;
 import gangway.columnar.Batch;
 import gangway.columnar.Buffers;
@@ -12,6 +11,7 @@ import gangway.engine.vector.BatchGatherer;
 import gangway.engine.vector.Columns;
 import gangway.expression.AggregateFunction;
 import gangway.plan.node.AggregateCall;
+import gangway.plan.node.SortKey;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -81,9 +81,9 @@ public final class ArgumentBinding {
             arguments[0] = arguments[0].withNulls(null);
         }
         if (selection.getCount() == 0) {
- return;
-}
- selectedGroups = Buffers.ensureCapacity(selectedGroups, rowCount);
+            return;
+        }
+        selectedGroups = Buffers.ensureCapacity(selectedGroups, rowCount);
         selection.gatherInts(groups, selectedGroups);
         accumulator.addValues(
                 selectedGroups,

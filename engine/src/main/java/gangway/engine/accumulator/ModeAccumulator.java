@@ -1,7 +1,7 @@
 package gangway.engine.accumulator;
 
-import gangway.columnar.LongVector;
 import gangway.columnar.DataType;
+import gangway.columnar.LongVector;
 import gangway.columnar.Values;
 import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
@@ -34,7 +34,7 @@ final class ModeAccumulator extends ObjectStateAccumulator<ModeAccumulator.State
             state.runLength = 0;
         }
         state.runLength += ((LongVector) arguments[1]).values()[rowIndex];
- if (state.runLength > state.longestRunLength) {
+        if (state.runLength > state.longestRunLength) {
             state.longestRunLength = state.runLength;
             state.result = state.runValue;
         }

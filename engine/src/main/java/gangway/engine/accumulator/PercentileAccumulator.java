@@ -41,9 +41,9 @@ public final class PercentileAccumulator extends ObjectStateAccumulator<Percenti
         }
         State state = previous == null ? createState(arguments, rowIndex) : previous;
         long firstIndex = state.valueCount;
- state.valueCount += ((LongVector) arguments[2]).values()[rowIndex];
- long endIndex = Math.min(state.valueCount, (long) Math.ceil(state.position) + 1);
- for (long index = Math.max(firstIndex, (long) state.position); index < endIndex; index++) {
+        state.valueCount += ((LongVector) arguments[2]).values()[rowIndex];
+        long endIndex = Math.min(state.valueCount, (long) Math.ceil(state.position) + 1);
+        for (long index = Math.max(firstIndex, (long) state.position); index < endIndex; index++) {
             Object value = requireNonNull(Values.getValue(resultType, arguments[0], rowIndex));
             state.result = state.result == null ? value : interpolateValues(state.result, value, state.position % 1);
         }
@@ -59,7 +59,8 @@ public final class PercentileAccumulator extends ObjectStateAccumulator<Percenti
         State state = new State();
         state.position = computePosition(
                 ((DoubleVector) arguments[1]).values()[rowIndex],
-                ((LongVector) arguments[3]).values()[rowIndex], isContinuous);
+                ((LongVector) arguments[3]).values()[rowIndex],
+                isContinuous);
         return state;
     }
 

@@ -1,19 +1,18 @@
 package gangway.engine.aggregate;
 
-import gangway.expression.AggregateFunction;
-import org.jspecify.annotations.Nullable;
-import gangway.plan.node.PartialLayout;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
 import gangway.columnar.DataType;
 import gangway.engine.vector.Columns;
+import gangway.expression.AggregateFunction;
 import gangway.plan.node.AggregateCall;
+import gangway.plan.node.PartialLayout;
 import gangway.plan.node.PlanNode;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The columns of an aggregation, derived once from its plan node. Immutable. */
 public final class AggregationLayout {
@@ -21,10 +20,10 @@ public final class AggregationLayout {
     final List<DataType> inputTypes;
     final boolean hasStateInput;
     /** Whether the output has the states of the functions, and not their results. */
- final boolean isDisjoint;
+    final boolean isDisjoint;
 
- final boolean isMergeable;
- final PartialLayout partial;
+    final boolean isMergeable;
+    final PartialLayout partial;
     final List<DataType> keyTypes;
     final int[] inputKeyColumns;
     final int[] stateKeyColumns;
@@ -44,7 +43,8 @@ public final class AggregationLayout {
         partial = PartialLayout.of(keyTypes, calls);
         stateRowTypes = partial.types();
         stateColumns = new int[calls.size()][];
-        Arrays.setAll(stateColumns, callIndex -> Ints.toArray(partial.stateColumns().get(callIndex)));
+        Arrays.setAll(
+                stateColumns, callIndex -> Ints.toArray(partial.stateColumns().get(callIndex)));
         checkArgument(
                 !hasStateInput || Arrays.equals(inputKeyColumns, stateKeyColumns),
                 "groupColumns of a final step must be the leading columns, got %s",
@@ -65,13 +65,19 @@ public final class AggregationLayout {
     }
 
     /** Returns the call that computes the state of the call at {@code callIndex}, or null if it only collects values. */
-    @Nullable AggregateCall getStateCall(int callIndex) {
+    @Nullable
+    AggregateCall getStateCall(int callIndex) {
         AggregateCall call = calls.get(callIndex);
         if (!call.collectsValues()) {
             return call;
         }
-        return stateColumns[callIndex].length == 0 ? null
-                : new AggregateCall(AggregateFunction.ANY_VALUE, List.of(call.argumentColumns().getLast()), List.of(DataType.DOUBLE), DataType.DOUBLE);
+        return stateColumns[callIndex].length == 0
+                ? null
+                : new AggregateCall(
+                        AggregateFunction.ANY_VALUE,
+                        List.of(call.argumentColumns().getLast()),
+                        List.of(DataType.DOUBLE),
+                        DataType.DOUBLE);
     }
 
     /** Returns whether the memory of a table follows from its group count. */

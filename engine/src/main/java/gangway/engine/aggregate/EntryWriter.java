@@ -1,16 +1,16 @@
 package gangway.engine.aggregate;
 
+import com.google.common.math.IntMath;
+import gangway.columnar.Batch;
+import gangway.columnar.Vector;
 import gangway.engine.accumulator.Accumulators;
+import gangway.engine.accumulator.GroupedRowConsumer;
+import gangway.engine.accumulator.MergeableAccumulator;
+import gangway.engine.key.KeyNumbering;
+import gangway.engine.vector.ConstantVectors;
 import gangway.plan.node.AggregateCall;
 import java.util.Arrays;
-import gangway.columnar.Batch;
-import gangway.engine.vector.ConstantVectors;
 import java.util.function.Consumer;
-import gangway.engine.accumulator.GroupedRowConsumer;
-import com.google.common.math.IntMath;
-import gangway.engine.key.KeyNumbering;
-import gangway.engine.accumulator.MergeableAccumulator;
-import gangway.columnar.Vector;
 
 /** Turns the entries of value sets into rows of the partial layout. Not thread-safe. */
 final class EntryWriter {

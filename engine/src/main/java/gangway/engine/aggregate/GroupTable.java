@@ -1,37 +1,38 @@
 package gangway.engine.aggregate;
 
-import gangway.engine.vector.ConstantVectors;
-import gangway.plan.node.PartialLayout;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import gangway.columnar.Batch;
+import gangway.columnar.Buffers;
+import gangway.columnar.LongVector;
+import gangway.columnar.Vector;
 import gangway.engine.accumulator.Accumulator;
 import gangway.engine.accumulator.Accumulators;
-import gangway.plan.node.AggregateCall;
 import gangway.engine.accumulator.ArgumentBinding;
-import java.util.Arrays;
-import gangway.columnar.Batch;
+import gangway.engine.accumulator.MergeableAccumulator;
 import gangway.engine.context.BatchReader;
-import gangway.engine.key.BitmapKeyIndex;
-import gangway.columnar.Buffers;
 import gangway.engine.holistic.CollectedValues;
-import java.util.Collections;
-import gangway.engine.vector.Columns;
-import java.util.function.Consumer;
-import gangway.engine.pipeline.Driver;
-import java.util.Iterator;
+import gangway.engine.holistic.SortedInputAccumulator;
+import gangway.engine.key.BitmapKeyIndex;
 import gangway.engine.key.KeyFinder;
 import gangway.engine.key.KeyNumbering;
+import gangway.engine.memory.MemoryReservation;
+import gangway.engine.pipeline.Driver;
+import gangway.engine.pipeline.RangeReader;
+import gangway.engine.vector.Columns;
+import gangway.engine.vector.ConstantVectors;
+import gangway.engine.vector.Selections;
+import gangway.plan.node.AggregateCall;
+import gangway.plan.node.PartialLayout;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
-import com.google.common.collect.Lists;
-import gangway.columnar.LongVector;
 import java.util.Map;
-import gangway.engine.memory.MemoryReservation;
-import gangway.engine.accumulator.MergeableAccumulator;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import gangway.engine.pipeline.RangeReader;
-import gangway.engine.vector.Selections;
-import gangway.engine.holistic.SortedInputAccumulator;
-import gangway.columnar.Vector;
-import static java.util.Objects.requireNonNull;
 
 /** The groups of one driver or one partition, with the state or the collected values of every call. Not thread-safe. */
 final class GroupTable {
@@ -68,13 +69,22 @@ final class GroupTable {
             AggregateCall call = layout.getStateCall(callIndex);
             if (call != null) {
                 ArgumentBinding binding = new ArgumentBinding(call, layout.inputTypes);
-                Accumulator accumulator = call.isDecomposable() ? Accumulators.create(call) : new SortedInputAccumulator(call, binding.getArgumentTypes(), driver);
+                Accumulator accumulator = call.isDecomposable()
+                        ? Accumulators.create(call)
+                        : new SortedInputAccumulator(call, binding.getArgumentTypes(), driver);
                 statesByCall.put(callIndex, new CallState(accumulator, binding, layout.stateColumns[callIndex]));
             }
         }
         states = statesByCall.values().toArray(new CallState[0]);
         valueSets = new CollectedValues[layout.partial.valueSets().size()];
-        Arrays.setAll(valueSets, index -> new CollectedValues(layout.partial, layout.partial.valueSets().get(index), layout.calls, layout.inputTypes, driver));
+        Arrays.setAll(
+                valueSets,
+                index -> new CollectedValues(
+                        layout.partial,
+                        layout.partial.valueSets().get(index),
+                        layout.calls,
+                        layout.inputTypes,
+                        driver));
         growStates();
     }
 
@@ -130,7 +140,8 @@ final class GroupTable {
     void addStateRows(Batch batch) {
         assignGroups(batch, layout.stateKeyColumns);
         for (CallState state : states) {
-            ((MergeableAccumulator) state.accumulator).addStates(groups, Columns.selectColumns(batch, state.stateColumns), batch.rowCount());
+            ((MergeableAccumulator) state.accumulator)
+                    .addStates(groups, Columns.selectColumns(batch, state.stateColumns), batch.rowCount());
         }
         collectValues(batch, true);
     }
@@ -180,7 +191,8 @@ final class GroupTable {
 
     /** Passes the state rows to {@code consumer}, and releases the table. */
     void moveGroups(Consumer<Batch> consumer) {
-        BatchReader stateRows = readGroups((startGroup, count) -> createStateRows(getKeys(startGroup, count), startGroup, count));
+        BatchReader stateRows =
+                readGroups((startGroup, count) -> createStateRows(getKeys(startGroup, count), startGroup, count));
         for (Batch batch = stateRows.readBatch(); batch != null; batch = stateRows.readBatch()) {
             consumer.accept(batch);
         }
@@ -192,12 +204,20 @@ final class GroupTable {
 
     BatchReader readResults() {
         CollectedValues.CallOutput[] outputs = new CollectedValues.CallOutput[layout.calls.size()];
-        statesByCall.forEach((callIndex, state) -> outputs[callIndex] = CollectedValues.createOutput(state.accumulator, layout.isDisjoint));
+        statesByCall.forEach((callIndex, state) ->
+                outputs[callIndex] = CollectedValues.createOutput(state.accumulator, layout.isDisjoint));
         for (int index = 0; index < valueSets.length; index++) {
             Iterator<CollectedValues.CallOutput> setOutputs = valueSets[index]
-                    .computeOutputs(getGroupCount(), layout.isDisjoint, callIndex -> requireNonNull(statesByCall.get(callIndex)).accumulator)
+                    .computeOutputs(
+                            getGroupCount(),
+                            layout.isDisjoint,
+                            callIndex -> requireNonNull(statesByCall.get(callIndex)).accumulator)
                     .iterator();
-            layout.partial.valueSets().get(index).callIndexes().forEach(callIndex -> outputs[callIndex] = setOutputs.next());
+            layout.partial
+                    .valueSets()
+                    .get(index)
+                    .callIndexes()
+                    .forEach(callIndex -> outputs[callIndex] = setOutputs.next());
         }
         return readGroups((startGroup, count) -> {
             List<Vector> columns = Lists.newArrayList(getKeys(startGroup, count));
@@ -233,7 +253,8 @@ final class GroupTable {
 
     private void collectValues(Batch batch, boolean hasEntries) {
         for (int index = 0; index < valueSets.length; index++) {
-            valueSets[index].addRows(groups, batch, hasEntries, entryBypass == null ? null : entryWriter.writeTo(index, entryBypass));
+            valueSets[index].addRows(
+                    groups, batch, hasEntries, entryBypass == null ? null : entryWriter.writeTo(index, entryBypass));
         }
     }
 
@@ -260,7 +281,8 @@ final class GroupTable {
 
     private void assignGroups(Batch batch, int[] keyColumns) {
         groups = Buffers.ensureCapacity(groups, batch.rowCount());
-        scratchMemory.resize((long) groups.length * (SCRATCH_BYTES_PER_STATE * states.length + SCRATCH_BYTES_PER_SET * valueSets.length));
+        scratchMemory.resize((long) groups.length
+                * (SCRATCH_BYTES_PER_STATE * states.length + SCRATCH_BYTES_PER_SET * valueSets.length));
         if (keyColumns.length > 0) {
             KeyFinder numbering = presetKeys == null ? keys::insertKeys : presetKeys.finder;
             numbering.findKeys(Columns.selectColumns(batch, keyColumns), batch.rowCount(), groups);
@@ -289,7 +311,8 @@ final class GroupTable {
             System.arraycopy(stateVectors, 0, columns, state.stateColumns[0], stateVectors.length);
         }
         for (PartialLayout.ValueSet set : layout.partial.valueSets()) {
-            set.columns().forEach(column -> columns[column] = ConstantVectors.getNulls(layout.stateRowTypes.get(column)));
+            set.columns()
+                    .forEach(column -> columns[column] = ConstantVectors.getNulls(layout.stateRowTypes.get(column)));
         }
         return new Batch(count, columns);
     }

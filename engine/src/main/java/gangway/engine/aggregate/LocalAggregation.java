@@ -47,11 +47,11 @@ abstract class LocalAggregation implements Operator {
         if (table == null) {
             table = new GroupTable(layout, driver);
             tableRowCount = 0;
- revisitCount = 0;
- if (!isMergeLocal()) {
- table.setEntryBypass(stateConsumer::processBatch);
-}
-}
+            revisitCount = 0;
+            if (!isMergeLocal()) {
+                table.setEntryBypass(stateConsumer::processBatch);
+            }
+        }
         if (isBypassed) {
             stateConsumer.processBatch(table.convertToStateRows(batch));
             return;
@@ -69,7 +69,8 @@ abstract class LocalAggregation implements Operator {
                 && (groupCount + revisitCount) * groupCount > 2 * revisitCount * MAX_CACHED_GROUP_COUNT;
         boolean isPartitioningCheaper = isMergeLocal() && isPartitioningCheaper(table, batch.rowCount());
         if (!table.tryReserveMemory() || isPartitioningCheaper || (isRarelyRevisited && isMergeExpected())) {
-            isBypassed = layout.partial.valueSets().isEmpty() && (isPartitioningCheaper || tableRowCount - groupCount < tableRowCount / 3);
+            isBypassed = layout.partial.valueSets().isEmpty()
+                    && (isPartitioningCheaper || tableRowCount - groupCount < tableRowCount / 3);
             flushGroups();
         }
     }
@@ -90,9 +91,9 @@ abstract class LocalAggregation implements Operator {
     /** Removes and returns the groups that have not been flushed, if there are any. */
     final @Nullable GroupTable removeGroups() {
         if (table != null && tableRowCount == 0) {
- table.release();
-}
- GroupTable groups = tableRowCount == 0 ? null : table;
+            table.release();
+        }
+        GroupTable groups = tableRowCount == 0 ? null : table;
         table = null;
         return groups;
     }

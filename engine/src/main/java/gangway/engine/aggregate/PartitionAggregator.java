@@ -119,7 +119,7 @@ final class PartitionAggregator {
             int existingCount = Selections.selectNonNegative(groups, batch.rowCount(), selection);
             addRows(table, gatherer.gatherRows(batch.columns(), selection, existingCount));
             var _ = table.trySortValues();
- int newCount = Selections.selectNegative(groups, batch.rowCount(), selection);
+            int newCount = Selections.selectNegative(groups, batch.rowCount(), selection);
             writer.processBatch(gatherer.gatherRows(batch.columns(), selection, newCount));
         }
         writer.finish();

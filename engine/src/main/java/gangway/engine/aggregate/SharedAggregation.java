@@ -1,7 +1,5 @@
 package gangway.engine.aggregate;
 
-import gangway.columnar.Batch;
-import gangway.engine.context.BatchReader;
 import gangway.engine.memory.TaskResources;
 import gangway.engine.partition.PartitionedRows;
 import gangway.engine.pipeline.Driver;
@@ -105,9 +103,9 @@ public final class SharedAggregation {
         finishedTables.remove(merged);
         while (!finishedTables.isEmpty()) {
             finishedTables.remove().moveGroups(batch -> {
- merged.addStateRows(batch);
- driver.checkpoint();
-});
+                merged.addStateRows(batch);
+                driver.checkpoint();
+            });
             if (!merged.tryReserveMemory()) {
                 finishedTables.add(merged);
                 return null;

@@ -1,33 +1,34 @@
 package gangway.engine.holistic;
 
-import gangway.engine.accumulator.Accumulator;
-import gangway.engine.accumulator.Accumulators;
-import gangway.plan.node.AggregateCall;
-import gangway.expression.AggregateFunction;
-import gangway.engine.accumulator.ArgumentBinding;
-import java.util.ArrayList;
-import java.util.Arrays;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
 import gangway.columnar.Batch;
 import gangway.columnar.Buffers;
 import gangway.columnar.Codes;
-import gangway.engine.vector.Columns;
-import gangway.engine.vector.ConstantVectors;
 import gangway.columnar.DataType;
 import gangway.columnar.DoubleVector;
-import gangway.engine.pipeline.Driver;
-import gangway.engine.accumulator.GroupedRowConsumer;
-import java.util.function.IntFunction;
-import com.google.common.primitives.Ints;
-import java.util.List;
-import com.google.common.collect.Lists;
 import gangway.columnar.LongVector;
-import gangway.engine.accumulator.MergeableAccumulator;
-import org.jspecify.annotations.Nullable;
-import gangway.plan.node.PartialLayout;
-import gangway.engine.vector.RowBuffer;
-import gangway.plan.node.SortKey;
 import gangway.columnar.Vector;
-import static java.util.Objects.requireNonNull;
+import gangway.engine.accumulator.Accumulator;
+import gangway.engine.accumulator.Accumulators;
+import gangway.engine.accumulator.ArgumentBinding;
+import gangway.engine.accumulator.GroupedRowConsumer;
+import gangway.engine.accumulator.MergeableAccumulator;
+import gangway.engine.pipeline.Driver;
+import gangway.engine.vector.Columns;
+import gangway.engine.vector.ConstantVectors;
+import gangway.engine.vector.RowBuffer;
+import gangway.expression.AggregateFunction;
+import gangway.plan.node.AggregateCall;
+import gangway.plan.node.PartialLayout;
+import gangway.plan.node.SortKey;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** One {@link PartialLayout.ValueSet} of a table of groups, and the calls that are computed from it. Confined to one driver. */
 public final class CollectedValues {
@@ -55,15 +56,30 @@ public final class CollectedValues {
     private GroupedValues values;
     private long[] wideGroups = {};
 
-    public CollectedValues(PartialLayout layout, PartialLayout.ValueSet definition, List<AggregateCall> allCalls, List<DataType> inputTypes, Driver driver) {
+    public CollectedValues(
+            PartialLayout layout,
+            PartialLayout.ValueSet definition,
+            List<AggregateCall> allCalls,
+            List<DataType> inputTypes,
+            Driver driver) {
         this.definition = definition;
         this.driver = driver;
         calls = Lists.transform(definition.callIndexes(), allCalls::get);
         AggregateCall call = calls.getFirst();
         int[] entryColumns = Ints.toArray(definition.columns());
         entryTypes = Columns.selectTypes(layout.types(), entryColumns);
-        inputBinding = new ArgumentBinding(call, inputTypes, Ints.toArray(call.argumentColumns().subList(0, definition.getValueColumnCount())), call.filterColumn());
-        entryBinding = new ArgumentBinding(call, layout.types(), entryColumns, call.function().ignoresNulls() ? AggregateCall.NO_FILTER : definition.columns().getLast());
+        inputBinding = new ArgumentBinding(
+                call,
+                inputTypes,
+                Ints.toArray(call.argumentColumns().subList(0, definition.getValueColumnCount())),
+                call.filterColumn());
+        entryBinding = new ArgumentBinding(
+                call,
+                layout.types(),
+                entryColumns,
+                call.function().ignoresNulls()
+                        ? AggregateCall.NO_FILTER
+                        : definition.columns().getLast());
         skippedEntries = new RowBuffer(Columns.concatenateTypes(entryTypes, List.of(DataType.INTEGER)));
         values = createValues();
     }
@@ -75,9 +91,15 @@ public final class CollectedValues {
      */
     public void addRows(int[] groups, Batch batch, boolean hasEntries, @Nullable GroupedRowConsumer bypass) {
         boolean needsCounts = definition.isCounted() && !hasEntries;
-        (hasEntries ? entryBinding : inputBinding).addRows(
-                (entryGroups, columns, count) -> addEntries(entryGroups, needsCounts ? Columns.concatenateColumns(columns, ConstantVectors.ONES) : columns, count, bypass),
-                groups, batch);
+        (hasEntries ? entryBinding : inputBinding)
+                .addRows(
+                        (entryGroups, columns, count) -> addEntries(
+                                entryGroups,
+                                needsCounts ? Columns.concatenateColumns(columns, ConstantVectors.ONES) : columns,
+                                count,
+                                bypass),
+                        groups,
+                        batch);
     }
 
     public long getEntryCount() {
@@ -110,10 +132,12 @@ public final class CollectedValues {
     /** Frees the memory of the entries by moving them to sorters, which can spill. Afterwards only {@link #computeOutputs} reads them. */
     public void sortEntries(int groupCount) {
         while (sortedEntries.size() < calls.size()) {
-            sortedEntries.add(new SortedInputAccumulator(bindToEntries(calls.get(sortedEntries.size())), entryTypes, driver));
+            sortedEntries.add(
+                    new SortedInputAccumulator(bindToEntries(calls.get(sortedEntries.size())), entryTypes, driver));
         }
         sortedEntries.forEach(sorted -> sorted.growGroups(groupCount));
-        moveEntries((groups, columns, count) -> sortedEntries.forEach(sorted -> sorted.addValues(groups, columns, count)));
+        moveEntries(
+                (groups, columns, count) -> sortedEntries.forEach(sorted -> sorted.addValues(groups, columns, count)));
     }
 
     /**
@@ -124,9 +148,13 @@ public final class CollectedValues {
     public List<CallOutput> computeOutputs(int groupCount, boolean emitsStates, IntFunction<Accumulator> fractions) {
         boolean isInMemory = sortedEntries.isEmpty();
         if (isInMemory && calls.stream().allMatch(CollectedValues::acceptsAnyOrder)) {
-            return accumulateEntries(groupCount).stream().map(function -> createOutput(function, emitsStates)).toList();
+            return accumulateEntries(groupCount).stream()
+                    .map(function -> createOutput(function, emitsStates))
+                    .toList();
         }
-        PercentileSelector selector = isInMemory && calls.stream().allMatch(PercentileSelector::canCompute) ? new PercentileSelector(groupCount, Math.toIntExact(getEntryCount()), driver::checkpoint) : null;
+        PercentileSelector selector = isInMemory && calls.stream().allMatch(PercentileSelector::canCompute)
+                ? new PercentileSelector(groupCount, Math.toIntExact(getEntryCount()), driver::checkpoint)
+                : null;
         if (selector == null) {
             sortEntries(groupCount);
         } else {
@@ -140,15 +168,22 @@ public final class CollectedValues {
                         ? fractions.apply(definition.callIndexes().get(index)).getResults(startGroup, count)
                         : null;
                 return selector == null
-                        ? createOutput(sortedEntries.get(index).accumulateGroups(startGroup, count, fraction), emitsStates).getColumns(0, count)
-                        : new Vector[] {selector.selectPercentiles(call, startGroup, count, (DoubleVector) requireNonNull(fraction))};
+                        ? createOutput(
+                                        sortedEntries.get(index).accumulateGroups(startGroup, count, fraction),
+                                        emitsStates)
+                                .getColumns(0, count)
+                        : new Vector[] {
+                            selector.selectPercentiles(call, startGroup, count, (DoubleVector) requireNonNull(fraction))
+                        };
             });
         }
         return outputs;
     }
 
     public static CallOutput createOutput(Accumulator accumulator, boolean emitsStates) {
-        return emitsStates ? ((MergeableAccumulator) accumulator)::getStates : (startGroup, count) -> new Vector[] {accumulator.getResults(startGroup, count)};
+        return emitsStates
+                ? ((MergeableAccumulator) accumulator)::getStates
+                : (startGroup, count) -> new Vector[] {accumulator.getResults(startGroup, count)};
     }
 
     /** Removes all entries, and frees the sorters' memory and files. */
@@ -161,8 +196,16 @@ public final class CollectedValues {
 
     /** Returns {@code call} with the column indexes of the entries, which lack a percentile's fraction. */
     private AggregateCall bindToEntries(AggregateCall call) {
-        return new AggregateCall(call.function(), Ints.asList(Columns.createRange(0, definition.getValueColumnCount())), call.argumentTypes(), call.isDistinct(), AggregateCall.NO_FILTER,
-                call.orderBy().stream().map(key -> new SortKey(call.argumentColumns().indexOf(key.column()), key.isDescending(), key.isNullsFirst())).toList(),
+        return new AggregateCall(
+                call.function(),
+                Ints.asList(Columns.createRange(0, definition.getValueColumnCount())),
+                call.argumentTypes(),
+                call.isDistinct(),
+                AggregateCall.NO_FILTER,
+                call.orderBy().stream()
+                        .map(key -> new SortKey(
+                                call.argumentColumns().indexOf(key.column()), key.isDescending(), key.isNullsFirst()))
+                        .toList(),
                 call.resultType());
     }
 
@@ -173,10 +216,12 @@ public final class CollectedValues {
     private List<Accumulator> accumulateEntries(int groupCount) {
         List<Accumulator> functions = calls.stream().map(Accumulators::create).toList();
         functions.forEach(function -> function.growGroups(groupCount));
-        values.readEntries(calls.stream().anyMatch(call -> call.function() != AggregateFunction.COUNT), (groups, columns, count) -> {
-            functions.forEach(function -> function.addValues(groups, columns, count));
-            driver.checkpoint();
-        });
+        values.readEntries(
+                calls.stream().anyMatch(call -> call.function() != AggregateFunction.COUNT),
+                (groups, columns, count) -> {
+                    functions.forEach(function -> function.addValues(groups, columns, count));
+                    driver.checkpoint();
+                });
         return functions;
     }
 
@@ -192,7 +237,8 @@ public final class CollectedValues {
         } else {
             wideGroups = Buffers.ensureCapacity(wideGroups, count);
             Codes.widenCodes(groups, 0, count, wideGroups);
-            skippedEntries.appendBatch(new Batch(count, Columns.concatenateColumns(columns, new LongVector(wideGroups, null))));
+            skippedEntries.appendBatch(
+                    new Batch(count, Columns.concatenateColumns(columns, new LongVector(wideGroups, null))));
         }
     }
 

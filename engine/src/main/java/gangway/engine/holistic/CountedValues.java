@@ -1,15 +1,15 @@
 package gangway.engine.holistic;
 
-import java.util.Arrays;
-import gangway.columnar.Batch;
-import gangway.engine.vector.Columns;
-import gangway.columnar.DataType;
-import gangway.engine.accumulator.GroupedRowConsumer;
-import java.util.List;
-import gangway.columnar.LongVector;
 import com.google.common.primitives.Longs;
+import gangway.columnar.Batch;
+import gangway.columnar.DataType;
+import gangway.columnar.LongVector;
 import gangway.columnar.Vector;
+import gangway.engine.accumulator.GroupedRowConsumer;
+import gangway.engine.vector.Columns;
 import java.nio.LongBuffer;
+import java.util.Arrays;
+import java.util.List;
 
 /** Counts the rows that have each value. The last column of its input and of its entries is a row count. */
 final class CountedValues implements GroupedValues {

@@ -1,17 +1,17 @@
 package gangway.engine.holistic;
 
+import com.google.common.primitives.Longs;
 import gangway.columnar.Batch;
 import gangway.columnar.Buffers;
 import gangway.columnar.Codes;
 import gangway.columnar.DataType;
+import gangway.columnar.LongVector;
+import gangway.columnar.Vector;
+import gangway.columnar.simd.ReductionLoops;
 import gangway.engine.accumulator.GroupedRowConsumer;
 import gangway.engine.key.KeyTable;
 import java.util.List;
-import gangway.columnar.LongVector;
-import com.google.common.primitives.Longs;
 import org.jspecify.annotations.Nullable;
-import gangway.columnar.simd.ReductionLoops;
-import gangway.columnar.Vector;
 
 /**
  * Numbers the values of all groups together, and records the groups in which each occurs. With few groups or few values
@@ -55,7 +55,8 @@ final class DistinctValues implements GroupedValues {
 
     @Override
     public void readEntries(boolean needsValues, GroupedRowConsumer consumer) {
-        EntryConsumer decoder = (groups, ids, count) -> consumer.addValues(groups, needsValues ? values.gatherKeys(ids, count) : new Vector[0], count);
+        EntryConsumer decoder = (groups, ids, count) ->
+                consumer.addValues(groups, needsValues ? values.gatherKeys(ids, count) : new Vector[0], count);
         if (sparseEntries == null) {
             readBitmap(bitmap, groupBitCount, entryCount, decoder);
             return;
@@ -69,7 +70,8 @@ final class DistinctValues implements GroupedValues {
 
     @Override
     public long getRetainedBytes() {
-        return values.getRetainedBytes() + (sparseEntries == null ? (long) Long.BYTES * bitmap.length : sparseEntries.getRetainedBytes());
+        return values.getRetainedBytes()
+                + (sparseEntries == null ? (long) Long.BYTES * bitmap.length : sparseEntries.getRetainedBytes());
     }
 
     private interface EntryConsumer {
@@ -81,7 +83,8 @@ final class DistinctValues implements GroupedValues {
         int previousBitCount = groupBitCount;
         groupBitCount = Math.max(groupBitCount, Integer.SIZE - Integer.numberOfLeadingZeros(maxGroup));
         long bitCount = (long) values.getKeyCount() << groupBitCount;
-        boolean isSparse = bitCount > Math.clamp(MAX_BITS_PER_ENTRY * (entryCount + Batch.MAX_ROW_COUNT), MIN_BITMAP_BITS, MAX_BITMAP_BITS);
+        boolean isSparse = bitCount
+                > Math.clamp(MAX_BITS_PER_ENTRY * (entryCount + Batch.MAX_ROW_COUNT), MIN_BITMAP_BITS, MAX_BITMAP_BITS);
         int wordCount = isSparse ? 0 : (int) Math.ceilDiv(bitCount, Long.SIZE);
         if (!isSparse && groupBitCount == previousBitCount) {
             bitmap = Longs.ensureCapacity(bitmap, wordCount, wordCount);

@@ -1,17 +1,17 @@
 package gangway.engine.holistic;
 
-import java.util.Arrays;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import gangway.columnar.Batch;
 import gangway.columnar.Buffers;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import gangway.columnar.Codes;
-import gangway.engine.vector.Columns;
 import gangway.columnar.DataType;
-import gangway.engine.accumulator.GroupedRowConsumer;
-import gangway.engine.key.KeyTable;
-import java.util.List;
 import gangway.columnar.LongVector;
 import gangway.columnar.Vector;
+import gangway.engine.accumulator.GroupedRowConsumer;
+import gangway.engine.key.KeyTable;
+import gangway.engine.vector.Columns;
+import java.util.Arrays;
+import java.util.List;
 
 /** Numbers the distinct pairs of a group and a value from 0. Not thread-safe. */
 final class GroupedKeyTable {

@@ -1,19 +1,19 @@
 package gangway.engine.holistic;
 
-import gangway.plan.node.AggregateCall;
-import gangway.expression.AggregateFunction;
 import gangway.columnar.Batch;
 import gangway.columnar.DataType;
 import gangway.columnar.DoubleVector;
 import gangway.columnar.FloatKeys;
-import gangway.engine.accumulator.GroupedRowConsumer;
 import gangway.columnar.LongVector;
-import gangway.engine.accumulator.PercentileAccumulator;
-import java.util.concurrent.ThreadLocalRandom;
 import gangway.columnar.TypeKind;
 import gangway.columnar.Values;
 import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
+import gangway.engine.accumulator.GroupedRowConsumer;
+import gangway.engine.accumulator.PercentileAccumulator;
+import gangway.expression.AggregateFunction;
+import gangway.plan.node.AggregateCall;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** Computes percentiles of counted longs or doubles in linear time: it orders the values by group, and selects within each. */
 final class PercentileSelector implements GroupedRowConsumer {
@@ -39,7 +39,8 @@ final class PercentileSelector implements GroupedRowConsumer {
 
     static boolean canCompute(AggregateCall call) {
         TypeKind.Representation representation = call.resultType().getRepresentation();
-        return (call.function() == AggregateFunction.PERCENTILE_CONT || call.function() == AggregateFunction.PERCENTILE_DISC)
+        return (call.function() == AggregateFunction.PERCENTILE_CONT
+                        || call.function() == AggregateFunction.PERCENTILE_DISC)
                 && (representation == TypeKind.Representation.LONG || representation == TypeKind.Representation.DOUBLE);
     }
 
@@ -66,7 +67,10 @@ final class PercentileSelector implements GroupedRowConsumer {
         for (int index = 0; index < count; index++) {
             int start = groupOffsets[startGroup + index];
             int end = groupOffsets[startGroup + index + 1];
-            results.appendValue(start == end || fractions.isNull(index) ? null : selectPercentile(call, start, end, fractions.values()[index]));
+            results.appendValue(
+                    start == end || fractions.isNull(index)
+                            ? null
+                            : selectPercentile(call, start, end, fractions.values()[index]));
         }
         return results.build();
     }
@@ -95,7 +99,8 @@ final class PercentileSelector implements GroupedRowConsumer {
 
     private Object selectPercentile(AggregateCall call, int start, int end, double fraction) {
         long rowCount = countRows(start, end);
-        double position = PercentileAccumulator.computePosition(fraction, rowCount, call.function() == AggregateFunction.PERCENTILE_CONT);
+        double position = PercentileAccumulator.computePosition(
+                fraction, rowCount, call.function() == AggregateFunction.PERCENTILE_CONT);
         boolean isDescending = call.orderBy().getFirst().isDescending();
         long lowerRank = isDescending ? rowCount - 1 - (long) Math.ceil(position) : (long) position;
         int lowerEnd = selectRank(start, end, lowerRank);
@@ -103,8 +108,11 @@ final class PercentileSelector implements GroupedRowConsumer {
         if (position % 1 == 0) {
             return lower;
         }
-        Object upper = countRows(start, lowerEnd) > lowerRank + 1 ? lower : getValue(call.resultType(), selectRank(lowerEnd, end, 0) - 1);
-        return PercentileAccumulator.interpolateValues(isDescending ? upper : lower, isDescending ? lower : upper, position % 1);
+        Object upper = countRows(start, lowerEnd) > lowerRank + 1
+                ? lower
+                : getValue(call.resultType(), selectRank(lowerEnd, end, 0) - 1);
+        return PercentileAccumulator.interpolateValues(
+                isDescending ? upper : lower, isDescending ? lower : upper, position % 1);
     }
 
     /** Quickselect: reorders a range, and returns the index after the value of {@code rank}, from which on all are greater. */
@@ -158,6 +166,8 @@ final class PercentileSelector implements GroupedRowConsumer {
     }
 
     private Object getValue(DataType type, int index) {
-        return type.getRepresentation() == TypeKind.Representation.DOUBLE ? (Object) FloatKeys.toDouble(images[index]) : Values.boxLong(type, images[index]);
+        return type.getRepresentation() == TypeKind.Representation.DOUBLE
+                ? (Object) FloatKeys.toDouble(images[index])
+                : Values.boxLong(type, images[index]);
     }
 }

@@ -1,16 +1,15 @@
 package gangway.engine.holistic;
 
-import gangway.engine.accumulator.ArgumentBinding;
-import gangway.engine.vector.ConstantVectors;
-import gangway.columnar.Gatherer;
 import com.google.common.primitives.Longs;
 import gangway.columnar.Batch;
 import gangway.columnar.Buffers;
 import gangway.columnar.DataType;
+import gangway.columnar.Gatherer;
 import gangway.columnar.LongVector;
 import gangway.columnar.Vector;
 import gangway.engine.accumulator.Accumulator;
 import gangway.engine.accumulator.Accumulators;
+import gangway.engine.accumulator.ArgumentBinding;
 import gangway.engine.context.BatchReader;
 import gangway.engine.memory.MemoryReservation;
 import gangway.engine.pipeline.Driver;
@@ -19,6 +18,7 @@ import gangway.engine.sort.RowComparator;
 import gangway.engine.vector.BatchBuffer;
 import gangway.engine.vector.BatchGatherer;
 import gangway.engine.vector.Columns;
+import gangway.engine.vector.ConstantVectors;
 import gangway.expression.AggregateFunction;
 import gangway.plan.node.AggregateCall;
 import gangway.plan.node.SortKey;
@@ -34,10 +34,10 @@ import org.jspecify.annotations.Nullable;
 public final class SortedInputAccumulator implements Accumulator {
     private static final int NO_COLUMN = -1;
 
- private final AggregateCall call;
+    private final AggregateCall call;
     private final Driver driver;
     private final int argumentCount;
- private final int countColumn;
+    private final int countColumn;
     /** The bound columns, and the group id. */
     private final List<DataType> rowTypes;
 
@@ -57,7 +57,7 @@ public final class SortedInputAccumulator implements Accumulator {
     private @Nullable Batch lastRowOfPreviousBatch;
 
     /** {@code boundTypes} are those of {@link ArgumentBinding#listColumns}, optionally followed by that of a row count. */
- public SortedInputAccumulator(AggregateCall call, List<DataType> boundTypes, Driver driver) {
+    public SortedInputAccumulator(AggregateCall call, List<DataType> boundTypes, Driver driver) {
         this.call = call;
         this.driver = driver;
         argumentCount = call.argumentColumns().size();
@@ -74,7 +74,7 @@ public final class SortedInputAccumulator implements Accumulator {
         sorter = new ExternalSorter(rowTypes, keys, driver.resources());
         comparator = new RowComparator(rowTypes, keys);
         function = Accumulators.create(call);
- 
+
         functionMemory = driver.resources().createReservation();
         argumentGatherer = new BatchGatherer(boundTypes.subList(0, argumentCount));
     }
@@ -87,7 +87,7 @@ public final class SortedInputAccumulator implements Accumulator {
     @Override
     public void addValues(int[] groups, Vector[] arguments, int rowCount) {
         long[] counts = countColumn == NO_COLUMN ? null : ((LongVector) arguments[countColumn]).values();
- boolean skipsNulls = argumentCount > 0 && call.function() != AggregateFunction.ARRAY_AGG;
+        boolean skipsNulls = argumentCount > 0 && call.function() != AggregateFunction.ARRAY_AGG;
         rowValues = Buffers.ensureCapacity(rowValues, rowCount);
         selection = Buffers.ensureCapacity(selection, rowCount);
         int selectedCount = 0;
@@ -159,10 +159,13 @@ public final class SortedInputAccumulator implements Accumulator {
                 .gatherRows(batch.columns(), selection, selectedCount)
                 .columns();
         if (fractions != null) {
-            arguments = Columns.concatenateColumns(arguments, new Gatherer(DataType.DOUBLE).gather(fractions, selectedGroups, selectedCount));
+            arguments = Columns.concatenateColumns(
+                    arguments, new Gatherer(DataType.DOUBLE).gather(fractions, selectedGroups, selectedCount));
         }
         if (call.function().isOrderedSet()) {
-            Vector counts = countColumn == NO_COLUMN ? ConstantVectors.ONES : new Gatherer(DataType.BIGINT).gather(batch.getColumn(countColumn), selection, selectedCount);
+            Vector counts = countColumn == NO_COLUMN
+                    ? ConstantVectors.ONES
+                    : new Gatherer(DataType.BIGINT).gather(batch.getColumn(countColumn), selection, selectedCount);
             arguments = Columns.concatenateColumns(arguments, counts, new LongVector(rowValues, null));
         }
         function.addValues(selectedGroups, arguments, selectedCount);

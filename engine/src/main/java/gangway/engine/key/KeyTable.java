@@ -1,18 +1,18 @@
 package gangway.engine.key;
 
-import java.util.function.BiConsumer;
-import gangway.columnar.Buffers;
-import gangway.columnar.Gatherer;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import gangway.columnar.Batch;
+import gangway.columnar.Buffers;
 import gangway.columnar.DataType;
+import gangway.columnar.Gatherer;
 import gangway.columnar.LongVector;
 import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -172,7 +172,8 @@ public final class KeyTable implements KeyNumbering {
                 keys[columnIndex] = slice.build();
             } else {
                 LongVector codes = fields.unpackCodes(requireNonNull(layout), columnIndex, words, startIndex, count);
-                keys[columnIndex] = encoders[columnIndex] instanceof TextKeyEncoder text ? text.decodeValues(codes, count) : codes;
+                keys[columnIndex] =
+                        encoders[columnIndex] instanceof TextKeyEncoder text ? text.decodeValues(codes, count) : codes;
             }
         }
         return keys;

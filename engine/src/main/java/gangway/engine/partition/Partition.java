@@ -1,6 +1,9 @@
 package gangway.engine.partition;
 
+import gangway.columnar.Batch;
+import gangway.columnar.BatchBuilder;
 import gangway.columnar.BatchDecoder;
+import gangway.columnar.DataType;
 import gangway.engine.context.BatchReader;
 import gangway.engine.memory.SpillFile;
 import gangway.engine.pipeline.Driver;
@@ -14,11 +17,26 @@ public final class Partition {
     private final List<SpillFile.Block> blocks = new ArrayList<>();
     private long rowCount;
     private long retainedBytes;
+    private long decodedBytes;
 
     Partition() {}
 
     public long getRowCount() {
         return rowCount;
+    }
+
+    public long getDecodedBytes() {
+        return decodedBytes;
+    }
+
+    /** Returns all rows as one batch of any size. */
+    public Batch readAllRows(List<DataType> types, Driver driver) {
+        BatchBuilder rows = new BatchBuilder(types, Integer.MAX_VALUE, Math.toIntExact(rowCount));
+        BatchReader reader = openReader(driver);
+        for (Batch batch = reader.readBatch(); batch != null; batch = reader.readBatch()) {
+            rows.appendBatch(batch);
+        }
+        return rows.build();
     }
 
     /** Returns a reader of all rows, which passes a checkpoint for each batch. May be called repeatedly. */
@@ -43,6 +61,7 @@ public final class Partition {
     /** Takes over the remaining pages of a writer's flushed buffer, and counts all of its rows. */
     synchronized void addRows(PageBuffer rows) {
         rowCount += rows.getTotalRowCount();
+        decodedBytes += rows.getTotalDecodedBytes();
         retainedBytes += rows.getRetainedBytes();
         pages.addAll(rows.removePages());
     }

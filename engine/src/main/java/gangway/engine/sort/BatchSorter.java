@@ -3,7 +3,10 @@ package gangway.engine.sort;
 import com.google.common.primitives.Ints;
 import gangway.columnar.Batch;
 import gangway.columnar.DataType;
+import gangway.columnar.Dictionary;
 import gangway.columnar.DictionaryVector;
+import gangway.columnar.DoubleVector;
+import gangway.columnar.LongVector;
 import gangway.columnar.TextVector;
 import gangway.columnar.Vector;
 import gangway.engine.context.BatchReader;
@@ -17,47 +20,78 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Computes the stable sort order of one batch of any size, a key at a time: it radix-sorts a 64-bit image of the key,
- * and then sorts each run of ties by the next key. Text is taken seven bytes at a time, from the first byte in
- * which the ties differ.
+ * Computes the stable sort order of one batch of any size, a key at a time. The rows that tie in all keys so far form runs,
+ * and each key divides them further: it radix-sorts a 64-bit image of its values within each run. Text is taken seven bytes
+ * at a time, from the first byte in which a run differs. Not thread-safe.
  */
 public final class BatchSorter {
     /** The memory that sorting needs for each row, beside the batch. */
-    static final int BYTES_PER_ROW = 2 * (Long.BYTES + Integer.BYTES);
-
+    public static final int BYTES_PER_ROW = 48;
     /** Strings that tie in this many images are compared directly, which bounds the recursion depth. */
     private static final int MAX_TEXT_DEPTH = 16;
+    /** Up to this many needless images cost less than a separate loop for the next run. */
+    private static final int MAX_GAP = 16;
 
     private static final int NO_DIFFERENCE = Integer.MAX_VALUE;
 
+    /** Tells which runs need sorting. If it rejects a run, it must reject every part of it. */
+    @FunctionalInterface
+    interface RunFilter {
+        RunFilter ALL = (_, _) -> true;
+
+        boolean needsSorting(int start, int end);
+    }
+
     private final List<DataType> types;
-    private final List<SortKey> keys;
     private final Batch batch;
     private final int[] rows;
+    private final int count;
+    private final RunFilter filter;
+    private final Runnable checkpoint;
     private final long[] images;
     private final RadixSorter radixSorter;
-    private final Runnable checkpoint;
+    /** Has one more element for the end of the last run. */
+    private final boolean[] isRunStart;
+    /** The start and the end of each run that the current key must sort. */
+    private final int[] runBounds;
+
+    private int boundCount;
     private int comparisonCount;
 
-    private BatchSorter(
-            List<DataType> types, List<SortKey> keys, Batch batch, int[] rows, int count, Runnable checkpoint) {
+    /** Creates a sorter of the first {@code count} elements of {@code rows}, which are row indexes of {@code batch}. */
+    public BatchSorter(List<DataType> types, Batch batch, int[] rows, int count, Runnable checkpoint) {
+        this(types, batch, rows, count, RunFilter.ALL, checkpoint);
+    }
+
+    BatchSorter(List<DataType> types, Batch batch, int[] rows, int count, RunFilter filter, Runnable checkpoint) {
         this.types = types;
-        this.keys = keys;
         this.batch = batch;
-        this.checkpoint = checkpoint;
         this.rows = rows;
+        this.count = count;
+        this.filter = filter;
+        this.checkpoint = checkpoint;
         images = new long[count];
         radixSorter = new RadixSorter(images, rows, checkpoint);
+        runBounds = new int[count + 1];
+        isRunStart = new boolean[count + 1];
+        isRunStart[0] = true;
+        isRunStart[count] = true;
     }
 
     /** Returns the rows of {@code batch} in the order of {@code keys}. */
     static BatchReader readSorted(List<DataType> types, List<SortKey> keys, Batch batch, Runnable checkpoint) {
         int[] order = Columns.createRange(0, batch.rowCount());
         sortRows(types, keys, batch, order, order.length, checkpoint);
+        return readRows(types, batch, order, 0, order.length);
+    }
+
+    /** Returns the rows of {@code batch} whose indexes are in {@code order} from {@code start} up to {@code end}. */
+    public static BatchReader readRows(List<DataType> types, Batch batch, int[] order, int start, int end) {
         BatchGatherer gatherer = new BatchGatherer(types);
-        int[] selection = new int[Math.min(order.length, Batch.MAX_ROW_COUNT)];
-        return new RangeReader(order.length, BatchSizes.estimateBytes(batch), (startIndex, count) -> {
-            System.arraycopy(order, startIndex, selection, 0, count);
+        int[] selection = new int[Math.min(end - start, Batch.MAX_ROW_COUNT)];
+        long byteCount = BatchSizes.estimateBytes(batch) / Math.max(1, batch.rowCount()) * (end - start);
+        return new RangeReader(end - start, byteCount, (offset, count) -> {
+            System.arraycopy(order, start + offset, selection, 0, count);
             return gatherer.gatherRows(batch.columns(), selection, count);
         });
     }
@@ -65,78 +99,169 @@ public final class BatchSorter {
     /** Sorts the first {@code count} elements of {@code rows}, which are row indexes of {@code batch}. */
     public static void sortRows(
             List<DataType> types, List<SortKey> keys, Batch batch, int[] rows, int count, Runnable checkpoint) {
-        new BatchSorter(types, keys, batch, rows, count, checkpoint).sortByKey(0, 0, count);
+        new BatchSorter(types, batch, rows, count, checkpoint).sortByKeys(keys);
     }
 
-    private void sortByKey(int keyIndex, int start, int end) {
-        if (keyIndex == keys.size() || end - start < 2) {
-            return;
-        }
-        SortKey key = keys.get(keyIndex);
-        boolean[] nulls = batch.getColumn(key.column()).nulls();
-        if (nulls == null) {
-            sortValues(keyIndex, start, end, 0, 0);
-        } else if (key.isNullsFirst()) {
-            int boundary = moveToFront(nulls, true, start, end);
-            sortByKey(keyIndex + 1, start, boundary);
-            sortValues(keyIndex, boundary, end, 0, 0);
-        } else {
-            int boundary = moveToFront(nulls, false, start, end);
-            sortValues(keyIndex, start, boundary, 0, 0);
-            sortByKey(keyIndex + 1, boundary, end);
+    /** Sorts the rows that tie in the keys of earlier calls. */
+    public void sortByKeys(List<SortKey> keys) {
+        for (SortKey key : keys) {
+            listRuns();
+            if (boundCount == 0) {
+                return;
+            }
+            Vector column = batch.getColumn(key.column());
+            boolean[] nulls = column.nulls();
+            if (nulls != null) {
+                separateNulls(nulls, key.isNullsFirst());
+            }
+            sortValues(key, column);
         }
     }
 
-    /** Stably moves the rows whose flag equals {@code frontFlag} to the front, and returns where they end. */
-    private int moveToFront(boolean[] flags, boolean frontFlag, int start, int end) {
-        int frontEnd = start;
-        int backCount = 0;
-        for (int index = start; index < end; index++) {
-            if (flags[rows[index]] == frontFlag) {
-                rows[frontEnd++] = rows[index];
-            } else {
-                images[start + backCount++] = rows[index];
+    /** Returns a flag for each position whose row differs from its predecessor in the keys so far, and for the end. */
+    public boolean[] getRunStarts() {
+        return isRunStart;
+    }
+
+    private void listRuns() {
+        // A run of several rows begins where the flags fall, and ends where they rise.
+        int listedCount = 0;
+        for (int index = 0, flag = 1; index < count; index++) {
+            int nextFlag = isRunStart[index + 1] ? 1 : 0;
+            runBounds[listedCount] = index + nextFlag;
+            listedCount += flag ^ nextFlag;
+            flag = nextFlag;
+        }
+        boundCount = 0;
+        for (int index = 0; index < listedCount; index += 2) {
+            if (filter.needsSorting(runBounds[index], runBounds[index + 1])) {
+                runBounds[boundCount++] = runBounds[index];
+                runBounds[boundCount++] = runBounds[index + 1];
             }
         }
-        for (int index = 0; index < backCount; index++) {
-            rows[frontEnd + index] = (int) images[start + index];
-        }
-        return frontEnd;
     }
 
-    /** Sorts non-null rows that are equal in all earlier keys and, for text, in the first {@code textOffset} bytes. */
-    private void sortValues(int keyIndex, int start, int end, int textOffset, int textDepth) {
-        if (end - start < 2) {
+    /** Stably moves the NULLs of each run to one end, and narrows the run to its other rows. */
+    private void separateNulls(boolean[] nulls, boolean isNullsFirst) {
+        for (int boundIndex = 0; boundIndex < boundCount; boundIndex += 2) {
+            int start = runBounds[boundIndex];
+            int frontEnd = start;
+            int backCount = 0;
+            for (int index = start; index < runBounds[boundIndex + 1]; index++) {
+                int row = rows[index];
+                int isFront = nulls[row] == isNullsFirst ? 1 : 0;
+                rows[frontEnd] = row;
+                images[start + backCount] = row;
+                frontEnd += isFront;
+                backCount += 1 - isFront;
+            }
+            for (int index = 0; index < backCount; index++) {
+                rows[frontEnd + index] = (int) images[start + index];
+            }
+            isRunStart[frontEnd] = true;
+            runBounds[boundIndex + (isNullsFirst ? 0 : 1)] = frontEnd;
+        }
+    }
+
+    private void sortValues(SortKey key, Vector column) {
+        int tiedCount = 0;
+        for (int index = 0; index < boundCount; index += 2) {
+            tiedCount += runBounds[index + 1] - runBounds[index];
+        }
+        long inversion = KeyImages.getInversion(key);
+        if (column instanceof LongVector || column instanceof DoubleVector) {
+            sortByImages((start, end) -> KeyImages.computeImages(column, rows, start, end, 0, inversion, images));
+        } else if (column instanceof DictionaryVector(int[] codes, Dictionary dictionary, boolean[] _)
+                && dictionary.getSize() <= tiedCount / 2) {
+            int[] ranks = rankEntries(dictionary);
+            sortByImages((start, end) -> {
+                for (int index = start; index < end; index++) {
+                    images[index] = ranks[codes[rows[index]]] ^ inversion;
+                }
+            });
+        } else {
+            TextRows text =
+                    column instanceof TextVector || column instanceof DictionaryVector ? TextRows.of(column) : null;
+            for (int index = 0; index < boundCount; index += 2) {
+                if (text == null) {
+                    sortByComparison(key, runBounds[index], runBounds[index + 1]);
+                } else {
+                    sortText(key, text, runBounds[index], runBounds[index + 1], 0, 0);
+                }
+            }
+        }
+    }
+
+    private interface ImageWriter {
+        void writeImages(int start, int end);
+    }
+
+    /** Sorts each run by images that are equal only for equal values. */
+    private void sortByImages(ImageWriter writer) {
+        for (int first = 0, last; first < boundCount; first = last + 1) {
+            last = first + 1;
+            while (last + 1 < boundCount
+                    && runBounds[last + 1] - runBounds[last] < MAX_GAP
+                    && runBounds[last] - runBounds[first] < Batch.MAX_ROW_COUNT) {
+                last += 2;
+            }
+            writer.writeImages(runBounds[first], runBounds[last]);
+            for (int index = first; index < last; index += 2) {
+                radixSorter.sortRange(runBounds[index], runBounds[index + 1]);
+                markChanges(runBounds[index], runBounds[index + 1]);
+            }
+        }
+    }
+
+    private void markChanges(int start, int end) {
+        for (int index = start + 1; index < end; index++) {
+            long difference = images[index] ^ images[index - 1];
+            isRunStart[index] = (int) ((difference | -difference) >>> 63) != 0;
+        }
+    }
+
+    /** Returns a number for each entry that has the order of the strings. */
+    private int[] rankEntries(Dictionary dictionary) {
+        int[] order = Columns.createRange(0, dictionary.getSize());
+        BatchSorter sorter = new BatchSorter(
+                List.of(DataType.TEXT),
+                new Batch(order.length, dictionary.getEntries()),
+                order,
+                order.length,
+                checkpoint);
+        sorter.sortByKeys(List.of(new SortKey(0, false, false)));
+        int[] ranks = new int[order.length];
+        for (int index = 0, rank = 0; index < order.length; index++) {
+            rank += sorter.isRunStart[index] ? 1 : 0;
+            ranks[order[index]] = rank;
+        }
+        return ranks;
+    }
+
+    /** Sorts a run of non-null strings that are equal in their first {@code textOffset} bytes. */
+    private void sortText(SortKey key, TextRows text, int start, int end, int textOffset, int depth) {
+        if (end - start < 2 || !filter.needsSorting(start, end)) {
             return;
         }
-        SortKey key = keys.get(keyIndex);
-        Vector column = batch.getColumn(key.column());
-        if (!KeyImages.hasImages(column) || textDepth == MAX_TEXT_DEPTH) {
-            sortByComparison(keyIndex, start, end);
+        if (depth == MAX_TEXT_DEPTH) {
+            sortByComparison(key, start, end);
             return;
         }
-        boolean isText = column instanceof TextVector || column instanceof DictionaryVector;
-        int imageOffset = isText ? findFirstDifference(TextRows.of(column), start, end, textOffset) : 0;
+        int imageOffset = findFirstDifference(text, start, end, textOffset);
         if (imageOffset == NO_DIFFERENCE) {
-            sortByKey(keyIndex + 1, start, end);
             return;
         }
         long inversion = KeyImages.getInversion(key);
-        KeyImages.computeImages(column, rows, start, end, imageOffset, inversion, images);
+        KeyImages.computeTextImages(text, rows, start, end, imageOffset, inversion, images);
         radixSorter.sortRange(start, end);
-        if (!isText && keyIndex + 1 == keys.size()) {
-            return;
-        }
+        markChanges(start, end);
         for (int runStart = start, runEnd; runStart < end; runStart = runEnd) {
-            long image = images[runStart];
             runEnd = runStart + 1;
-            while (runEnd < end && images[runEnd] == image) {
+            while (!isRunStart[runEnd]) {
                 runEnd++;
             }
-            if (isText && KeyImages.hasMoreText(image ^ inversion)) {
-                sortValues(keyIndex, runStart, runEnd, imageOffset + KeyImages.TEXT_BYTE_COUNT, textDepth + 1);
-            } else {
-                sortByKey(keyIndex + 1, runStart, runEnd);
+            if (runEnd - runStart > 1 && KeyImages.hasMoreText(images[runStart] ^ inversion)) {
+                sortText(key, text, runStart, runEnd, imageOffset + KeyImages.TEXT_BYTE_COUNT, depth + 1);
             }
         }
     }
@@ -160,13 +285,16 @@ public final class BatchSorter {
         return offset;
     }
 
-    private void sortByComparison(int keyIndex, int start, int end) {
-        RowComparator comparator = new RowComparator(types, keys.subList(keyIndex, keys.size()));
+    private void sortByComparison(SortKey key, int start, int end) {
+        RowComparator comparator = new RowComparator(types, List.of(key));
         Ints.asList(rows).subList(start, end).sort((left, right) -> {
             if (++comparisonCount % Batch.MAX_ROW_COUNT == 0) {
                 checkpoint.run();
             }
             return comparator.compareRows(batch, left, batch, right);
         });
+        for (int index = start + 1; index < end; index++) {
+            isRunStart[index] = comparator.compareRows(batch, rows[index - 1], batch, rows[index]) != 0;
+        }
     }
 }

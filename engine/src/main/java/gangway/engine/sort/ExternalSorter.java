@@ -13,11 +13,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A stable sort of any number of rows. It sorts its buffer into a run when that outgrows the CPU cache or memory is
+ * A stable sort of any number of rows. It sorts its buffer into a run when that is very large or memory is
  * refused, and merges the runs at the end. Not thread-safe.
  */
 public final class ExternalSorter {
-    private static final long MAX_BUFFER_BYTES = 16 << 20;
+    private static final long MAX_BUFFER_BYTES = 256 << 20;
 
     private final List<DataType> types;
     private final List<SortKey> keys;
@@ -38,6 +38,10 @@ public final class ExternalSorter {
     /** Copies the rows at the first {@code count} elements of {@code selection}, or the first rows if it is null. */
     public void addRows(Batch batch, int @Nullable [] selection, int count, Driver driver) {
         rows.appendRows(batch, selection, 0, count);
+        reserveBuffer(driver);
+    }
+
+    private void reserveBuffer(Driver driver) {
         // Sorting concatenates the buffered batches, so two copies exist for a moment.
         if (!memory.tryResize(2 * rows.getRetainedBytes() + BatchSorter.BYTES_PER_ROW * rows.getRowCount())) {
             runs.moveToDisk(driver);
@@ -50,10 +54,15 @@ public final class ExternalSorter {
     /** Takes over the rows of {@code other}, which must not be used again. */
     void absorbRows(ExternalSorter other, Driver driver) {
         runs.absorbRuns(other.runs);
-        other.memory.release();
-        for (Batch batch : other.rows.removeBatches()) {
-            addRows(batch, null, batch.rowCount(), driver);
-        }
+        memory.absorbReservation(other.memory);
+        rows.absorbRows(other.rows);
+        reserveBuffer(driver);
+    }
+
+    /** Removes and returns all rows, unsorted, or returns null if some are in runs. The memory to sort them stays reserved. */
+    @Nullable
+    Batch removeUnsortedRows() {
+        return runs.isEmpty() ? BatchBuffer.concatenateBatches(types, rows.removeBatches()) : null;
     }
 
     /** Returns all rows in order. No rows may be added afterwards. */

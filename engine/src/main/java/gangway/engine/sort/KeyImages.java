@@ -1,11 +1,10 @@
 package gangway.engine.sort;
 
 import gangway.columnar.DataType;
-import gangway.columnar.DecimalVector;
+import gangway.columnar.DictionaryVector;
 import gangway.columnar.DoubleVector;
-import gangway.columnar.IntervalVector;
 import gangway.columnar.LongVector;
-import gangway.columnar.ObjectVector;
+import gangway.columnar.TextVector;
 import gangway.columnar.Values;
 import gangway.columnar.Vector;
 import gangway.expression.text.TextRows;
@@ -55,13 +54,24 @@ public final class KeyImages {
                 images[index] = Values.toSortableBits(doubles.values()[rows[index]]) ^ inversion;
             }
         } else {
-            TextRows text = TextRows.of(column);
-            for (int index = start; index < end; index++) {
-                images[index] = computeTextImage(
-                                text.bytes(), text.getStart(rows[index]) + textOffset, text.getEnd(rows[index]))
-                        ^ inversion;
-            }
+            computeTextImages(TextRows.of(column), rows, start, end, textOffset, inversion, images);
         }
+    }
+
+    static void computeTextImages(
+            TextRows text, int[] rows, int start, int end, int textOffset, long inversion, long[] images) {
+        for (int index = start; index < end; index++) {
+            images[index] =
+                    computeTextImage(text.bytes(), text.getStart(rows[index]) + textOffset, text.getEnd(rows[index]))
+                            ^ inversion;
+        }
+    }
+
+    public static boolean hasImages(Vector column) {
+        return column instanceof LongVector
+                || column instanceof DoubleVector
+                || column instanceof TextVector
+                || column instanceof DictionaryVector;
     }
 
     /** Returns whether a string has bytes after those of its ascending {@code image}. */
@@ -76,9 +86,5 @@ public final class KeyImages {
                 : (long) WORDS.get(Arrays.copyOfRange(bytes, start, start + Long.BYTES), 0);
         long mask = ~(-1L >>> (Byte.SIZE * Math.min(end - start, TEXT_BYTE_COUNT)));
         return ((word & mask) | Math.min(end - start, TEXT_BYTE_COUNT + 1)) ^ Long.MIN_VALUE;
-    }
-
-    public static boolean hasImages(Vector column) {
-        return !(column instanceof DecimalVector || column instanceof IntervalVector || column instanceof ObjectVector);
     }
 }

@@ -2,18 +2,22 @@ package gangway.engine.sort;
 
 import com.google.common.math.IntMath;
 import gangway.columnar.Batch;
+import gangway.columnar.Buffers;
 import java.math.RoundingMode;
 
-/** A stable most-significant-digit radix sort of signed 64-bit keys, each with a row index. */
+/**
+ * A stable sort of signed 64-bit keys, each with a row index. It packs the differing bits of each key above its position,
+ * so that a {@link WordSorter} moves one word for each row.
+ */
 public final class RadixSorter {
-    private static final int MAX_INSERTION_SORT_LENGTH = 24;
-    private static final int MAX_DIGIT_BIT_COUNT = 10;
+    private static final int MAX_INSERTION_SORT_LENGTH = 8;
 
     private final long[] keys;
     private final int[] rows;
     private final Runnable checkpoint;
-    private long[] scatteredKeys = {};
-    private int[] scatteredRows = {};
+    private final WordSorter wordSorter = new WordSorter();
+    private long[] words = {};
+    private int[] sortedRows = {};
 
     public RadixSorter(long[] keys, int[] rows, Runnable checkpoint) {
         this.keys = keys;
@@ -22,59 +26,87 @@ public final class RadixSorter {
     }
 
     public void sortRange(int start, int end) {
-        int length = end - start;
-        if (length <= MAX_INSERTION_SORT_LENGTH) {
+        if (end - start <= MAX_INSERTION_SORT_LENGTH) {
             sortByInsertion(start, end);
-            return;
-        }
-        long minimum = Long.MAX_VALUE;
-        long maximum = Long.MIN_VALUE;
-        for (int index = start; index < end; index++) {
-            minimum = Math.min(minimum, keys[index]);
-            maximum = Math.max(maximum, keys[index]);
-        }
-        if (minimum == maximum) {
-            return;
-        }
-        if (length >= Batch.MAX_ROW_COUNT) {
-            checkpoint.run();
-        }
-        // The digit is the highest bits in which the keys of this range differ.
-        int digitBitCount = Math.min(MAX_DIGIT_BIT_COUNT, IntMath.log2(length, RoundingMode.CEILING));
-        int shift = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(maximum - minimum) - digitBitCount);
-        int[] endOffsets = scatterByDigit(start, end, minimum, shift, (int) ((maximum - minimum) >>> shift) + 1);
-        int offset = 0;
-        for (int digit = 0; shift > 0 && digit < endOffsets.length; digit++) {
-            if (endOffsets[digit] - offset > 1) {
-                sortRange(start + offset, start + endOffsets[digit]);
-            }
-            offset = endOffsets[digit];
+        } else if (!isSorted(start, end)) {
+            sortByWords(start, end);
         }
     }
 
-    /** Orders the range by one digit, and returns the end of each digit's keys relative to {@code start}. */
-    private int[] scatterByDigit(int start, int end, long minimum, int shift, int digitCount) {
-        if (scatteredKeys.length == 0) {
-            scatteredKeys = new long[keys.length];
-            scatteredRows = new int[keys.length];
+    private void sortByWords(int start, int end) {
+        int length = end - start;
+        if (length >= Batch.MAX_ROW_COUNT) {
+            checkpoint.run();
         }
-        int[] offsets = new int[digitCount];
-        for (int index = start; index < end; index++) {
-            offsets[(int) ((keys[index] - minimum) >>> shift)]++;
+        words = Buffers.ensureCapacity(words, length);
+        sortedRows = Buffers.ensureCapacity(sortedRows, length);
+        int positionBitCount = IntMath.log2(length, RoundingMode.CEILING);
+        System.arraycopy(keys, start, words, 0, length);
+        long minimum = findMinimum(words, length);
+        int droppedBitCount = packWords(words, length, minimum, positionBitCount);
+        wordSorter.sortWords(words, 0, length, positionBitCount);
+        permuteRange(start, length, (1 << positionBitCount) - 1);
+        for (int index = start + 1; droppedBitCount > 0 && index < end; index++) {
+            if (keys[index] < keys[index - 1]) {
+                index = sortSharedPrefix(start, end, index, minimum, droppedBitCount);
+            }
         }
-        for (int digit = 0, offset = 0; digit < digitCount; digit++) {
-            int count = offsets[digit];
-            offsets[digit] = offset;
-            offset += count;
+    }
+
+    /** Sorts the keys around {@code index} that differ from its key only in the dropped bits, and returns their end. */
+    private int sortSharedPrefix(int start, int end, int index, long minimum, int droppedBitCount) {
+        long prefix = (keys[index] - minimum) >>> droppedBitCount;
+        int runStart = index;
+        int runEnd = index;
+        while (runStart > start && (keys[runStart - 1] - minimum) >>> droppedBitCount == prefix) {
+            runStart--;
         }
-        for (int index = start; index < end; index++) {
-            int target = offsets[(int) ((keys[index] - minimum) >>> shift)]++;
-            scatteredKeys[target] = keys[index];
-            scatteredRows[target] = rows[index];
+        while (runEnd < end && (keys[runEnd] - minimum) >>> droppedBitCount == prefix) {
+            runEnd++;
         }
-        System.arraycopy(scatteredKeys, 0, keys, start, end - start);
-        System.arraycopy(scatteredRows, 0, rows, start, end - start);
-        return offsets;
+        sortRange(runStart, runEnd);
+        return runEnd;
+    }
+
+    private static long findMinimum(long[] values, int length) {
+        long minimum = Long.MAX_VALUE;
+        for (int index = 0; index < length; index++) {
+            minimum = Math.min(minimum, values[index]);
+        }
+        return minimum;
+    }
+
+    /** Replaces each key by its word, and returns the number of the keys' lowest bits that did not fit. */
+    private static int packWords(long[] words, int length, long minimum, int positionBitCount) {
+        long allBits = 0;
+        for (int index = 0; index < length; index++) {
+            allBits |= words[index] - minimum;
+        }
+        int droppedBitCount = Math.max(0, positionBitCount + 1 - Long.numberOfLeadingZeros(allBits));
+        for (int index = 0; index < length; index++) {
+            words[index] = (((words[index] - minimum) >>> droppedBitCount) << positionBitCount) | index;
+        }
+        return droppedBitCount;
+    }
+
+    private void permuteRange(int start, int length, int positionMask) {
+        long[] sorted = words;
+        for (int index = 0; index < length; index++) {
+            int position = start + ((int) sorted[index] & positionMask);
+            sorted[index] = keys[position];
+            sortedRows[index] = rows[position];
+        }
+        System.arraycopy(sorted, 0, keys, start, length);
+        System.arraycopy(sortedRows, 0, rows, start, length);
+    }
+
+    private boolean isSorted(int start, int end) {
+        for (int index = start + 1; index < end; index++) {
+            if (keys[index] < keys[index - 1]) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private void sortByInsertion(int start, int end) {

@@ -38,27 +38,6 @@ public final class RowComparator {
         return 0;
     }
 
-    /** Sets the flag of each row after the first that differs from its predecessor, one column at a time. */
-    public void markChanges(Batch batch, boolean[] flags) {
-        for (SortKey key : keys) {
-            Vector column = batch.getColumn(key.column());
-            boolean[] nulls = column.nulls();
-            if (nulls == null && column instanceof LongVector(long[] values, boolean[] _)) {
-                for (int row = 1; row < batch.rowCount(); row++) {
-                    flags[row] |= values[row] != values[row - 1];
-                }
-                continue;
-            }
-            for (int row = 1; row < batch.rowCount(); row++) {
-                if (nulls != null && (nulls[row] || nulls[row - 1])) {
-                    flags[row] |= nulls[row] != nulls[row - 1];
-                } else if (!flags[row]) {
-                    flags[row] = compareValues(key.column(), column, row - 1, column, row) != 0;
-                }
-            }
-        }
-    }
-
     private int compareValues(int columnIndex, Vector left, int leftRow, Vector right, int rightRow) {
         if (left instanceof LongVector leftLongs && right instanceof LongVector rightLongs) {
             return Long.compare(leftLongs.values()[leftRow], rightLongs.values()[rightRow]);

@@ -12,6 +12,8 @@ import gangway.engine.pipeline.Driver;
 import gangway.engine.pipeline.Operator;
 import gangway.engine.pipeline.OperatorFactory;
 import gangway.engine.pipeline.Pipeline;
+import gangway.engine.pipeline.Step;
+import gangway.engine.vector.BatchGatherer;
 import gangway.engine.vector.Selections;
 import gangway.plan.node.SortKey;
 import java.util.List;
@@ -20,7 +22,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Collects rows from all drivers, and emits them in order from one. Thread-safe.
+ * Collects and sorts rows with all drivers, and emits them in order from one. Thread-safe.
  *
  * <p>With a row limit, each driver repeatedly cuts its rows down to the limit, and from then on drops the input that
  * sorts after the last row that it kept.
@@ -32,11 +34,16 @@ public final class SharedSort {
 
     private final List<DataType> types;
     private final List<SortKey> keys;
+    private final long offset;
     private final long rowLimit;
     private final @Nullable SortBound bound;
     private final Queue<ExternalSorter> finishedSorters = new ConcurrentLinkedQueue<>();
 
-    public SharedSort(List<DataType> types, List<SortKey> keys, long rowLimit) {
+    private @Nullable ParallelSort parallelSort;
+
+    /** Creates a sort that emits the rows at the positions from {@code offset} up to {@code rowLimit}. */
+    public SharedSort(List<DataType> types, List<SortKey> keys, long offset, long rowLimit) {
+        this.offset = offset;
         this.types = types;
         this.keys = keys;
         this.rowLimit = rowLimit;
@@ -56,33 +63,52 @@ public final class SharedSort {
         return new Collector(driver);
     }
 
-    /** Pushes the first {@code rowLimit} rows to {@code consumer}, after every collector has finished. */
-    public void emitRows(OperatorFactory consumer, Driver driver) {
+    /** Starts the {@link Step} that sorts the rows in memory, after every collector has finished. */
+    public Step.@Nullable SharedWork startSorting(Driver driver) {
         ExternalSorter sorter = finishedSorters.poll();
         if (sorter == null) {
-            return;
+            return null;
         }
+        boolean isShared = !finishedSorters.isEmpty();
         while (!finishedSorters.isEmpty()) {
             sorter.absorbRows(finishedSorters.remove(), driver);
         }
-        Pipeline.runPipeline(readFirstRows(sorter, driver), consumer, driver);
-        sorter.release();
+        finishedSorters.add(sorter);
+        Batch rows = sorter.removeUnsortedRows();
+        parallelSort = rows == null ? null : new ParallelSort(types, keys, rows, offset, rowLimit, isShared, driver);
+        return parallelSort == null || parallelSort.isSorted() ? null : parallelSort::sortRanges;
     }
 
-    private BatchReader readFirstRows(ExternalSorter sorter, Driver driver) {
+    /** Pushes the rows to {@code consumer}, after the step of {@link #startSorting}. */
+    public void emitRows(OperatorFactory consumer, Driver driver) {
+        ExternalSorter sorter = finishedSorters.poll();
+        if (sorter != null) {
+            Pipeline.runPipeline(
+                    parallelSort == null ? readPositions(sorter, offset, driver) : parallelSort.readRows(),
+                    consumer,
+                    driver);
+            parallelSort = null;
+            sorter.release();
+        }
+    }
+
+    /** Returns the sorted rows from {@code startPosition} up to the row limit. */
+    private BatchReader readPositions(ExternalSorter sorter, long startPosition, Driver driver) {
         BatchReader sorted = sorter.readSorted(driver);
+        BatchGatherer gatherer = new BatchGatherer(types);
         return new BatchReader() {
-            private long remainingCount = rowLimit;
+            private long position;
 
             @Override
             public @Nullable Batch readBatch() {
-                Batch batch = remainingCount == 0 ? null : sorted.readBatch();
+                Batch batch = position >= rowLimit ? null : sorted.readBatch();
                 if (batch == null) {
                     return null;
                 }
-                int rowCount = (int) Math.min(remainingCount, batch.rowCount());
-                remainingCount -= rowCount;
-                return new Batch(rowCount, batch.columns());
+                int startRow = Math.clamp(startPosition - position, 0, batch.rowCount());
+                int endRow = Math.clamp(rowLimit - position, 0, batch.rowCount());
+                position += batch.rowCount();
+                return gatherer.gatherRange(batch.columns(), startRow, endRow - startRow);
             }
         };
     }
@@ -157,7 +183,7 @@ public final class SharedSort {
             ExternalSorter previous = sorter;
             sorter = new ExternalSorter(types, keys, driver.resources());
             rowCount = 0;
-            BatchReader keptRows = readFirstRows(previous, driver);
+            BatchReader keptRows = readPositions(previous, 0, driver);
             for (Batch batch = keptRows.readBatch(); batch != null; batch = keptRows.readBatch()) {
                 addRows(batch, null, batch.rowCount());
                 if (rowCount == rowLimit && !keys.isEmpty()) {

@@ -39,6 +39,14 @@ public final class RowBuffer {
         }
     }
 
+    /** Takes over the rows of {@code other} without copying them. */
+    public void absorbRows(RowBuffer other) {
+        closeBatch();
+        rowCount += other.rowCount;
+        fullBatchBytes += other.getRetainedBytes();
+        fullBatches.addAll(other.removeBatches());
+    }
+
     public long getRowCount() {
         return rowCount;
     }

@@ -5,38 +5,45 @@ import gangway.columnar.Gatherer;
 import gangway.columnar.Vector;
 import gangway.engine.accumulator.Accumulator;
 import gangway.engine.accumulator.Accumulators;
-import gangway.engine.accumulator.ArgumentBinding;
 import gangway.engine.accumulator.MergeableAccumulator;
 import gangway.engine.memory.MemoryReservation;
 import gangway.engine.pipeline.Driver;
+import gangway.engine.vector.Selections;
 import gangway.plan.node.AggregateCall;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Computes an aggregate over each row's frame. Each distinct frame of a batch is one group of the accumulator. A
- * function without a mergeable state, whose result is as large as its frame, reads the frame's rows directly.
+ * Computes an aggregate over each row's frame. Each distinct frame of a batch is one group of the accumulator, and gets its
+ * state from a {@link SlidingAggregate} if possible, and otherwise from a {@link SegmentTree}. A function without a mergeable
+ * state, whose result is as large as its frame, reads the frame's rows directly.
  */
 final class AggregateEvaluator implements WindowEvaluator {
-    private final RowCursor row;
+    private final RowCursor cursor;
     private final Frame frame;
     private final Accumulator accumulator;
     private final MemoryReservation memory;
+    private final @Nullable SlidingAggregate sliding;
     private final @Nullable SegmentTree tree;
     private final RangeFeeder rowFeeder;
     private final Gatherer gatherer;
     private int[] groups = {};
+    private int[] groupStarts = {};
+    private int[] groupEnds = {};
 
-    AggregateEvaluator(AggregateCall call, WindowRows rows, Frame frame, Driver driver) {
-        row = new RowCursor(rows);
+    AggregateEvaluator(AggregateCall call, RowCursor cursor, Frame frame, Driver driver) {
+        this.cursor = cursor;
         this.frame = frame;
+        RowPages pages = cursor.rows.pages();
         accumulator = Accumulators.create(call);
         memory = driver.resources().createReservation();
-        tree = accumulator instanceof MergeableAccumulator mergeable
-                ? new SegmentTree(call, mergeable, rows.pages(), driver)
+        sliding = pages instanceof ResidentRows rows && !frame.hasExclusion()
+                ? SlidingAggregate.createIfSuitable(call, rows)
                 : null;
-        ArgumentBinding binding = new ArgumentBinding(call, rows.pages().getTypes());
-        rowFeeder = new RangeFeeder(rows.pages(), (rowGroups, batch) -> {
-            binding.addRows(accumulator, rowGroups, batch);
+        tree = sliding == null && accumulator instanceof MergeableAccumulator mergeable
+                ? new SegmentTree(call, mergeable, pages, driver)
+                : null;
+        rowFeeder = RangeFeeder.bindArguments(pages, call, (rowGroups, arguments, rowCount) -> {
+            accumulator.addValues(rowGroups, arguments, rowCount);
             memory.resize(accumulator.getRetainedBytes());
             driver.checkpoint();
         });
@@ -44,24 +51,22 @@ final class AggregateEvaluator implements WindowEvaluator {
     }
 
     @Override
-    public Vector evaluateRows(int count) {
-        groups = Buffers.ensureCapacity(groups, count);
+    public Vector evaluateBatch() {
+        frame.moveToBatch();
+        int groupCount = groupEqualFrames(frame.getBatchStarts(), frame.getBatchEnds(), cursor.count);
         accumulator.clear();
-        accumulator.growGroups(count);
-        int groupCount = 0;
-        for (int index = 0; index < count; index++) {
-            row.advanceRow();
-            if (frame.moveToRow(row) || index == 0) {
-                addFrame(groupCount++);
-            }
-            groups[index] = groupCount - 1;
-        }
-        if (tree == null) {
-            rowFeeder.flushRows();
+        accumulator.growGroups(groupCount);
+        if (sliding == null) {
+            addFrames();
         } else {
-            tree.flushRanges();
+            ((MergeableAccumulator) accumulator)
+                    .addStates(
+                            Selections.getIdentity(),
+                            sliding.computeStates(groupStarts, groupEnds, groupCount),
+                            groupCount);
         }
-        return gatherer.gather(accumulator.getResults(0, groupCount), groups, count);
+        Vector results = accumulator.getResults(0, groupCount);
+        return groupCount == cursor.count ? results : gatherer.gather(results, groups, cursor.count);
     }
 
     @Override
@@ -69,6 +74,39 @@ final class AggregateEvaluator implements WindowEvaluator {
         memory.release();
         if (tree != null) {
             tree.release();
+        }
+    }
+
+    /** Gives consecutive rows with equal frames one group, and returns the group count. */
+    private int groupEqualFrames(int[] starts, int[] ends, int count) {
+        groups = Buffers.ensureCapacity(groups, count);
+        groupStarts = Buffers.ensureCapacity(groupStarts, count);
+        groupEnds = Buffers.ensureCapacity(groupEnds, count);
+        int exclusionBit = frame.hasExclusion() ? 1 : 0;
+        int group = -1;
+        for (int index = 0, start = -1, end = -1; index < count; index++) {
+            int difference = (starts[index] ^ start) | (ends[index] ^ end) | exclusionBit;
+            group += (difference | -difference) >>> 31;
+            start = starts[index];
+            end = ends[index];
+            groups[index] = group;
+            groupStarts[group] = start;
+            groupEnds[group] = Math.max(start, end);
+        }
+        return group + 1;
+    }
+
+    private void addFrames() {
+        for (int index = 0; index < cursor.count; index++) {
+            if (index == 0 || groups[index] != groups[index - 1]) {
+                frame.moveToRow(index);
+                addFrame(groups[index]);
+            }
+        }
+        if (tree == null) {
+            rowFeeder.flushRows();
+        } else {
+            tree.flushRanges();
         }
     }
 

@@ -1,46 +1,69 @@
 package gangway.engine.window;
 
-import gangway.columnar.DataType;
 import gangway.expression.EvaluationContext;
 import gangway.plan.node.SortKey;
 import gangway.plan.node.WindowFrame;
 import java.util.List;
 
 /**
- * The frame of the current row as three ascending ranges, any of which may be empty: the rows before the exclusion, the
+ * The frames of the current batch, and that of one of its rows as three ascending ranges, any of which may be empty: the rows before the exclusion, the
  * current row if {@code EXCLUDE TIES} keeps it, and the rows after the exclusion.
  */
 final class Frame {
     static final int RANGE_COUNT = 3;
 
+    private final RowCursor cursor;
     private final FrameBound startBound;
     private final FrameBound endBound;
     private final WindowFrame.Exclusion exclusion;
     private final int[] starts = new int[RANGE_COUNT];
     private final int[] ends = new int[RANGE_COUNT];
 
-    Frame(WindowFrame frame, List<SortKey> orderBy, List<DataType> types, EvaluationContext context) {
-        startBound = new FrameBound(frame, false, orderBy, types, context);
-        endBound = new FrameBound(frame, true, orderBy, types, context);
+    private int[] batchStarts = {};
+    private int[] batchEnds = {};
+
+    Frame(WindowFrame frame, List<SortKey> orderBy, RowCursor cursor, EvaluationContext context) {
+        this.cursor = cursor;
+        startBound = new FrameBound(frame, false, orderBy, cursor, context);
+        endBound = new FrameBound(frame, true, orderBy, cursor, context);
         exclusion = frame.exclusion();
     }
 
-    /** Moves to the frame of {@code row}, and returns whether it may differ from that of the previous row. */
-    boolean moveToRow(RowCursor row) {
-        int start = startBound.findPosition(row);
-        int end = endBound.findPosition(row);
-        if (exclusion == WindowFrame.Exclusion.NO_OTHERS) {
-            boolean isChanged = starts[0] != start || ends[0] != end;
+    boolean hasExclusion() {
+        return exclusion != WindowFrame.Exclusion.NO_OTHERS;
+    }
+
+    /** Follows the cursor. Call it for every batch. */
+    void moveToBatch() {
+        batchStarts = startBound.findPositions();
+        batchEnds = endBound.findPositions();
+    }
+
+    /** Returns the first position of each row's frame, without regard to the exclusion. */
+    int[] getBatchStarts() {
+        return batchStarts;
+    }
+
+    /** Returns the position after each row's frame. That of an empty frame may precede its start. */
+    int[] getBatchEnds() {
+        return batchEnds;
+    }
+
+    /** Moves to the frame of the row at {@code index} of the batch. */
+    void moveToRow(int index) {
+        int start = batchStarts[index];
+        int end = batchEnds[index];
+        if (!hasExclusion()) {
             setRange(0, start, end);
-            return isChanged;
+            return;
         }
+        int position = cursor.position + index;
         boolean excludesPeers = exclusion != WindowFrame.Exclusion.CURRENT_ROW;
-        setRange(0, start, Math.min(end, excludesPeers ? row.peerStart : row.position));
+        setRange(0, start, Math.min(end, excludesPeers ? cursor.peers.getStarts()[index] : position));
         if (exclusion == WindowFrame.Exclusion.TIES) {
-            setRange(1, Math.max(start, row.position), Math.min(end, row.position + 1));
+            setRange(1, Math.max(start, position), Math.min(end, position + 1));
         }
-        setRange(2, Math.max(start, excludesPeers ? row.peerEnd : row.position + 1), end);
-        return true;
+        setRange(2, Math.max(start, excludesPeers ? cursor.peers.getEnds()[index] : position + 1), end);
     }
 
     int getStart(int rangeIndex) {

@@ -1,6 +1,9 @@
 package gangway.engine.window;
 
-import gangway.columnar.DataType;
+import static java.util.Objects.requireNonNull;
+
+import gangway.columnar.Buffers;
+import gangway.columnar.LongVector;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.expression.EvaluationContext;
@@ -13,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Follows one end of a frame through the rows. It only moves forward, so all rows together take linear time. */
 final class FrameBound {
+    private final RowCursor cursor;
     private final WindowFrame.Mode mode;
     private final WindowFrame.BoundKind kind;
     private final boolean isEnd;
@@ -21,11 +25,13 @@ final class FrameBound {
     private final long distance;
 
     private final @Nullable RangeOffset rangeOffset;
+    private int[] positions = {};
     private int position;
+    private int currentPeerGroupIndex;
     private int peerGroupIndex;
 
-    FrameBound(
-            WindowFrame frame, boolean isEnd, List<SortKey> orderBy, List<DataType> types, EvaluationContext context) {
+    FrameBound(WindowFrame frame, boolean isEnd, List<SortKey> orderBy, RowCursor cursor, EvaluationContext context) {
+        this.cursor = cursor;
         WindowFrame.Bound bound = isEnd ? frame.end() : frame.start();
         mode = frame.mode();
         kind = bound.kind();
@@ -40,7 +46,7 @@ final class FrameBound {
         if (mode == WindowFrame.Mode.RANGE && bound.offset() != null) {
             SortKey key = orderBy.getFirst();
             rangeOffset = new RangeOffset(
-                    types.get(key.column()).kind(),
+                    cursor.rows.pages().getTypes().get(key.column()).kind(),
                     offset,
                     key.isDescending() ? -direction : direction,
                     context.getSession());
@@ -53,53 +59,97 @@ final class FrameBound {
         }
     }
 
-    /** Returns the first position of the frame, or the first position after it. Call it for every row in order. */
-    int findPosition(RowCursor row) {
-        if (row.position == row.partitionStart) {
-            position = row.position;
-            peerGroupIndex = 0;
+    /** Returns for each row of the batch the first position of its frame, or the first after it. Call it for every batch. */
+    int[] findPositions() {
+        if (kind == WindowFrame.BoundKind.UNBOUNDED_PRECEDING) {
+            return cursor.partitions.getStarts();
         }
-        return switch (kind) {
-            case UNBOUNDED_PRECEDING -> row.partitionStart;
-            case UNBOUNDED_FOLLOWING -> row.partitionEnd;
-            case PRECEDING, CURRENT_ROW, FOLLOWING ->
-                switch (mode) {
-                    case ROWS -> Math.clamp(row.position + distance, row.partitionStart, row.partitionEnd);
-                    case GROUPS -> advanceByGroups(row);
-                    case RANGE -> row.position == row.peerStart ? advanceByValue(row) : position;
-                };
-        };
-    }
-
-    private int advanceByGroups(RowCursor row) {
-        for (; peerGroupIndex < row.peerGroupIndex + distance && position < row.partitionEnd; peerGroupIndex++) {
-            position = row.rows.peerStarts().nextSetBit(position + 1);
+        if (kind == WindowFrame.BoundKind.UNBOUNDED_FOLLOWING) {
+            return cursor.partitions.getEnds();
         }
-        return position;
-    }
-
-    private int advanceByValue(RowCursor row) {
-        Object currentKey = rangeOffset == null ? null : getKey(row, row.position);
-        if (rangeOffset == null || currentKey == null) {
-            position = isEnd ? row.peerEnd : row.peerStart;
-            return position;
+        if (mode == WindowFrame.Mode.RANGE && rangeOffset == null) {
+            return getPeerBounds();
         }
-        SortKey sortKey = orderBy.getFirst();
-        ToIntFunction<Object> comparison = rangeOffset.createComparison(currentKey);
-        int nullOrder = sortKey.isNullsFirst() ? -1 : 1;
-        int direction = sortKey.isDescending() ? -1 : 1;
-        while (position < row.partitionEnd) {
-            Object key = getKey(row, position);
-            int order = key == null ? nullOrder : direction * comparison.applyAsInt(key);
-            if (order > 0 || (order == 0 && !isEnd)) {
-                break;
+        positions = Buffers.ensureCapacity(positions, cursor.count);
+        int[] starts = cursor.partitions.getStarts();
+        int[] ends = cursor.partitions.getEnds();
+        switch (mode) {
+            case ROWS -> {
+                for (int index = 0; index < cursor.count; index++) {
+                    positions[index] =
+                            (int) Math.max(starts[index], Math.min(distance + cursor.position + index, ends[index]));
+                }
             }
-            position = row.rows.peerStarts().nextSetBit(position + 1);
+            case GROUPS -> advanceByGroups(starts, ends);
+            case RANGE -> advanceByValues(requireNonNull(rangeOffset), starts, ends);
         }
-        return position;
+        return positions;
     }
 
-    private @Nullable Object getKey(RowCursor row, int keyPosition) {
-        return row.rows.pages().getValue(orderBy.getFirst().column(), keyPosition);
+    private int[] getPeerBounds() {
+        return isEnd ? cursor.peers.getEnds() : cursor.peers.getStarts();
+    }
+
+    private void advanceByGroups(int[] starts, int[] ends) {
+        int[] peerStarts = cursor.peers.getStarts();
+        for (int index = 0; index < cursor.count; index++) {
+            if (cursor.position + index == starts[index]) {
+                position = starts[index];
+                peerGroupIndex = 0;
+                currentPeerGroupIndex = 0;
+            } else if (cursor.position + index == peerStarts[index]) {
+                currentPeerGroupIndex++;
+            }
+            for (; peerGroupIndex < currentPeerGroupIndex + distance && position < ends[index]; peerGroupIndex++) {
+                position = cursor.rows.peerStarts().nextSetBit(position + 1);
+            }
+            positions[index] = position;
+        }
+    }
+
+    private void advanceByValues(RangeOffset offset, int[] starts, int[] ends) {
+        SortKey key = orderBy.getFirst();
+        RowPages pages = cursor.rows.pages();
+        LongVector integers =
+                pages instanceof ResidentRows && pages.getColumn(key.column(), 0) instanceof LongVector keys
+                        ? keys
+                        : null;
+        int[] peerStarts = cursor.peers.getStarts();
+        for (int index = 0; index < cursor.count; index++) {
+            int current = cursor.position + index;
+            position = Math.max(position, starts[index]);
+            if (integers != null && !integers.isNull(current) && offset.hasFixedDistance(integers.values()[current])) {
+                advanceToInteger(integers, integers.values()[current] + offset.getFixedDistance(), key, ends[index]);
+            } else if (current == peerStarts[index]) {
+                Object currentKey = pages.getValue(key.column(), current);
+                if (currentKey == null) {
+                    position = getPeerBounds()[index];
+                } else {
+                    advanceByComparison(offset.createComparison(currentKey), key, ends[index]);
+                }
+            }
+            positions[index] = position;
+        }
+    }
+
+    private void advanceToInteger(LongVector keys, long bound, SortKey key, int partitionEnd) {
+        while (position < partitionEnd
+                && precedesBound(keys.isNull(position), Long.compare(keys.values()[position], bound), key)) {
+            position++;
+        }
+    }
+
+    private void advanceByComparison(ToIntFunction<Object> comparison, SortKey key, int partitionEnd) {
+        while (position < partitionEnd) {
+            Object value = cursor.rows.pages().getValue(key.column(), position);
+            if (!precedesBound(value == null, value == null ? 0 : comparison.applyAsInt(value), key)) {
+                return;
+            }
+            position = cursor.rows.peerStarts().nextSetBit(position + 1);
+        }
+    }
+
+    private boolean precedesBound(boolean isNull, int ascendingOrder, SortKey key) {
+        return isNull ? key.isNullsFirst() : (key.isDescending() ? -ascendingOrder : ascendingOrder) < (isEnd ? 1 : 0);
     }
 }

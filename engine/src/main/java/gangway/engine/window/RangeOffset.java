@@ -12,14 +12,21 @@ import gangway.expression.value.Intervals;
 import gangway.expression.value.TimeZones;
 import java.math.BigDecimal;
 import java.time.ZoneId;
+import java.util.concurrent.TimeUnit;
 import java.util.function.ToIntFunction;
 
 /** The offset of a {@code RANGE} bound, which moves a non-null sort key up or down. */
 final class RangeOffset {
+    /** Keys and distances below this in magnitude are finite, and their sum is a valid timestamp. */
+    private static final long MAX_FIXED_MAGNITUDE = 1L << 56;
+
+    private static final long NO_DISTANCE = Long.MIN_VALUE;
+
     private final TypeKind keyKind;
     private final Object offset;
     private final int sign;
     private final ZoneId zone;
+    private final long fixedDistance;
 
     /** {@code sign} is 1 to add {@code offset} and -1 to subtract it. */
     RangeOffset(TypeKind keyKind, Object offset, int sign, SessionValues session) {
@@ -39,6 +46,35 @@ final class RangeOffset {
                     SqlState.INVALID_PRECEDING_OR_FOLLOWING_SIZE,
                     "invalid preceding or following size in window function");
         }
+        long distance = computeFixedDistance();
+        fixedDistance = distance >= 0 && distance < MAX_FIXED_MAGNITUDE ? sign * distance : NO_DISTANCE;
+    }
+
+    /** Returns whether the offset moves the unboxed {@code key} by {@link #getFixedDistance}. */
+    boolean hasFixedDistance(long key) {
+        return fixedDistance != NO_DISTANCE && key > -MAX_FIXED_MAGNITUDE && key < MAX_FIXED_MAGNITUDE;
+    }
+
+    long getFixedDistance() {
+        return fixedDistance;
+    }
+
+    private long computeFixedDistance() {
+        if (!(offset instanceof Interval interval) || interval.months() != 0) {
+            return offset instanceof Long distance ? distance : NO_DISTANCE;
+        }
+        return switch (keyKind) {
+            case DATE -> interval.micros() == 0 ? interval.days() : NO_DISTANCE;
+            case TIMESTAMP, TIMESTAMPTZ ->
+                keyKind == TypeKind.TIMESTAMP
+                                || interval.days() == 0
+                                || zone.getRules().isFixedOffset()
+                        ? LongMath.saturatedAdd(
+                                LongMath.saturatedMultiply(interval.days(), TimeUnit.DAYS.toMicros(1)),
+                                interval.micros())
+                        : NO_DISTANCE;
+            default -> NO_DISTANCE;
+        };
     }
 
     /** Returns a function that compares a sort key with {@code currentKey} moved by the offset, in ascending order. */

@@ -1,30 +1,25 @@
 package gangway.engine.window;
 
-/** The current row of one function, with its partition and peers. Ends are exclusive. It starts before the first row. */
+/** The current batch of a {@link WindowRows}, with the partition and the peers of each row. It starts before the first. */
 final class RowCursor {
     final WindowRows rows;
-    int position = -1;
-    int partitionStart;
-    int partitionEnd;
-    int peerStart;
-    int peerEnd;
-    /** The index of the current group of peers in its partition. */
-    int peerGroupIndex;
+    final RowRanges partitions;
+    final RowRanges peers;
+    /** The position of the batch's first row. */
+    int position;
+
+    int count;
 
     RowCursor(WindowRows rows) {
         this.rows = rows;
+        partitions = new RowRanges(rows.partitionStarts());
+        peers = new RowRanges(rows.peerStarts());
     }
 
-    void advanceRow() {
-        if (++position == partitionEnd) {
-            partitionStart = position;
-            partitionEnd = rows.partitionStarts().nextSetBit(position + 1);
-            peerGroupIndex = -1;
-        }
-        if (position == peerEnd) {
-            peerStart = position;
-            peerEnd = rows.peerStarts().nextSetBit(position + 1);
-            peerGroupIndex++;
-        }
+    void advanceBatch(int rowCount) {
+        position += count;
+        count = rowCount;
+        partitions.moveToBatch(position, count);
+        peers.moveToBatch(position, count);
     }
 }

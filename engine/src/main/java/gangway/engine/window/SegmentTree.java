@@ -1,14 +1,13 @@
 package gangway.engine.window;
 
 import gangway.columnar.Batch;
-import gangway.engine.accumulator.ArgumentBinding;
 import gangway.engine.accumulator.MergeableAccumulator;
 import gangway.engine.pipeline.Driver;
+import gangway.engine.vector.Columns;
 import gangway.plan.node.AggregateCall;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.BiConsumer;
 
 /**
  * Adds any range of rows to a group of an accumulator in logarithmic time. The lowest level holds the state of each
@@ -23,13 +22,12 @@ final class SegmentTree {
     private final List<Level> levels = new ArrayList<>();
     private final MergeableAccumulator accumulator;
 
-    SegmentTree(AggregateCall call, MergeableAccumulator accumulator, PagedRows rows, Driver driver) {
+    SegmentTree(AggregateCall call, MergeableAccumulator accumulator, RowPages rows, Driver driver) {
         this.accumulator = accumulator;
-        ArgumentBinding binding = new ArgumentBinding(call, rows.getTypes());
         PagedRows states =
-                addLevel(call, rows, 1, (groups, page) -> binding.addRows(accumulator, groups, page), driver);
+                addLevel(call, rows.getRowCount(), 1, RangeFeeder.bindArguments(rows, call, accumulator), driver);
         while (states.getRowCount() >= FAN_OUT) {
-            states = addLevel(call, states, FAN_OUT, this::addStates, driver);
+            states = addLevel(call, states.getRowCount(), FAN_OUT, createFeeder(states), driver);
         }
     }
 
@@ -66,19 +64,19 @@ final class SegmentTree {
         levels.forEach(level -> level.states.release());
     }
 
-    private PagedRows addLevel(
-            AggregateCall call, PagedRows children, int fanOut, BiConsumer<int[], Batch> addChildren, Driver driver) {
+    private PagedRows addLevel(AggregateCall call, int childCount, int fanOut, RangeFeeder children, Driver driver) {
         PagedRows states = new PagedRows(call.getStateTypes(), driver.resources());
-        int[] parents = new int[Math.min(children.getRowCount(), PagedRows.PAGE_ROW_COUNT)];
-        Arrays.setAll(parents, index -> index / fanOut);
-        for (int position = 0; position < children.getRowCount(); ) {
-            Batch page = children.getPage(position);
-            int parentCount = Math.ceilDiv(page.rowCount(), fanOut);
+        for (int position = 0; position < childCount; ) {
+            int parentCount = Math.min(Batch.MAX_ROW_COUNT, Math.ceilDiv(childCount - position, fanOut));
             accumulator.clear();
             accumulator.growGroups(parentCount);
-            addChildren.accept(parents, page);
+            for (int parent = 0; parent < parentCount; parent++) {
+                int end = position + Math.min(fanOut, childCount - position);
+                children.addRange(parent, position, end);
+                position = end;
+            }
+            children.flushRows();
             states.appendBatch(new Batch(parentCount, accumulator.getStates(0, parentCount)));
-            position += page.rowCount();
             driver.checkpoint();
         }
         states.finishAppending();
@@ -88,8 +86,12 @@ final class SegmentTree {
 
     private RangeFeeder[] createFeeders(PagedRows states) {
         RangeFeeder[] feeders = new RangeFeeder[Frame.RANGE_COUNT];
-        Arrays.setAll(feeders, _ -> new RangeFeeder(states, this::addStates));
+        Arrays.setAll(feeders, _ -> createFeeder(states));
         return feeders;
+    }
+
+    private RangeFeeder createFeeder(PagedRows states) {
+        return new RangeFeeder(states, Columns.createRange(0, states.getTypes().size()), this::addStates);
     }
 
     private void addStates(int[] groups, Batch states) {

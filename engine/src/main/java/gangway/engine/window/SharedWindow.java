@@ -1,10 +1,11 @@
 package gangway.engine.window;
 
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import gangway.columnar.Batch;
 import gangway.columnar.DataType;
-import gangway.columnar.Vector;
 import gangway.engine.context.BatchReader;
+import gangway.engine.memory.MemoryReservation;
 import gangway.engine.memory.TaskResources;
 import gangway.engine.partition.Partition;
 import gangway.engine.partition.PartitionedRows;
@@ -12,25 +13,62 @@ import gangway.engine.pipeline.Driver;
 import gangway.engine.pipeline.Operator;
 import gangway.engine.pipeline.OperatorFactory;
 import gangway.engine.pipeline.Pipeline;
-import gangway.engine.pipeline.RangeReader;
 import gangway.engine.pipeline.Step;
+import gangway.engine.sort.BatchSorter;
 import gangway.engine.vector.Columns;
 import gangway.plan.node.PlanNode;
 import gangway.plan.node.WindowCall;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 
-/** Collects the rows of all drivers by the hash of the partition columns, and evaluates the hash partitions in parallel. */
+/**
+ * Evaluates a window together with those directly below it. It collects the rows of all drivers by the hash of the partition
+ * columns that the windows share, and evaluates the hash partitions in parallel. In memory, each window sorts only row
+ * indexes, so the rows are copied once however many windows there are. Thread-safe.
+ */
 public final class SharedWindow {
-    private final PlanNode.Window node;
-    private final List<DataType> inputTypes;
+    /** Fewer windows without a common partition column run separately, which copies more but is parallel. */
+    private static final int MIN_SERIAL_WINDOW_COUNT = 4;
+
+    private static final int BYTES_PER_RESULT = 24;
+
+    /** From the lowest to the highest. */
+    private final List<PlanNode.Window> windows = new ArrayList<>();
+    /** The input columns, followed by the results of each window. */
+    private final List<DataType> types;
+
+    private final int inputColumnCount;
     private final PartitionedRows input;
 
-    public SharedWindow(PlanNode.Window node, TaskResources resources) {
-        this.node = node;
-        inputTypes = node.input().getOutputTypes();
-        input = new PartitionedRows(inputTypes, Ints.toArray(node.partitionColumns()), 0, resources);
+    public SharedWindow(PlanNode.Window top, TaskResources resources) {
+        List<PlanNode.Window> stack = new ArrayList<>(List.of(top));
+        // Results of variable size cannot be reserved in advance.
+        while (stack.getLast().input() instanceof PlanNode.Window window
+                && window.calls().stream()
+                        .allMatch(call -> !(call instanceof WindowCall.Aggregated aggregated)
+                                || aggregated.call().isDecomposable())) {
+            stack.add(window);
+        }
+        List<Integer> commonColumns = new ArrayList<>(top.partitionColumns());
+        for (PlanNode.Window window : stack) {
+            boolean losesParallelism = Collections.disjoint(commonColumns, window.partitionColumns())
+                    && !commonColumns.equals(window.partitionColumns());
+            if (losesParallelism && stack.size() < MIN_SERIAL_WINDOW_COUNT) {
+                break;
+            }
+            commonColumns.retainAll(window.partitionColumns());
+            windows.addFirst(window);
+        }
+        types = new ArrayList<>(getInput().getOutputTypes());
+        inputColumnCount = types.size();
+        input = new PartitionedRows(List.copyOf(types), Ints.toArray(commonColumns), 0, resources);
+        windows.forEach(window -> types.addAll(Lists.transform(window.calls(), WindowCall::resultType)));
+    }
+
+    /** Returns the node whose rows the collectors need. */
+    public PlanNode getInput() {
+        return windows.getFirst().input();
     }
 
     public Operator createCollector() {
@@ -42,39 +80,58 @@ public final class SharedWindow {
         input.finishWriting();
         return driver -> {
             Pipeline output = new Pipeline(consumer, driver);
+            MemoryReservation memory = driver.resources().createReservation();
             input.consumePartitions(partitionIndex -> {
                 Partition partition = input.getPartition(partitionIndex);
-                if (partition.getRowCount() > 0 && output.needsInput()) {
-                    emitRows(
-                            WindowRows.sortRows(node, inputTypes, partition.openReader(driver), driver),
-                            output,
-                            driver);
+                if (partition.getRowCount() == 0 || !output.needsInput()) {
+                    return;
                 }
+                long bytesPerRow =
+                        BatchSorter.BYTES_PER_ROW + (long) BYTES_PER_RESULT * (types.size() - inputColumnCount);
+                if (memory.tryResize(2 * partition.getDecodedBytes() + bytesPerRow * partition.getRowCount())) {
+                    evaluateInMemory(partition, output, driver);
+                } else {
+                    evaluateExternally(partition, output, driver);
+                }
+                memory.release();
             });
             output.finish();
         };
     }
 
-    private void emitRows(WindowRows rows, Pipeline output, Driver driver) {
-        List<WindowEvaluator> evaluators = new ArrayList<>();
-        for (WindowCall call : node.calls()) {
-            Frame frame = new Frame(call.frame(), node.orderBy(), inputTypes, driver.context());
-            evaluators.add(
-                    switch (call) {
-                        case WindowCall.Builtin builtin -> new BuiltinEvaluator(builtin, rows, frame);
-                        case WindowCall.Aggregated aggregated ->
-                            new AggregateEvaluator(aggregated.call(), rows, frame, driver);
-                    });
+    private void evaluateInMemory(Partition partition, Pipeline output, Driver driver) {
+        Batch rows = partition.readAllRows(types.subList(0, inputColumnCount), driver);
+        for (int index = 0; index < windows.size(); index++) {
+            PlanNode.Window window = windows.get(index);
+            int[] order = Columns.createRange(0, rows.rowCount());
+            WindowResults results = new WindowResults(
+                    window,
+                    WindowRows.sortInMemory(window, types.subList(0, rows.columns().length), rows, order, driver),
+                    driver);
+            if (index < windows.size() - 1) {
+                rows = new Batch(
+                        order.length,
+                        Columns.concatenateColumns(rows.columns(), results.computeColumns(order, driver)));
+            } else {
+                Pipeline.transferBatches(results.readRows(), output);
+            }
+            results.release();
         }
-        BatchReader results = new RangeReader(rows.pages().getRowCount(), (position, count) -> {
-            Vector[] columns = new Vector[evaluators.size()];
-            Arrays.setAll(columns, callIndex -> evaluators.get(callIndex).evaluateRows(count));
-            return new Batch(
-                    count,
-                    Columns.concatenateColumns(rows.pages().getPage(position).columns(), columns));
-        });
-        Pipeline.transferBatches(results, output);
-        evaluators.forEach(WindowEvaluator::release);
-        rows.pages().release();
+    }
+
+    private void evaluateExternally(Partition partition, Pipeline output, Driver driver) {
+        BatchReader rows = partition.openReader(driver);
+        Runnable releaseRows = () -> {};
+        int columnCount = inputColumnCount;
+        for (PlanNode.Window window : windows) {
+            WindowRows sorted = WindowRows.sortExternally(window, types.subList(0, columnCount), rows, driver);
+            releaseRows.run();
+            WindowResults results = new WindowResults(window, sorted, driver);
+            rows = results.readRows();
+            releaseRows = results::release;
+            columnCount += window.calls().size();
+        }
+        Pipeline.transferBatches(rows, output);
+        releaseRows.run();
     }
 }

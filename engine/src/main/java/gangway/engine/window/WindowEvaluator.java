@@ -2,10 +2,10 @@ package gangway.engine.window;
 
 import gangway.columnar.Vector;
 
-/** Computes one window function for consecutive rows of a {@link WindowRows}. */
+/** Computes one window function for each batch of a {@link RowCursor}. */
 interface WindowEvaluator {
-    /** Returns the results of the next {@code count} rows, at most one batch, valid until the next call. */
-    Vector evaluateRows(int count);
+    /** Returns the results of the current batch, valid until the next call. */
+    Vector evaluateBatch();
 
     default void release() {}
 }

@@ -1,12 +1,20 @@
 package gangway.engine.window;
 
+import com.google.common.primitives.Ints;
 import gangway.columnar.Batch;
 import gangway.columnar.DataType;
+import gangway.columnar.LongVector;
+import gangway.columnar.Vector;
+import gangway.columnar.simd.FlagLoops;
 import gangway.engine.context.BatchReader;
+import gangway.engine.key.KeyTable;
 import gangway.engine.pipeline.Driver;
+import gangway.engine.sort.BatchSorter;
 import gangway.engine.sort.ExternalSorter;
 import gangway.engine.sort.RowComparator;
 import gangway.engine.vector.BatchBuffer;
+import gangway.engine.vector.BatchGatherer;
+import gangway.engine.vector.Columns;
 import gangway.plan.node.PlanNode;
 import gangway.plan.node.SortKey;
 import java.util.ArrayList;
@@ -20,8 +28,29 @@ import org.jspecify.annotations.Nullable;
  * @param partitionStarts the position of each partition's first row, and the row count
  * @param peerStarts the same for each group of peers, which are rows of a partition that the window's order ties
  */
-record WindowRows(PagedRows pages, BitSet partitionStarts, BitSet peerStarts) {
-    static WindowRows sortRows(PlanNode.Window node, List<DataType> types, BatchReader input, Driver driver) {
+record WindowRows(RowPages pages, BitSet partitionStarts, BitSet peerStarts) {
+    /** Sorts {@code order}, which has the index of each row of {@code batch}, and returns the rows in that order. */
+    static WindowRows sortInMemory(
+            PlanNode.Window node, List<DataType> types, Batch batch, int[] order, Driver driver) {
+        Vector partitionKeys = computePartitionKeys(Ints.toArray(node.partitionColumns()), types, batch, driver);
+        BatchSorter sorter = new BatchSorter(
+                Columns.concatenateTypes(types, List.of(DataType.BIGINT)),
+                partitionKeys == null
+                        ? batch
+                        : new Batch(order.length, Columns.concatenateColumns(batch.columns(), partitionKeys)),
+                order,
+                order.length,
+                driver::checkpoint);
+        if (partitionKeys != null) {
+            sorter.sortByKeys(List.of(new SortKey(types.size(), false, false)));
+        }
+        BitSet partitionStarts = packFlags(sorter.getRunStarts());
+        sorter.sortByKeys(node.orderBy());
+        return new WindowRows(new ResidentRows(types, batch, order), partitionStarts, packFlags(sorter.getRunStarts()));
+    }
+
+    /** Sorts rows that may exceed the memory. */
+    static WindowRows sortExternally(PlanNode.Window node, List<DataType> types, BatchReader input, Driver driver) {
         List<SortKey> keys = new ArrayList<>();
         node.partitionColumns().forEach(column -> keys.add(new SortKey(column, false, false)));
         RowComparator partitionOrder = new RowComparator(types, keys);
@@ -31,32 +60,63 @@ record WindowRows(PagedRows pages, BitSet partitionStarts, BitSet peerStarts) {
         for (Batch batch = input.readBatch(); batch != null; batch = input.readBatch()) {
             sorter.addRows(batch, null, batch.rowCount(), driver);
         }
-        WindowRows rows = new WindowRows(new PagedRows(types, driver.resources()), new BitSet(), new BitSet());
+
+        PagedRows pages = new PagedRows(types, driver.resources());
+        WindowRows rows = new WindowRows(pages, new BitSet(), new BitSet());
         BatchReader sorted = sorter.readSorted(driver);
         Batch previousRow = null;
         for (Batch batch = sorted.readBatch(); batch != null; batch = sorted.readBatch()) {
             rows.markChanges(partitionOrder, previousRow, batch, rows.partitionStarts);
             rows.markChanges(peerOrder, previousRow, batch, rows.peerStarts);
-            rows.pages.appendBatch(batch);
+            pages.appendBatch(batch);
             previousRow = BatchBuffer.copyRow(types, batch, batch.rowCount() - 1);
             driver.checkpoint();
         }
         sorter.release();
-        rows.pages.finishAppending();
-        rows.partitionStarts.set(rows.pages.getRowCount());
+        pages.finishAppending();
+        rows.partitionStarts.set(pages.getRowCount());
         rows.peerStarts.or(rows.partitionStarts);
         return rows;
     }
 
+    /** Returns an integer that identifies each row's partition, or null if there is only one. Partitions need no order. */
+    private static @Nullable Vector computePartitionKeys(
+            int[] columns, List<DataType> types, Batch batch, Driver driver) {
+        Vector[] keys = Columns.selectColumns(batch, columns);
+        if (keys.length == 0) {
+            return null;
+        }
+        if (keys.length == 1 && keys[0] instanceof LongVector) {
+            return keys[0];
+        }
+        List<DataType> keyTypes = Columns.selectTypes(types, columns);
+        KeyTable table = new KeyTable(keyTypes);
+        BatchGatherer gatherer = new BatchGatherer(keyTypes);
+        long[] partitionIds = new long[batch.rowCount()];
+        int[] ids = new int[Math.min(batch.rowCount(), Batch.MAX_ROW_COUNT)];
+        for (int start = 0; start < batch.rowCount(); start += ids.length) {
+            int count = Math.min(ids.length, batch.rowCount() - start);
+            table.insertKeys(gatherer.gatherRange(keys, start, count).columns(), count, ids);
+            for (int index = 0; index < count; index++) {
+                partitionIds[start + index] = ids[index];
+            }
+            driver.checkpoint();
+        }
+        return new LongVector(partitionIds, null);
+    }
+
+    private static BitSet packFlags(boolean[] flags) {
+        byte[] bytes = new byte[Math.ceilDiv(flags.length, Byte.SIZE)];
+        FlagLoops.packFlags(flags, flags.length, bytes, 0);
+        return BitSet.valueOf(bytes);
+    }
+
     /** Marks the position that each row of {@code batch} is about to take, if the row differs from its predecessor. */
     private void markChanges(RowComparator order, @Nullable Batch previousRow, Batch batch, BitSet starts) {
-        boolean[] isChanged = new boolean[batch.rowCount()];
-        isChanged[0] = previousRow == null || order.compareRows(previousRow, 0, batch, 0) != 0;
-        order.markChanges(batch, isChanged);
-        for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
-            if (isChanged[rowIndex]) {
-                starts.set(pages.getRowCount() + rowIndex);
-            }
+        int position = pages.getRowCount();
+        starts.set(position, previousRow == null || order.compareRows(previousRow, 0, batch, 0) != 0);
+        for (int rowIndex = 1; rowIndex < batch.rowCount(); rowIndex++) {
+            starts.set(position + rowIndex, order.compareRows(batch, rowIndex - 1, batch, rowIndex) != 0);
         }
     }
 }

@@ -42,7 +42,8 @@ public record AggregateCall(
 
     /** Returns whether the result follows from the distinct values of a group and, for an ordered set, their counts. */
     public boolean collectsValues() {
-        return (isDistinct || function.isOrderedSet()) && orderBy.stream().allMatch(key -> argumentColumns.contains(key.column()));
+        return (isDistinct || function.isOrderedSet())
+                && orderBy.stream().allMatch(key -> argumentColumns.contains(key.column()));
     }
 
     /** Returns whether the call has a state of bounded size that can be merged. */

@@ -1,7 +1,7 @@
 package gangway.plan.node;
 
-import java.util.ArrayList;
 import gangway.columnar.DataType;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,22 +25,35 @@ public record PartialLayout(List<DataType> types, List<List<Integer>> stateColum
         }
     }
 
-    private record Source(List<Integer> argumentColumns, int filterColumn, boolean isOrderedSet, boolean ignoresNulls) {}
+    private record Source(
+            List<Integer> argumentColumns, int filterColumn, boolean isOrderedSet, boolean ignoresNulls) {}
 
     public static PartialLayout of(List<DataType> keyTypes, List<AggregateCall> calls) {
         List<DataType> types = new ArrayList<>(keyTypes);
         List<List<Integer>> stateColumns = new ArrayList<>();
         for (AggregateCall call : calls) {
-            stateColumns.add(appendColumns(types,
-                    call.collectsValues() ? call.argumentTypes().subList(countValues(call), call.argumentTypes().size()) : call.getStateTypes()));
+            stateColumns.add(appendColumns(
+                    types,
+                    call.collectsValues()
+                            ? call.argumentTypes()
+                                    .subList(
+                                            countValues(call),
+                                            call.argumentTypes().size())
+                            : call.getStateTypes()));
         }
         Map<Source, ValueSet> valueSets = new LinkedHashMap<>();
         for (int callIndex = 0; callIndex < calls.size(); callIndex++) {
             AggregateCall call = calls.get(callIndex);
             if (call.collectsValues()) {
-                Source source = new Source(call.argumentColumns().subList(0, countValues(call)), call.filterColumn(),
-                        call.function().isOrderedSet(), call.function().ignoresNulls());
-                valueSets.computeIfAbsent(source, _ -> appendValueSet(types, call)).callIndexes.add(callIndex);
+                Source source = new Source(
+                        call.argumentColumns().subList(0, countValues(call)),
+                        call.filterColumn(),
+                        call.function().isOrderedSet(),
+                        call.function().ignoresNulls());
+                valueSets
+                        .computeIfAbsent(source, _ -> appendValueSet(types, call))
+                        .callIndexes
+                        .add(callIndex);
             }
         }
         return new PartialLayout(types, stateColumns, List.copyOf(valueSets.values()));
@@ -48,7 +61,9 @@ public record PartialLayout(List<DataType> types, List<List<Integer>> stateColum
 
     /** Returns the columns of all sets, without the counts. */
     public List<Integer> getValueColumns() {
-        return valueSets.stream().flatMap(set -> set.columns.stream().limit(set.getValueColumnCount())).toList();
+        return valueSets.stream()
+                .flatMap(set -> set.columns.stream().limit(set.getValueColumnCount()))
+                .toList();
     }
 
     private static ValueSet appendValueSet(List<DataType> types, AggregateCall call) {

@@ -165,7 +165,9 @@ public sealed interface PlanNode {
             if (step.emitsStates()) {
                 return PartialLayout.of(keyTypes, calls).types();
             }
-            return appendTypes(keyTypes, step == Step.DISJOINT
+            return appendTypes(
+                    keyTypes,
+                    step == Step.DISJOINT
                             ? calls.stream().flatMap(call -> call.getStateTypes().stream())
                             : calls.stream().map(AggregateCall::resultType));
         }
@@ -228,8 +230,21 @@ public sealed interface PlanNode {
         }
     }
 
-    /** Emits all rows in the order of {@code keys}. */
-    record Sort(PlanNode input, List<SortKey> keys) implements Unary {}
+    /** Emits the rows in the order of {@code keys}, except for the first {@code offset}. */
+    record Sort(PlanNode input, List<SortKey> keys, long offset) implements Unary {
+        public Sort(PlanNode input, List<SortKey> keys) {
+            this(input, keys, 0);
+        }
+    }
+
+    /**
+     * May drop a row if at least {@code limit} rows of its partition precede it by {@code key}.
+     *
+     * @param isDense whether it counts the different preceding values, and not the rows
+     * @param limit an integer without columns. If it is NULL, every row is needed.
+     */
+    record RankLimit(PlanNode input, List<Integer> partitionColumns, SortKey key, boolean isDense, Expression limit)
+            implements Unary {}
 
     /** Emits the first {@code rowCount} rows, which is positive, in the order of {@code keys}. */
     record TopN(PlanNode input, List<SortKey> keys, int rowCount) implements Unary {}

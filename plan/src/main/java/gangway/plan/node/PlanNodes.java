@@ -15,6 +15,7 @@ import gangway.plan.node.PlanNode.Materialize;
 import gangway.plan.node.PlanNode.MaterializedScan;
 import gangway.plan.node.PlanNode.Project;
 import gangway.plan.node.PlanNode.ProjectSet;
+import gangway.plan.node.PlanNode.RankLimit;
 import gangway.plan.node.PlanNode.Recursion;
 import gangway.plan.node.PlanNode.Sort;
 import gangway.plan.node.PlanNode.TableScan;
@@ -95,6 +96,9 @@ public final class PlanNodes {
             case Materialize _, MaterializedScan _ -> parent;
             case ValuesList node ->
                 new ValuesList(node.types(), mapElements(node.rows(), row -> mapElements(row, mapper)));
+            case RankLimit node ->
+                new RankLimit(
+                        node.input(), node.partitionColumns(), node.key(), node.isDense(), mapper.apply(node.limit()));
             case Filter node -> new Filter(node.input(), mapper.apply(node.condition()));
             case Project node -> new Project(node.input(), mapElements(node.expressions(), mapper));
             case Expand node ->
@@ -143,7 +147,9 @@ public final class PlanNodes {
             case Expand node -> new Expand(input, node.projections());
             case Aggregate node -> new Aggregate(input, node.step(), node.groupColumns(), node.calls());
             case Window node -> new Window(input, node.partitionColumns(), node.orderBy(), node.calls());
-            case Sort node -> new Sort(input, node.keys());
+            case Sort node -> new Sort(input, node.keys(), node.offset());
+            case RankLimit node ->
+                new RankLimit(input, node.partitionColumns(), node.key(), node.isDense(), node.limit());
             case TopN node -> new TopN(input, node.keys(), node.rowCount());
             case Limit node -> new Limit(input, node.offset(), node.rowCount());
             case AssignShard node -> new AssignShard(input, node.rule());

@@ -5,15 +5,12 @@ import com.google.common.collect.Lists;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.expression.Expression;
-import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expressions;
 import gangway.planner.algebra.Definition;
 import gangway.planner.algebra.OrderKey;
 import gangway.planner.algebra.QueryNode.Generate;
-import gangway.planner.algebra.QueryNode.Window;
 import gangway.planner.algebra.QueryNodes;
 import gangway.planner.algebra.RankFilters;
-import gangway.planner.algebra.WindowComputation;
 import gangway.planner.syntax.QueryBody;
 import gangway.planner.syntax.SortItem;
 import gangway.planner.syntax.SqlExpression;
@@ -22,7 +19,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -86,9 +82,7 @@ final class SelectAnalyzer {
                 builder.addFilter(having);
             }
         }
-        for (var window : scope.calls().windows.entrySet()) {
-            addWindows(window.getKey(), window.getValue(), inputOrder);
-        }
+        new WindowBuilder(builder, inputOrder).addWindows(scope.calls().windows);
         if (!distinctOn.isEmpty()) {
             ordering = keepFirstRows(distinctOn, ordering, inputOrder);
         } else if (ordering.isEmpty()
@@ -173,36 +167,6 @@ final class SelectAnalyzer {
                     SqlState.INVALID_COLUMN_REFERENCE,
                     "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
         }
-    }
-
-    /** Adds the calls of one window. Those that can observe the order of peers see them in {@code inputOrder}. */
-    private void addWindows(
-            DeferredCalls.WindowOrder order, Map<WindowComputation, ColumnReference> calls, List<OrderKey> inputOrder) {
-        var extendedOrder =
-                new DeferredCalls.WindowOrder(order.partitionBy(), OrderKey.appendKeys(order.orderBy(), inputOrder));
-        Map<DeferredCalls.WindowOrder, List<Definition<WindowComputation>>> windows = new LinkedHashMap<>();
-        calls.forEach((call, column) -> {
-            WindowComputation adapted = extendedOrder.equals(order)
-                    ? null
-                    : call.adaptToExtendedOrder(!order.orderBy().isEmpty());
-            windows.computeIfAbsent(adapted == null ? order : extendedOrder, _ -> new ArrayList<>())
-                    .add(new Definition<>(column, adapted == null ? call : adapted));
-        });
-        windows.forEach(this::addWindow);
-    }
-
-    private void addWindow(DeferredCalls.WindowOrder order, List<Definition<WindowComputation>> calls) {
-        List<Expression> partitionBy = builder.prepareExpressions(order.partitionBy());
-        List<OrderKey> orderBy = OrderKey.mapExpressions(order.orderBy(), builder::prepareExpression);
-        List<Definition<WindowComputation>> functions = Definition.mapValues(
-                calls,
-                call -> new WindowComputation(
-                        call.function(),
-                        builder.prepareExpressions(call.arguments()),
-                        builder.prepareExpression(call.filter()),
-                        call.frame(),
-                        call.type()));
-        builder.addOperator(input -> new Window(input, partitionBy, orderBy, functions));
     }
 
     /** Returns the set-returning calls on which {@code keys} depend. */

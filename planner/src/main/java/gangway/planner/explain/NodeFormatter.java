@@ -1,6 +1,5 @@
 package gangway.planner.explain;
 
-import gangway.plan.node.PartialLayout;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.Iterables;
@@ -11,6 +10,7 @@ import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.catalog.TableDefinition;
 import gangway.plan.node.AggregateCall;
 import gangway.plan.node.JoinKey;
+import gangway.plan.node.PartialLayout;
 import gangway.plan.node.PlanNode;
 import gangway.plan.node.PlanNode.Aggregate;
 import gangway.plan.node.PlanNode.AssignShard;
@@ -146,7 +146,17 @@ final class NodeFormatter {
                         names,
                         Lists.transform(window.calls(), call -> formatWindowCall(call, names)),
                         List.of());
-            case Sort sort -> new Description("Sort" + formatOrder(sort.keys(), names), names);
+            case Sort sort ->
+                new Description(
+                        "Sort" + formatOrder(sort.keys(), names)
+                                + (sort.offset() == 0 ? "" : " offset " + sort.offset()),
+                        names);
+            case PlanNode.RankLimit limit ->
+                new Description(
+                        "Rank limit " + formatter.formatExpression(limit.limit())
+                                + formatClause(" partition by ", selectNames(limit.partitionColumns(), names))
+                                + formatOrder(List.of(limit.key()), names),
+                        names);
             case TopN topN -> new Description("Top " + topN.rowCount() + formatOrder(topN.keys(), names), names);
             case Limit limit ->
                 new Description(
@@ -207,20 +217,27 @@ final class NodeFormatter {
         PartialLayout layout = PartialLayout.of(List.of(), aggregate.calls());
         List<Integer> callByColumn = new ArrayList<>();
         for (int index = 0; index < aggregate.calls().size(); index++) {
-            callByColumn.addAll(Collections.nCopies(layout.stateColumns().get(index).size(), index));
+            callByColumn.addAll(
+                    Collections.nCopies(layout.stateColumns().get(index).size(), index));
         }
-        List<Integer> firstColumns = new ArrayList<>(Lists.transform(layout.stateColumns(), columns -> Iterables.getFirst(columns, 0)));
+        List<Integer> firstColumns =
+                new ArrayList<>(Lists.transform(layout.stateColumns(), columns -> Iterables.getFirst(columns, 0)));
         for (PartialLayout.ValueSet set : layout.valueSets()) {
-            callByColumn.addAll(Collections.nCopies(set.columns().size(), set.callIndexes().getFirst()));
-            set.callIndexes().forEach(index -> firstColumns.set(index, set.columns().getFirst()));
+            callByColumn.addAll(
+                    Collections.nCopies(set.columns().size(), set.callIndexes().getFirst()));
+            set.callIndexes()
+                    .forEach(index -> firstColumns.set(index, set.columns().getFirst()));
         }
         List<String> calls = new ArrayList<>();
         for (AggregateCall call : aggregate.calls()) {
-            calls.add(aggregate.step().readsStates()
-                    ? formatName(call.function()) + "(" + (call.isDistinct() ? "DISTINCT " : "") + names.get(keyNames.size() + firstColumns.get(calls.size())) + ")"
-                    : formatAggregateCall(call, names));
+            calls.add(
+                    aggregate.step().readsStates()
+                            ? formatName(call.function()) + "(" + (call.isDistinct() ? "DISTINCT " : "")
+                                    + names.get(keyNames.size() + firstColumns.get(calls.size())) + ")"
+                            : formatAggregateCall(call, names));
         }
-        String title = aggregate.step() == Aggregate.Step.SINGLE ? "Aggregate" : formatTitle(aggregate.step()) + " aggregate";
+        String title =
+                aggregate.step() == Aggregate.Step.SINGLE ? "Aggregate" : formatTitle(aggregate.step()) + " aggregate";
         Description description = defineColumns(title + formatClause(" by ", keyNames), keyNames, calls, List.of());
         List<String> callNames = description.columnNames.subList(keyNames.size(), description.columnNames.size());
         List<String> outputNames = new ArrayList<>(keyNames);
@@ -228,7 +245,9 @@ final class NodeFormatter {
             outputNames.addAll(selectNames(callByColumn, callNames));
         } else {
             for (int index = 0; index < calls.size(); index++) {
-                int columnCount = aggregate.step() == Aggregate.Step.DISJOINT ? aggregate.calls().get(index).getStateTypes().size() : 1;
+                int columnCount = aggregate.step() == Aggregate.Step.DISJOINT
+                        ? aggregate.calls().get(index).getStateTypes().size()
+                        : 1;
                 outputNames.addAll(Collections.nCopies(columnCount, callNames.get(index)));
             }
         }

@@ -44,10 +44,17 @@ final class AggregatePlanner {
         double groupCount = states.context().estimateGroups(keys, states.rowCount());
         double stateCount = Cardinality.estimatePartialGroups(
                 groupCount, states.rowCount(), states.locality().taskCount());
-        boolean mergesLocally = !states.locality().keepsGroupsTogether(keys)
-                && stateCount < MAX_PARTIAL_FRACTION * states.rowCount();
+        boolean mergesLocally =
+                !states.locality().keepsGroupsTogether(keys) && stateCount < MAX_PARTIAL_FRACTION * states.rowCount();
         return mergeStates(
-                mergesLocally ? aggregation.addMergingStep(states, Aggregate.Step.INTERMEDIATE, aggregation.isDecomposable() ? stateCount : states.rowCount()) : states, aggregation, groupCount);
+                mergesLocally
+                        ? aggregation.addMergingStep(
+                                states,
+                                Aggregate.Step.INTERMEDIATE,
+                                aggregation.isDecomposable() ? stateCount : states.rowCount())
+                        : states,
+                aggregation,
+                groupCount);
     }
 
     /** Aggregates {@code input}, whose columns include all inputs of {@code aggregation}. */
@@ -71,10 +78,12 @@ final class AggregatePlanner {
                             input.locality().taskCount());
             if (aggregation.hasPartialStep() && !isPartialUseless) {
                 return mergeStates(
-                        aggregation.addStep(input, Aggregate.Step.PARTIAL, aggregation.estimatePartialRows(input)), aggregation, groupCount);
+                        aggregation.addStep(input, Aggregate.Step.PARTIAL, aggregation.estimatePartialRows(input)),
+                        aggregation,
+                        groupCount);
             }
         }
-        
+
         Subplan result = aggregation.addStep(input.colocateGroups(keys), Aggregate.Step.SINGLE, groupCount);
         return aggregation.measures().stream().allMatch(Measure::isOrderIndependent)
                 ? result
@@ -92,10 +101,12 @@ final class AggregatePlanner {
             grouped = states.gatherRows();
         } else {
             Subplan merged = DistinctAggregatePlanner.mergeByValueIfSkewed(states, aggregation, groupCount);
- if (merged != null) {
- return merged;
-}
- grouped = keys.isEmpty() ? states.gatherRows() : states.repartitionRows(chooseExchangeKeys(states.context(), keys, groupCount));
+            if (merged != null) {
+                return merged;
+            }
+            grouped = keys.isEmpty()
+                    ? states.gatherRows()
+                    : states.repartitionRows(chooseExchangeKeys(states.context(), keys, groupCount));
         }
         return aggregation.addMergingStep(grouped, Aggregate.Step.FINAL, groupCount);
     }

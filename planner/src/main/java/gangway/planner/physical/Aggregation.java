@@ -1,7 +1,6 @@
 package gangway.planner.physical;
 
 import com.google.common.collect.Iterables;
-import gangway.plan.node.PartialLayout;
 import com.google.common.collect.Lists;
 import gangway.columnar.DataType;
 import gangway.columnar.TypeKind;
@@ -9,6 +8,7 @@ import gangway.expression.AggregateFunction;
 import gangway.expression.Expression;
 import gangway.expression.Expression.ColumnReference;
 import gangway.plan.node.AggregateCall;
+import gangway.plan.node.PartialLayout;
 import gangway.plan.node.PlanNode.Aggregate;
 import gangway.planner.algebra.QueryNodes;
 import gangway.planner.cost.Cardinality;
@@ -32,24 +32,36 @@ record Aggregation(List<Expression> keys, List<Measure> measures) {
 
     /** Returns the different argument lists whose values a partial step collects. */
     List<List<Expression>> getCollectedArguments() {
-        return measures.stream().filter(measure -> !measure.isDecomposable()).map(measure -> measure.function().isOrderedSet() ? measure.arguments().subList(0, 1) : measure.arguments()).distinct().toList();
+        return measures.stream()
+                .filter(measure -> !measure.isDecomposable())
+                .map(measure ->
+                        measure.function().isOrderedSet() ? measure.arguments().subList(0, 1) : measure.arguments())
+                .distinct()
+                .toList();
     }
 
     Aggregation withoutDistinct() {
-        return new Aggregation(keys, measures.stream().map(Measure::withoutDistinct).toList());
+        return new Aggregation(
+                keys, measures.stream().map(Measure::withoutDistinct).toList());
     }
 
     /** Estimates the output of a partial step in all tasks of {@code input}. */
     double estimatePartialRows(Subplan input) {
         return Stream.concat(Stream.of(List.<Expression>of()), getCollectedArguments().stream())
                 .mapToDouble(arguments -> Cardinality.estimatePartialGroups(
-                        input.context().estimateGroups(Lists.newArrayList(Iterables.concat(keys, arguments)), input.rowCount()), input.rowCount(), input.locality().taskCount()))
+                        input.context()
+                                .estimateGroups(
+                                        Lists.newArrayList(Iterables.concat(keys, arguments)), input.rowCount()),
+                        input.rowCount(),
+                        input.locality().taskCount()))
                 .sum();
     }
 
     /** Returns the columns of {@code states}, which has the layout of a partial step, that hold collected values. */
     List<ColumnReference> getValueColumns(Subplan states) {
-        return PartialLayout.of(Lists.transform(keys, Expression::type), toCalls()).getValueColumns().stream().map(states.columns()::get).toList();
+        return PartialLayout.of(Lists.transform(keys, Expression::type), toCalls()).getValueColumns().stream()
+                .map(states.columns()::get)
+                .toList();
     }
 
     /** Returns measures whose results are the states of all measures, in order. */
@@ -124,7 +136,8 @@ record Aggregation(List<Expression> keys, List<Measure> measures) {
                 .filter(key -> key.type().getRepresentation() == TypeKind.Representation.TEXT)
                 .count();
         return Costs.estimateAggregation(rowCount, groupsPerTask, keys.size() + measures.size())
-                + Costs.estimateTextKeys(rowCount, groupsPerTask, textKeyCount) + getCollectedArguments().size() * Costs.estimateAggregation(rowCount, groupsPerTask, 2);
+                + Costs.estimateTextKeys(rowCount, groupsPerTask, textKeyCount)
+                + getCollectedArguments().size() * Costs.estimateAggregation(rowCount, groupsPerTask, 2);
     }
 
     private Subplan addNode(
@@ -138,7 +151,9 @@ record Aggregation(List<Expression> keys, List<Measure> measures) {
         // The sum of n different counts is at least n * n / 2.
         double countValueCount = Math.min(rowCount, Math.sqrt(2 * input.rowCount()));
         for (DataType type : Iterables.skip(node.getOutputTypes(), groupColumns.size())) {
-            boolean isCount = !step.emitsStates() && step != Aggregate.Step.DISJOINT && calls.get(columns.size() - groupColumns.size()).function() == AggregateFunction.COUNT;
+            boolean isCount = !step.emitsStates()
+                    && step != Aggregate.Step.DISJOINT
+                    && calls.get(columns.size() - groupColumns.size()).function() == AggregateFunction.COUNT;
             columns.add(input.context().createColumn(type, isCount ? countValueCount : rowCount));
         }
         return input.addNode(

@@ -1,15 +1,15 @@
 package gangway.planner.physical;
 
-import java.util.ArrayList;
-import gangway.planner.cost.Cardinality;
-import gangway.expression.Expression.ColumnReference;
-import gangway.planner.cost.Costs;
-import gangway.expression.Expression;
 import com.google.common.collect.Iterables;
-import java.util.List;
 import com.google.common.collect.Lists;
-import org.jspecify.annotations.Nullable;
+import gangway.expression.Expression;
+import gangway.expression.Expression.ColumnReference;
 import gangway.plan.node.PlanNode.Aggregate;
+import gangway.planner.cost.Cardinality;
+import gangway.planner.cost.Costs;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Spreads {@code DISTINCT} aggregates over the workers by their values, so that few or skewed groups scale too. */
 final class DistinctAggregatePlanner {
@@ -26,7 +26,8 @@ final class DistinctAggregatePlanner {
     /** Returns whether each value of each {@code DISTINCT} measure is in one task for given values of {@code keys}. */
     static boolean areValuesDisjoint(Subplan input, List<Expression> keys, Aggregation aggregation) {
         return aggregation.getCollectedArguments().stream()
-                .allMatch(arguments -> input.locality().keepsGroupsTogether(Lists.newArrayList(Iterables.concat(keys, arguments))));
+                .allMatch(arguments ->
+                        input.locality().keepsGroupsTogether(Lists.newArrayList(Iterables.concat(keys, arguments))));
     }
 
     /** Returns a plan that sends no value to another task, or null if there is none. */
@@ -34,8 +35,12 @@ final class DistinctAggregatePlanner {
         if (!canDivideValues(aggregation) || !areValuesDisjoint(input, aggregation.keys(), aggregation)) {
             return null;
         }
-        if (aggregation.measures().stream().anyMatch(measure -> measure.getStateMeasures().isEmpty())) {
-            return mergeDisjointValues(aggregation.addStep(input, Aggregate.Step.PARTIAL, aggregation.estimatePartialRows(input)), aggregation, groupCount);
+        if (aggregation.measures().stream()
+                .anyMatch(measure -> measure.getStateMeasures().isEmpty())) {
+            return mergeDisjointValues(
+                    aggregation.addStep(input, Aggregate.Step.PARTIAL, aggregation.estimatePartialRows(input)),
+                    aggregation,
+                    groupCount);
         }
         Subplan states = new Aggregation(aggregation.keys(), aggregation.getStateMeasures())
                 .addStep(input, Aggregate.Step.SINGLE, estimateStates(input, groupCount));
@@ -53,8 +58,12 @@ final class DistinctAggregatePlanner {
         }
         List<ColumnReference> exchangeKeys = new ArrayList<>(aggregation.getValueColumns(states));
         if (!hasFewGroups(groupCount)) {
-            List<ColumnReference> keys = states.columns().subList(0, aggregation.keys().size());
-            if (!keys.stream().allMatch(key -> Costs.isHotKey(states.context().estimateValues(key).estimateLargestShare(true), states.context().getWorkerCount()))) {
+            List<ColumnReference> keys =
+                    states.columns().subList(0, aggregation.keys().size());
+            if (!keys.stream()
+                    .allMatch(key -> Costs.isHotKey(
+                            states.context().estimateValues(key).estimateLargestShare(true),
+                            states.context().getWorkerCount()))) {
                 return null;
             }
             exchangeKeys.addAll(keys);
@@ -65,10 +74,13 @@ final class DistinctAggregatePlanner {
     /** Merges the output of a partial step in which no two tasks have the same value for the same group. */
     static Subplan mergeDisjointValues(Subplan values, Aggregation aggregation, double groupCount) {
         return AggregatePlanner.mergeStates(
-                aggregation.addMergingStep(values, Aggregate.Step.DISJOINT, estimateStates(values, groupCount)), aggregation.withoutDistinct(), groupCount);
+                aggregation.addMergingStep(values, Aggregate.Step.DISJOINT, estimateStates(values, groupCount)),
+                aggregation.withoutDistinct(),
+                groupCount);
     }
 
     private static double estimateStates(Subplan input, double groupCount) {
-        return Cardinality.estimatePartialGroups(groupCount, input.rowCount(), input.locality().taskCount());
+        return Cardinality.estimatePartialGroups(
+                groupCount, input.rowCount(), input.locality().taskCount());
     }
 }

@@ -1,16 +1,15 @@
 package gangway.planner.physical;
 
-import com.google.common.collect.Lists;
-import gangway.plan.node.PlanNode;
-import java.util.function.UnaryOperator;
 import com.google.common.collect.Iterables;
 import gangway.expression.Expression;
+import gangway.plan.node.PlanNode;
 import gangway.planner.algebra.QueryNode;
 import gangway.planner.algebra.QueryNodes;
 import gangway.planner.rewrite.Predicates;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,29 +37,37 @@ final class GroupingSetPlanner {
                 .toList();
         List<Measure> measures = copies.getFirst().measures();
         if (allKeys.isEmpty()
-                || copies.stream().anyMatch(copy -> !copy.measures().equals(measures))
-                ) {
+                || copies.stream().anyMatch(copy -> !copy.measures().equals(measures))) {
             return null;
         }
         Aggregation finest = new Aggregation(allKeys, measures);
-        if (measures.stream().allMatch(measure -> measure.isDecomposable() && !measure.getStateMeasures().isEmpty())) {
+        if (measures.stream()
+                .allMatch(measure ->
+                        measure.isDecomposable() && !measure.getStateMeasures().isEmpty())) {
             // As an ordinary aggregation, the first one can move below joins.
-            Subplan groups = planner.planAggregation(expand.input(), new Aggregation(allKeys, finest.getStateMeasures()));
+            Subplan groups =
+                    planner.planAggregation(expand.input(), new Aggregation(allKeys, finest.getStateMeasures()));
             return AggregatePlanner.mergeRepeatedStates(expandStates(groups, allKeys, copies), aggregation);
         }
-        PlannedRel fields = planner.planFields(expand.input(), RelPlanner.findFields(finest.getInputs()));
-        Subplan rows = fields.plan().addProjection(Lists.transform(finest.getInputs(), fields::resolveFields));
-        return mergePartialStep(rows, finest.withInputs(rows.columns()), states -> expandStates(states, allKeys, copies), aggregation.keys().size());
+        Subplan rows = planner.planExpressions(expand.input(), finest.getInputs());
+        return mergePartialStep(
+                rows,
+                finest.withInputs(rows.columns()),
+                states -> expandStates(states, allKeys, copies),
+                aggregation.keys().size());
     }
 
     /** Plans a partial step by all keys, whose rows {@code expander} copies for each set. Values are exchanged only once, if possible. */
-    private static Subplan mergePartialStep(Subplan rows, Aggregation finest, UnaryOperator<Subplan> expander, int keyCount) {
+    private static Subplan mergePartialStep(
+            Subplan rows, Aggregation finest, UnaryOperator<Subplan> expander, int keyCount) {
         Subplan states = finest.addStep(rows, PlanNode.Aggregate.Step.PARTIAL, finest.estimatePartialRows(rows));
         boolean isDisjoint = false;
         if (rows.locality().isPartitioned() && DistinctAggregatePlanner.canDivideValues(finest)) {
             isDisjoint = DistinctAggregatePlanner.areValuesDisjoint(rows, List.of(), finest);
             double finestGroupCount = rows.context().estimateGroups(finest.keys(), rows.rowCount());
-            if (!isDisjoint && DistinctAggregatePlanner.hasFewGroups(finestGroupCount) && !AggregatePlanner.fitsOneTask(states, finest, finestGroupCount)) {
+            if (!isDisjoint
+                    && DistinctAggregatePlanner.hasFewGroups(finestGroupCount)
+                    && !AggregatePlanner.fitsOneTask(states, finest, finestGroupCount)) {
                 states = states.repartitionRows(finest.getValueColumns(states));
                 isDisjoint = true;
             }
@@ -68,7 +75,8 @@ final class GroupingSetPlanner {
         Subplan expanded = expander.apply(states);
         Aggregation merge = new Aggregation(List.copyOf(expanded.columns().subList(0, keyCount)), finest.measures());
         return isDisjoint
-                ? DistinctAggregatePlanner.mergeDisjointValues(expanded, merge, rows.context().estimateGroups(merge.keys(), expanded.rowCount()))
+                ? DistinctAggregatePlanner.mergeDisjointValues(
+                        expanded, merge, rows.context().estimateGroups(merge.keys(), expanded.rowCount()))
                 : AggregatePlanner.mergeRepeatedStates(expanded, merge);
     }
 

@@ -61,7 +61,7 @@ record Measure(
     }
 
     /** Returns a call of the function alone, without columns or clauses. */
- private AggregateCall toPlainCall() {
+    private AggregateCall toPlainCall() {
         return new AggregateCall(function, List.of(), getArgumentTypes(), type);
     }
 
@@ -126,8 +126,6 @@ record Measure(
                         .toList(),
                 type);
     }
-
-    
 
     Measure withoutDistinct() {
         return new Measure(function, arguments, false, filter, orderBy, type);

@@ -114,6 +114,11 @@ final class PlanContext {
         return SplitPredicate.split(bindings.foldConstants(predicate));
     }
 
+    /** Folds {@code expression} with the values of the current execution. Use the result for estimates only. */
+    Expression foldConstants(Expression expression) {
+        return bindings.foldConstants(expression);
+    }
+
     double estimateSelectivity(Expression predicate) {
         return selectivity.estimatePredicate(splitPredicate(predicate));
     }

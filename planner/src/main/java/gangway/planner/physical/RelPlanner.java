@@ -11,7 +11,6 @@ import gangway.expression.Expression.Constant;
 import gangway.expression.Expressions;
 import gangway.plan.node.PlanNode.Limit;
 import gangway.plan.node.SortKey;
-import gangway.plan.node.WindowCall;
 import gangway.planner.algebra.Definition;
 import gangway.planner.algebra.QueryNode;
 import gangway.planner.algebra.QueryNode.Aggregate;
@@ -106,7 +105,7 @@ final class RelPlanner {
                 PlannedRel.of(planAggregate(aggregate), QueryNodes.getDefinedColumns(aggregate));
             case Sort sort -> planSort(sort, fields);
             case Union union -> planUnion(union, fields);
-            case Window window -> planWindow(window, fields);
+            case Window window -> WindowPlanner.planWindows(this, window, requestedFields, List.of());
             case Expand expand -> planExpand(expand, fields);
             case Generate generate -> planGenerate(generate, fields);
             case Recursion recursion ->
@@ -139,7 +138,9 @@ final class RelPlanner {
         if (filter.input() instanceof Scan scan && QueryNodes.isDeterministic(filter)) {
             return sources.planScan(scan, inputFields, conjuncts);
         }
-        PlannedRel input = planFields(filter.input(), inputFields);
+        PlannedRel input = filter.input() instanceof Window window && !isRecursiveTerm
+                ? WindowPlanner.planWindows(this, window, inputFields, conjuncts)
+                : planFields(filter.input(), inputFields);
         return input.withPlan(input.plan()
                 .addFilter(conjuncts.stream().map(input::resolveFields).toList()));
     }
@@ -160,7 +161,7 @@ final class RelPlanner {
 
     /** Plans an aggregation whose column references are fields of {@code input}. */
     Subplan planAggregation(QueryNode input, Aggregation overFields) {
-        
+
         JoinGraph graph = new JoinGraphBuilder(this).buildGraph(input, overFields.getInputs());
         Aggregation requested = overFields.withInputs(graph.getOutputs());
         // Different fields can turn out to be the same expression.
@@ -174,20 +175,6 @@ final class RelPlanner {
                         .map(measure ->
                                 computed.keys().size() + computed.measures().indexOf(measure)));
         return plan.addProjection(positions.map(plan.columns()::get).toList());
-    }
-
-    private PlannedRel planWindow(Window window, List<ColumnReference> fields) {
-        List<ColumnReference> retained = selectInputFields(window, fields);
-        OperandList operands = new OperandList(retained);
-        List<Integer> partitionColumns =
-                operands.addOperands(window.partitionBy().stream().distinct().toList());
-        List<SortKey> orderBy = operands.addSortKeys(window.orderBy());
-        List<WindowCall> calls = window.functions().stream()
-                .map(call -> operands.addWindowCall(call.value()))
-                .toList();
-        Subplan input = planExpressions(window.input(), operands.getExpressions());
-        return PlannedRel.of(
-                input.addWindow(partitionColumns, orderBy, calls), retained, QueryNodes.getDefinedColumns(window));
     }
 
     private PlannedRel planGenerate(Generate generate, List<ColumnReference> fields) {

@@ -26,7 +26,16 @@ final class SortPlanner {
         if (plan.locality().isPartitioned() && neededRowCount != Limit.UNLIMITED) {
             plan = keepFirstRows(plan, keys, neededRowCount);
         }
-        plan = keepFirstRows(plan.gatherRows(), keys, neededRowCount);
+        plan = plan.gatherRows();
+        if (!keys.isEmpty() && neededRowCount > MAX_TOP_N_ROW_COUNT) {
+            PlanNode sort = new Sort(plan.node(), keys, offset);
+            return plan.addNode(
+                    rowCount == Limit.UNLIMITED ? sort : new Limit(sort, 0, rowCount),
+                    plan.columns(),
+                    Math.min(plan.rowCount() - offset, (double) rowCount),
+                    Costs.estimateSort(plan.rowCount(), plan.rowCount()));
+        }
+        plan = keepFirstRows(plan, keys, neededRowCount);
         return offset == 0
                 ? plan
                 : plan.addNode(new Limit(plan.node(), offset, rowCount), plan.columns(), plan.rowCount() - offset, 0);
