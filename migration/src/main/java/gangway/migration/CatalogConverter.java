@@ -15,6 +15,7 @@ import gangway.control.catalog.Table;
 import gangway.control.catalog.Team;
 import gangway.control.catalog.User;
 import gangway.control.catalog.View;
+import gangway.control.catalog.ViewIndex;
 import gangway.control.catalog.Worker;
 import gangway.control.catalog.WriteHistory;
 import gangway.control.catalog.WriteSet;
@@ -32,20 +33,22 @@ final class CatalogConverter {
         PlacementConverter placement = new PlacementConverter();
         Map<Long, Table> tables = new TreeMap<>();
         released.tables().forEach((tableId, table) -> tables.put(tableId, convertTable(table, placement)));
+        Map<Long, View> views = transcodeValues(released.views(), View.class);
         return new Catalog(
                 released.version(),
                 transcodeValues(released.schemas(), ObjectAttributes.class),
                 released.relationIds(),
                 tables,
                 placement.buildGroups(),
-                transcodeValues(released.views(), View.class),
+                views,
                 transcodeValues(released.teams(), Team.class),
                 transcodeValues(released.users(), User.class),
                 released.workers().stream()
                         .map(worker -> transcodeRecord(worker, Worker.class))
                         .toList(),
                 released.liveWorkers(),
-                new ChangeQueue(released.version(), Set.of()));
+                new ChangeQueue(released.version(), Set.of()),
+                ViewIndex.EMPTY.addViews(views.values()));
     }
 
     private static Table convertTable(gangway.migration.v2.catalog.Table released, PlacementConverter placement) {

@@ -38,7 +38,8 @@ public record Catalog(
         Map<String, User> users,
         List<Worker> workers,
         int[] liveWorkers,
-        ChangeQueue tableChanges)
+        ChangeQueue tableChanges,
+        ViewIndex viewIndex)
         implements RelationResolver, DataLayout {
 
     /** The catalog of a new cluster: only the schema {@code public}, which anyone may use but only its owner change. */
@@ -55,7 +56,8 @@ public record Catalog(
             Map.of(),
             List.of(),
             new int[0],
-            ChangeQueue.EMPTY);
+            ChangeQueue.EMPTY,
+            ViewIndex.EMPTY);
 
     public Catalog {
         schemas = PersistentMaps.toOrderedMap(schemas);
@@ -105,7 +107,8 @@ public record Catalog(
                 current.users,
                 current.workers,
                 current.liveWorkers,
-                tableChanges);
+                tableChanges,
+                viewIndex);
     }
 
     public Worker getWorker(int workerIndex) {
@@ -165,6 +168,10 @@ public record Catalog(
     static NavigableMap<QualifiedName, Long> selectSchema(Map<QualifiedName, Long> relationIds, String schema) {
         return PersistentMaps.toSortedMap(relationIds)
                 .subMap(new QualifiedName(schema, ""), new QualifiedName(schema + '\0', ""));
+    }
+
+    public List<View> findDependentViews(QualifiedName name) {
+        return viewIndex.findDependentViews(name, views);
     }
 
     /** Returns the attributes of a table or view that exists in this version. */

@@ -51,7 +51,8 @@ public record CatalogChunk(
                 Map.of(),
                 catalog.workers(),
                 catalog.liveWorkers(),
-                catalog.tableChanges());
+                catalog.tableChanges(),
+                ViewIndex.EMPTY);
         ChunkList list = new ChunkList(base);
         list.addEntries(catalog.schemas(), CatalogChunk::schemas, _ -> 0);
         list.addEntries(catalog.relationIds(), CatalogChunk::relationIds, _ -> 0);
@@ -83,7 +84,8 @@ public record CatalogChunk(
                 PersistentMaps.toOrderedMap(catalog.users()).plusAll(users),
                 catalog.workers(),
                 catalog.liveWorkers(),
-                catalog.tableChanges());
+                catalog.tableChanges(),
+                catalog.viewIndex().addViews(views.values()));
     }
 
     private static long estimateBytes(Table table) {

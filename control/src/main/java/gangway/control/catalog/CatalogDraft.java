@@ -21,6 +21,7 @@ final class CatalogDraft {
     private final Catalog base;
     private @Nullable List<Worker> changedWorkers;
     private ChangeQueue tableChanges;
+    private ViewIndex viewIndex;
 
     CatalogDraft(Catalog base) {
         this.base = base;
@@ -30,6 +31,7 @@ final class CatalogDraft {
         tables = new MapDraft<>(base.tables());
         groups = new GroupsDraft(base.groups());
         tableChanges = base.tableChanges();
+        viewIndex = base.viewIndex();
         views = new MapDraft<>(base.views());
         teams = new MapDraft<>(base.teams());
         users = new MapDraft<>(base.users());
@@ -61,6 +63,21 @@ final class CatalogDraft {
 
     void putTable(Table table) {
         tables.put(table.getId(), table);
+    }
+
+    void putView(View view) {
+        View old = views.get(view.definition().id());
+        viewIndex = (old == null ? viewIndex : viewIndex.removeView(old)).addViews(List.of(view));
+        views.put(view.definition().id(), view);
+    }
+
+    void removeView(View view) {
+        viewIndex = viewIndex.removeView(view);
+        views.remove(view.definition().id());
+    }
+
+    List<View> findDependentViews(QualifiedName name) {
+        return viewIndex.findDependentViews(name, views.asMap());
     }
 
     void removeTable(long tableId) {
@@ -98,7 +115,8 @@ final class CatalogDraft {
                 users.asMap(),
                 List.copyOf(getWorkers()),
                 liveWorkers,
-                tableChanges);
+                tableChanges,
+                viewIndex);
     }
 
     static SqlException createConcurrentDropError(long relationId) {

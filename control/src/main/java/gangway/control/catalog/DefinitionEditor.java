@@ -36,7 +36,7 @@ final class DefinitionEditor {
             case CatalogChange.CreateView(ViewDefinition definition, String owner) -> {
                 checkDependencies(definition);
                 addName(definition.name(), definition.id());
-                draft.views.put(definition.id(), new View(definition, new ObjectAttributes(owner)));
+                draft.putView(new View(definition, new ObjectAttributes(owner)));
             }
             case CatalogChange.AlterView(ViewDefinition definition) -> alterView(definition);
             case CatalogChange.DropRelation(long relationId) -> {
@@ -46,7 +46,7 @@ final class DefinitionEditor {
                                 ? view.definition().name()
                                 : draft.requireTable(relationId).definition().name());
                 if (view != null) {
-                    draft.views.remove(relationId);
+                    draft.removeView(view);
                 } else {
                     draft.removeTable(relationId);
                 }
@@ -121,14 +121,13 @@ final class DefinitionEditor {
         }
         checkDependencies(definition);
         renameRelation(view.definition().name(), definition.name(), definition.id());
-        draft.views.put(definition.id(), new View(definition, view.attributes()));
+        draft.putView(new View(definition, view.attributes()));
     }
 
     private void alterAttributes(long relationId, AttributeChange change) {
         View view = draft.views.get(relationId);
         if (view != null) {
-            draft.views.put(
-                    relationId, new View(view.definition(), view.attributes().applyChange(change)));
+            draft.putView(new View(view.definition(), view.attributes().applyChange(change)));
         } else {
             Table table = draft.requireTable(relationId);
             draft.putTable(table.withAttributes(table.attributes().applyChange(change)));
@@ -148,12 +147,8 @@ final class DefinitionEditor {
     private void renameRelation(QualifiedName oldName, QualifiedName newName, long relationId) {
         if (!oldName.equals(newName)) {
             addName(newName, relationId);
-            for (View view : List.copyOf(draft.views.asMap().values())) {
-                if (view.definition().dependencies().contains(oldName)) {
-                    draft.views.put(
-                            view.definition().id(),
-                            new View(view.definition().applyRename(oldName, newName), view.attributes()));
-                }
+            for (View view : draft.findDependentViews(oldName)) {
+                draft.putView(new View(view.definition().applyRename(oldName, newName), view.attributes()));
             }
             removeName(oldName);
         }
@@ -169,13 +164,12 @@ final class DefinitionEditor {
 
     /** A view refers to relations by name, so a name that a view uses must stay. */
     private void removeName(QualifiedName name) {
-        for (View view : draft.views.asMap().values()) {
-            if (view.definition().dependencies().contains(name)) {
-                throw new SqlException(
-                        SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-                        "cannot drop %s because view %s depends on it"
-                                .formatted(name, view.definition().name()));
-            }
+        List<View> dependents = draft.findDependentViews(name);
+        if (!dependents.isEmpty()) {
+            throw new SqlException(
+                    SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                    "cannot drop %s because view %s depends on it"
+                            .formatted(name, dependents.getFirst().definition().name()));
         }
         draft.relationIds.remove(name);
     }

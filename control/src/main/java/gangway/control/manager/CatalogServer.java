@@ -7,17 +7,18 @@ import gangway.control.protocol.CoordinatorMessage;
 import gangway.control.protocol.ManagerMessage;
 import gangway.control.protocol.Timeouts;
 import gangway.control.state.CoordinatorRecord;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 
-/** Serves the catalog in chunks. It keeps one version for each coordinator that is loading it. */
+/** Serves the catalog in chunks. It keeps the versions that are being loaded, and coordinators share them where they can. */
 final class CatalogServer {
     private record Transfer(long version, Supplier<List<CatalogChunk>> chunks, long requestedAtMillis) {}
 
     private final ManagerContext context;
-    private final Map<Integer, Transfer> transfersByCoordinatorId = new HashMap<>();
+    private final NavigableMap<Long, Transfer> transfersByVersion = new TreeMap<>();
 
     CatalogServer(ManagerContext context) {
         this.context = context;
@@ -32,18 +33,18 @@ final class CatalogServer {
                 || catalog.version() < request.version()) {
             return;
         }
-        Transfer earlier = transfersByCoordinatorId.get(request.coordinatorId());
-        Transfer transfer = earlier != null && earlier.version() >= request.version()
-                ? new Transfer(earlier.version(), earlier.chunks(), timeMillis)
+        Map.Entry<Long, Transfer> earlier = transfersByVersion.ceilingEntry(request.version());
+        Transfer transfer = earlier != null
+                ? new Transfer(earlier.getKey(), earlier.getValue().chunks(), timeMillis)
                 : new Transfer(
                         catalog.version(), Suppliers.memoize(() -> CatalogChunk.splitCatalog(catalog)), timeMillis);
-        transfersByCoordinatorId.put(request.coordinatorId(), transfer);
+        transfersByVersion.put(transfer.version(), transfer);
         context.messages.add(
                 new OutboundMessage.Deferred(sender, /* isForWorker= */ false, () -> createReply(request, transfer)));
     }
 
     void removeIdleTransfers(long timeMillis) {
-        transfersByCoordinatorId
+        transfersByVersion
                 .values()
                 .removeIf(transfer -> timeMillis - transfer.requestedAtMillis() >= Timeouts.LEASE_DURATION_MILLIS);
     }

@@ -79,8 +79,9 @@ final class PrivilegeChanges {
             }
             case ALL_TABLES_IN_SCHEMA -> {
                 view.requireSchema(name.getName());
-                view.getCatalog().relationIds().keySet().stream()
-                        .filter(relationName -> relationName.schema().equals(name.getName()))
+                view.getCatalog()
+                        .getRelationIdsInSchema(name.getName())
+                        .keySet()
                         .forEach(relationName -> addRelation(
                                 requireNonNull(view.getCatalog().findRelation(relationName)), grantee, change));
             }

@@ -3,8 +3,7 @@ package gangway.coordinator.ddl;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
-import com.google.common.collect.Maps;
-import com.google.common.collect.Sets;
+import com.google.common.collect.Lists;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.View;
@@ -15,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** Orders the changes that drop relations, so that each view precedes what it depends on. */
 public final class DropPlanner {
@@ -33,8 +33,7 @@ public final class DropPlanner {
         if (!catalog.hasSchema(schema)) {
             return ImmutableList.of();
         }
-        Set<QualifiedName> names = Sets.filter(
-                catalog.relationIds().keySet(), name -> name.schema().equals(schema));
+        Set<QualifiedName> names = catalog.getRelationIdsInSchema(schema).keySet();
         return ImmutableList.<CatalogChange>builder()
                 .addAll(planRelationDrops(catalog, names, true))
                 .add(new CatalogChange.DropSchema(schema))
@@ -45,7 +44,10 @@ public final class DropPlanner {
     public static List<CatalogChange> planTableDrops(Catalog catalog, Set<Long> tableIds) {
         return planRelationDrops(
                 catalog,
-                Maps.filterValues(catalog.relationIds(), tableIds::contains).keySet(),
+                tableIds.stream()
+                        .filter(catalog.tables()::containsKey)
+                        .map(tableId -> catalog.getTable(tableId).definition().name())
+                        .collect(Collectors.toSet()),
                 true);
     }
 
@@ -57,10 +59,7 @@ public final class DropPlanner {
     }
 
     static List<ViewDefinition> findDependentViews(Catalog catalog, QualifiedName name) {
-        return catalog.views().values().stream()
-                .map(View::definition)
-                .filter(view -> view.dependencies().contains(name))
-                .toList();
+        return Lists.transform(catalog.findDependentViews(name), View::definition);
     }
 
     private void addDrop(QualifiedName name) {

@@ -32,7 +32,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongFunction;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -262,13 +261,11 @@ public final class RelationCreator {
         return true;
     }
 
-    /** Skips an id whose object identifier, which is a hash of it, belongs to another relation. */
+    /** Skips an id whose object identifier belongs to another relation. */
     private long allocateRelationId() {
-        Set<Integer> usedOids = view.getCatalog().relationIds().values().stream()
-                .map(Oids::getRelationOid)
-                .collect(Collectors.toSet());
+
         return LongStream.generate(session.getServices().getControlPlane()::allocateObjectId)
-                .filter(relationId -> !usedOids.contains(Oids.getRelationOid(relationId)))
+                .filter(relationId -> !Oids.isRelationOidUsed(view.getCatalog(), relationId))
                 .findFirst()
                 .orElseThrow();
     }

@@ -40,6 +40,13 @@ public final class Oids {
                 : (int) (((long) prefixBits << PAYLOAD_BITS) | (prefix << counterBits) | counter);
     }
 
+    /** Returns whether a relation of {@code catalog} has the identifier that the new {@code relationId} would get. */
+    public static boolean isRelationOidUsed(Catalog catalog, long relationId) {
+        int oid = getRelationOid(relationId);
+        boolean isHashed = oid < 1 << PAYLOAD_BITS;
+        return isHashed && catalog.relationIds().values().stream().anyMatch(id -> getRelationOid(id) == oid);
+    }
+
     static int getVirtualTableOid(QualifiedName name) {
         return hashKey("virtual table " + name, 1 << PAYLOAD_BITS);
     }

@@ -1,6 +1,5 @@
 package gangway.coordinator.state;
 
-import com.google.common.collect.Maps;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
 import gangway.coordinator.execution.ReadSet;
@@ -79,8 +78,7 @@ final class TableGuards {
             case CatalogChange.TruncateTable truncate -> List.of(truncate.tableId());
             case CatalogChange.DropRelation drop -> List.of(drop.relationId());
             case CatalogChange.RenameSchema rename ->
-                Maps.filterKeys(catalog.relationIds(), name -> name.schema().equals(rename.name()))
-                        .values();
+                catalog.getRelationIdsInSchema(rename.name()).values();
             default -> List.of();
         };
     }

@@ -63,6 +63,11 @@ public final class ByteWriter {
 
     void writeBytes(byte[] source) {
         writeLength(source.length);
+        appendBytes(source);
+    }
+
+    /** Writes {@code source} without its length. */
+    void appendBytes(byte[] source) {
         ensureCapacity(source.length);
         System.arraycopy(source, 0, bytes, length, source.length);
         length += source.length;

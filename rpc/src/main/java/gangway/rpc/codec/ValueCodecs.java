@@ -2,7 +2,9 @@ package gangway.rpc.codec;
 
 import static java.util.Map.entry;
 
+import gangway.control.catalog.CatalogChunk;
 import gangway.control.catalog.WriteSet;
+import gangway.control.protocol.Event;
 import gangway.rpc.codec.ContainerCodecs.ArrayCodec;
 import gangway.rpc.codec.ContainerCodecs.CollectionCodec;
 import gangway.rpc.codec.ContainerCodecs.MapCodec;
@@ -75,6 +77,9 @@ final class ValueCodecs {
         }
         if (type == WriteSet.class) {
             return new ConvertingCodec<>(WriteSet.class, WriteSet.Contents.class, WriteSet::getContents, WriteSet::new);
+        }
+        if (type == Event.CatalogChanged.class || type == CatalogChunk.class) {
+            return new BroadcastCodec(new RecordCodec(type));
         }
         if (type.isRecord()) {
             return new RecordCodec(type);
