@@ -123,6 +123,69 @@ test("pauses and resumes a team, and keeps the plan of its slow query", async ()
   await waitForText(page, "1 of 1");
 });
 
+test("finds a slow query among later ones, and keeps the list when going back", async () => {
+  const slowId = await submitQuery(
+    "claims",
+    `SELECT pg_sleep(1.5) FROM parcels WHERE id = 1 -- Overdue ${"x".repeat(3000)}`,
+  );
+  for (let count = 0; count < 110; count++) {
+    await submitQuery("ports", "SELECT 1");
+  }
+  const page = await openConsole(`queries/${slowId}`);
+  await waitForText(page, "succeeded");
+  await waitForText(page, "xxx...");
+  const slowLink = page.getByRole("link", { name: String(slowId), exact: true });
+  await openRoute(page, "queries");
+  await clickButton(page, "all");
+  await waitForText(page, "1 to 100");
+  assert.equal(await slowLink.count(), 0);
+  await clickButton(page, "Next");
+  await slowLink.waitFor();
+
+  await page.getByLabel("Statement, user").fill("overdue");
+  await page.getByLabel("Minimum duration").fill("3600");
+  await page.keyboard.press("Enter");
+  await waitForText(page, "No query matches.");
+  await page.getByLabel("Minimum duration").fill("1");
+  await page.keyboard.press("Enter");
+  await slowLink.click();
+  await waitForText(page, `Ticket ${slowId}`);
+  await page.goBack();
+  await page.getByText("1 to 1", { exact: true }).waitFor();
+  await slowLink.waitFor();
+  await saveScreenshot(page, "search");
+});
+
+test("keeps an edit while another administrator changes the team", async () => {
+  await submitQuery("customs", "SELECT 1");
+  const page = await openConsole("teams/customs");
+  await page.getByLabel("Thread limit").fill("7");
+  await sendRequest("admin", "PATCH", "/console/api/team?team=customs", { max_queued_count: 123 });
+  await waitForText(page, "of at most 123");
+  await clickButton(page, "Save");
+  await waitForText(page, "Saved.");
+
+  const { settings } = (await sendRequest("admin", "PATCH", "/console/api/team?team=customs", {})).body;
+  assert.deepEqual([settings.threadLimit, settings.maxQueuedCount], [7, 123]);
+});
+
+test("measures a wait by the server's clock, and warns when its coordinator stops answering", async () => {
+  await sendRequest("admin", "PATCH", "/console/api/team?team=customs", { is_paused: true });
+  const ticketId = await submitQuery("customs", "SELECT 1");
+  const page = await openConsole("");
+  await page.clock.setSystemTime(Date.now() + 7_200_000);
+  await openRoute(page, `queries/${ticketId}`);
+  assert.match(await page.locator(".statistic", { hasText: /^Wait\d/ }).innerText(), /\d m?s\n/);
+
+  process.kill(nodesByName["coordinator-0"].pid, "SIGSTOP");
+  try {
+    await waitForText(page, "its data may be old: the coordinator is not answering");
+  } finally {
+    process.kill(nodesByName["coordinator-0"].pid, "SIGCONT");
+  }
+  await page.getByText("its data may be old").waitFor({ state: "hidden" });
+});
+
 test("hides other teams' tickets and refuses their changes", async () => {
   const ticketId = await submitQuery("payroll", "SELECT pg_sleep(600), 'confidential' FROM parcels");
   await sendRequest("admin", "PATCH", "/console/api/team?team=payroll", { is_paused: true });
@@ -142,7 +205,7 @@ test("hides other teams' tickets and refuses their changes", async () => {
 
   const page = await openConsole(`queries/${ticketId}`);
   await waitForText(page, "confidential");
-  await page.getByLabel("User").fill("sales");
+  await page.getByLabel("User", { exact: true }).fill("sales");
   await page.keyboard.press("Enter");
   await waitForText(page, `ticket ${ticketId} does not exist in team "sales"`);
   await openRoute(page, "teams/payroll");
@@ -200,6 +263,19 @@ test("shows a stopped worker and its degraded replicas", async () => {
     await page.getByRole("row", { name: "worker-1 dead" }).waitFor();
     await page.getByRole("row", { name: "parcels degraded 8 8 0 1 100" }).waitFor();
     await saveScreenshot(page, "nodes");
+    await openRoute(page, "");
+    await page.waitForFunction(() => {
+      const canvas = document.querySelector("canvas");
+      const pixel =
+        canvas
+          ?.getContext("2d")
+          ?.getImageData(canvas.width * 0.75, 10, 1, 1)
+          .data.slice(0, 3) ?? [];
+      return (
+        `#${[...pixel].map((value) => value.toString(16)).join("")}` ===
+        getComputedStyle(document.body).getPropertyValue("--heat-unknown")
+      );
+    });
   } finally {
     process.kill(nodesByName["worker-1"].pid, "SIGCONT");
   }
@@ -211,6 +287,8 @@ test("shows the last known state and its age while the manager is stopped", asyn
   await waitForText(page, "First in the queue");
   process.kill(nodesByName["manager-0"].pid, "SIGSTOP");
   try {
+    await page.getByRole("row", { name: "audit" }).getByRole("button", { name: "Pause" }).click();
+    await waitForText(page, "may still take effect");
     await openRoute(page, "");
     await waitForText(page, "The managers are not answering");
     await waitForText(page, "Healthy shards");

@@ -1,5 +1,6 @@
 package gangway.tests.client;
 
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
@@ -117,7 +118,22 @@ class ClientSecurityTest {
     }
 
     @Test
-    void completesAnEncryptedCancelRequestOfLibpq() {
+ void logsInToTheConsole() {
+   BrowserTests.assertPasses("login.test.js", Map.of("CONSOLE_URL", "https://127.0.0.1:" + (ports.getBasePort() + 1), "CONSOLE_PASSWORD", PASSWORD));
+ }
+
+ @Test
+ void servesMetricsWhileTheManagerIsStopped() throws Exception {
+   GangwayCommand.sendSignal(processes.getFirst().pid(), "STOP");
+   try {
+     TestCluster.waitUntilAsserted(() -> assertThat(sendRequest("ana", PASSWORD, "GET", "/metrics", "").body()).contains("gangway_managers_reachable 0"));
+     assertThat(sendRequest("ana", "wrong", "GET", "/metrics", "").statusCode()).isEqualTo(401);
+   } finally {
+     GangwayCommand.sendSignal(processes.getFirst().pid(), "CONT");
+   }
+ }
+
+ @Test void completesAnEncryptedCancelRequestOfLibpq() {
         ProcessBuilder python = new ProcessBuilder(
                 PostgresServer.findProgramDirectory().resolve("python").toString(),
                 "-c",

@@ -16,23 +16,7 @@ class MonitoringTest extends ClientTestBase {
         client.execute(
                 "CREATE TABLE parcels (id int) WITH (shards = 8) DISTRIBUTED BY (id)",
                 "INSERT INTO parcels SELECT generate_series(1, 100)");
-        String browser = GangwayCommand.runProcess(new ProcessBuilder(
-                        GangwayCommand.HOME.resolve("bin/find-browser").toString()))
-                .requireSuccess()
-                .lines()
-                .toList()
-                .getLast();
-        ProcessBuilder node = new ProcessBuilder(
-                        "node", "--test", "--test-reporter=tap", "src/test/javascript/console.test.js")
-                .directory(GangwayCommand.HOME.resolve("coordinator").toFile());
-        node.environment()
-                .putAll(Map.of(
-                        "GANGWAY_BROWSER",
-                        browser,
-                        "CLUSTER_DIRECTORY",
-                        cluster.getDirectory().toString()));
-
-        assertThat(GangwayCommand.runProcess(node).requireSuccess()).containsPattern("# pass [1-9]");
+BrowserTests.assertPasses("console.test.js", Map.of("CLUSTER_DIRECTORY", cluster.getDirectory().toString()));
     }
 
     @Test

@@ -166,6 +166,6 @@ public final class LiveTicket {
             return sql;
         }
         return sql.substring(
-                0, MAX_RETAINED_SQL_LENGTH - (Character.isLowSurrogate(sql.charAt(MAX_RETAINED_SQL_LENGTH)) ? 1 : 0));
+                0, MAX_RETAINED_SQL_LENGTH - (Character.isLowSurrogate(sql.charAt(MAX_RETAINED_SQL_LENGTH)) ? 1 : 0)) + "...";
     }
 }

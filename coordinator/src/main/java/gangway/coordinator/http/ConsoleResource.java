@@ -42,7 +42,7 @@ import tools.jackson.databind.node.ObjectNode;
 final class ConsoleResource {
     static final String PATH_PREFIX = "/console/api/";
 
-    private static final int MAX_LISTED_TICKET_COUNT = 100;
+    
     private static final long COMMIT_REPLY_TIMEOUT_MILLIS = 500;
 
     record ClusterReply(ClusterOverview overview, long ageMillis) {}
@@ -83,12 +83,13 @@ final class ConsoleResource {
             case "history" -> history.listPoints(team, parsePeriod(exchange));
             case "queue-heads" -> formatTickets(ClusterReader.filterVisible(queueHeads.getLatestValue(), identity));
             case "tickets" ->
-                formatTickets(reader.searchTickets(team, parseState(exchange), MAX_LISTED_TICKET_COUNT, identity));
+                formatTickets(TicketSearch.parseParameters(exchange).findTickets(reader, identity));
             case "ticket" -> describeTicket(tickets.requireTicket(parseTicketId(exchange), identity));
             case "team" -> alterTeam(exchange, identity);
             default -> throw Requests.createUnknownPath(exchange);
         };
-        Responses.sendJson(exchange, HTTP_OK, reply);
+        exchange.getResponseHeaders().set("Server-Time-Millis", Long.toString(System.currentTimeMillis()));
+Responses.sendJson(exchange, HTTP_OK, reply);
     }
 
     private ClusterReply describeCluster(Identity identity) {
@@ -103,8 +104,7 @@ final class ConsoleResource {
     }
 
     private ObjectNode describeTicket(Ticket ticket) {
-        return tickets.formatTicket(ticket)
-                .putPOJO("profile", queries.getProfiles().fetchProfile(ticket));
+        return tickets.formatTicket(ticket).put("blocked_by_team", ticket.queueStatus() == null ? null : reader.findTeamOfTicket(ticket.queueStatus().blockedByTicketId())).putPOJO("profile", queries.getProfiles().fetchProfile(ticket));
     }
 
     /** Applies {@code is_paused} and the options of {@code ALTER TEAM}, and returns the team as committed. */
@@ -148,13 +148,6 @@ final class ConsoleResource {
     private static Duration parsePeriod(HttpExchange exchange) {
         return Duration.ofSeconds(Requests.requireParameter(exchange, "seconds")
                 .parseInteger(1, Math.toIntExact(QueueHistory.RETENTION.toSeconds())));
-    }
-
-    private static TicketState parseState(HttpExchange exchange) {
-        String[] names =
-                Stream.of(TicketState.values()).map(TicketsTable::formatState).toArray(String[]::new);
-        return TicketState.valueOf(
-                Ascii.toUpperCase(Requests.requireParameter(exchange, "state").parseChoice(names)));
     }
 
     private static long parseTicketId(HttpExchange exchange) {

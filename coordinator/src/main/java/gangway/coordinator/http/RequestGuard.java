@@ -18,7 +18,9 @@ import java.util.Objects;
 final class RequestGuard {
     private static final String BASIC_PREFIX = "Basic ";
 
-    private final boolean usesTls;
+    private record Login(String userName, String password) {}
+
+private final boolean usesTls;
     private final Authenticator authenticator;
 
     RequestGuard(boolean usesTls, Authenticator authenticator) {
@@ -48,14 +50,12 @@ final class RequestGuard {
         }
     }
 
-    /** Admits any user, and on a local cluster also a request that names none. */
-    void requirePasswordIfSecured(HttpExchange exchange) {
-        if (usesTls) {
-            authenticateUser(exchange);
-        }
-    }
+    /** Admits any user, and on a local cluster also a request that names none. It needs no manager. */
+ void requirePasswordIfSecured(HttpExchange exchange) { if (usesTls) { Login login = parseLogin(exchange); authenticator.checkLastKnownPassword(login.userName(), login.password(), exchange.getRemoteAddress().getAddress()); } }
 
-    Identity authenticateUser(HttpExchange exchange) {
+ Identity authenticateUser(HttpExchange exchange) { Login login = parseLogin(exchange); return authenticator.authenticate(login.userName(), login.password(), exchange.getRemoteAddress().getAddress()); }
+
+ private static Login parseLogin(HttpExchange exchange) {
         String credentials = decodeCredentials(
                 Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst("Authorization"), ""));
         int separatorIndex = credentials.indexOf(':');
@@ -64,10 +64,7 @@ final class RequestGuard {
                     SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
                     "the request needs a Basic Authorization header with a user name");
         }
-        return authenticator.authenticate(
-                credentials.substring(0, separatorIndex),
-                credentials.substring(separatorIndex + 1),
-                exchange.getRemoteAddress().getAddress());
+        return new Login(credentials.substring(0, separatorIndex), credentials.substring(separatorIndex + 1));
     }
 
     /** Returns {@code user:password}, or the empty string if the header is malformed. */

@@ -62,7 +62,12 @@ public final class Authenticator {
         return resolveIdentity(userName);
     }
 
-    public ScramExchange startExchange(String userName, InetAddress clientAddress, X509Certificate serverCertificate) {
+    /** Checks a password against the catalog replica, so that metrics stay readable while the managers are down. */
+ public void checkLastKnownPassword(String userName, String password, InetAddress clientAddress) {
+   awaitManagers(controlPlane.getRegistration());
+   limiter.checkAttempt(userName, clientAddress, getVerifier(controlPlane.getCatalog(), userName).matchesPassword(password)); }
+
+ public ScramExchange startExchange(String userName, InetAddress clientAddress, X509Certificate serverCertificate) {
         return new ScramExchange(
                 fetchVerifier(userName),
                 serverCertificate,
@@ -159,7 +164,9 @@ public final class Authenticator {
 
     private ScramVerifier fetchVerifier(String userName) {
         awaitManagers(controlPlane.getRegistration());
-        User user = findUser(awaitManagers(controlPlane.synchronizeCatalog()), userName);
+        return getVerifier(awaitManagers(controlPlane.synchronizeCatalog()), userName); }
+
+ private ScramVerifier getVerifier(Catalog catalog, String userName) { User user = findUser(catalog, userName);
         return user == null || user.passwordVerifier() == null
                 ? ScramVerifier.createUnmatchable(
                         userName, requireNonNull(credentials).clusterSecret())

@@ -61,7 +61,11 @@ public final class ClusterReader {
                 null);
     }
 
-    /** Returns the queued and running tickets, in ticket order. */
+    /** Returns the team of any ticket, which is no secret, or null if the ticket does not exist. */
+ public @Nullable String findTeamOfTicket(long ticketId) {
+   return readTickets(new ReadRequest.GetTicket(ticketId)).tickets().stream().map(Ticket::team).findFirst().orElse(null); }
+
+ /** Returns the queued and running tickets, in ticket order. */
     public List<Ticket> listUnfinishedTickets(Identity identity) {
         return filterVisible(readTickets(new ReadRequest.ListUnfinishedTickets()), identity);
     }
@@ -73,7 +77,7 @@ public final class ClusterReader {
     }
 
     /** Returns the unfinished and the retained finished tickets as of one instant, in ticket order. */
-    List<Ticket> listTickets(Identity identity, boolean includesTexts) {
+    public List<Ticket> listTickets(Identity identity, boolean includesTexts) {
         ReadResult.Tickets unfinished = readTickets(new ReadRequest.ListUnfinishedTickets());
         List<Ticket> tickets = new ArrayList<>(filterVisible(unfinished, identity));
         new FinishedTicketPages(

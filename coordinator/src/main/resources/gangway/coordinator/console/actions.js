@@ -1,7 +1,7 @@
 // The controls that change the cluster. The coordinator checks each request's authorization.
 
 /** @import { Team, Ticket } from "./types.js" */
-import { alterTeam, cancelTicket } from "./api.js";
+import { alterTeam, ApiError, cancelTicket, HTTP_UNAVAILABLE } from "./api.js";
 import { createElement } from "./dom.js";
 
 const TOAST_DURATION_MILLIS = 8000;
@@ -19,8 +19,10 @@ async function runAction(action) {
     toast.textContent = await action();
     toast.className = "banner good";
   } catch (error) {
-    toast.textContent = /** @type {Error} */ (error).message;
-    toast.className = "banner bad";
+    const isOutcomeUnknown = error instanceof ApiError && error.status === HTTP_UNAVAILABLE;
+    toast.textContent =
+      (isOutcomeUnknown ? "This change may still take effect: " : "") + /** @type {Error} */ (error).message;
+    toast.className = isOutcomeUnknown ? "banner warning" : "banner bad";
   }
   toast.hidden = false;
   clearTimeout(toastTimer);
@@ -63,8 +65,9 @@ export function createPauseButton({ name, isPaused }) {
  *
  * @param {Team} team
  * @param {boolean} isEditable
+ * @param {Map<string, string>} edits the unsaved values by input name, which outlive the form when the settings change
  */
-export function createSettingsForm({ name, settings }, isEditable) {
+export function createSettingsForm({ name, settings }, isEditable, edits) {
   /** @type {(name: string, value: number, step?: string) => HTMLInputElement} */
   const createNumberInput = (name, value, step = "1") =>
     createElement("input", { name, type: "number", step, required: true, value: String(value) });
@@ -85,8 +88,10 @@ export function createSettingsForm({ name, settings }, isEditable) {
       ),
     ),
   };
-  const inputs = Object.values(inputsByLabel);
-  const initialValues = inputs.map((input) => input.value);
+  for (const input of Object.values(inputsByLabel)) {
+    input.value = edits.get(input.name) ?? input.value;
+    input.oninput = () => edits.set(input.name, input.value);
+  }
   const form = createElement(
     "form",
     {},
@@ -99,9 +104,10 @@ export function createSettingsForm({ name, settings }, isEditable) {
   );
   form.onsubmit = (event) => {
     event.preventDefault();
-    const edited = inputs.filter((input, index) => input.value !== initialValues[index]);
+
     runAction(async () => {
-      await alterTeam(name, Object.fromEntries(edited.map((input) => [input.name, input.value])));
+      await alterTeam(name, Object.fromEntries(edits));
+      edits.clear();
       return "Saved. The settings apply to new grants; running queries keep their threads.";
     });
   };

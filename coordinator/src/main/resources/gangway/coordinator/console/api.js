@@ -5,6 +5,13 @@
 /** A local cluster has no passwords, so the console names the user. With TLS the browser asks for credentials. */
 export const IS_LOCAL_CLUSTER = location.protocol === "http:";
 
+export const HTTP_UNAVAILABLE = 503;
+const REQUEST_TIMEOUT_MILLIS = 6000;
+let clockOffsetMillis = 0;
+
+/** Returns the coordinator's time, with which the times of tickets are compared. The browser's clock may differ. */
+export const getServerTimeMillis = () => Date.now() + clockOffsetMillis;
+
 export class ApiError extends Error {
   /**
    * @param {number} status
@@ -34,7 +41,15 @@ async function sendRequest(path, options = {}) {
     credentials: "omit",
     headers: { Authorization: `Basic ${btoa(String.fromCharCode(...credentials))}` },
   };
-  const response = await fetch(location.origin + path, IS_LOCAL_CLUSTER ? { ...localOptions, ...options } : options);
+  const response = await fetch(location.origin + path, {
+    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS),
+    ...(IS_LOCAL_CLUSTER && localOptions),
+    ...options,
+  }).catch(() => {
+    throw new ApiError(HTTP_UNAVAILABLE, "the coordinator is not answering");
+  });
+  const serverTime = response.headers.get("Server-Time-Millis");
+  clockOffsetMillis = serverTime === null ? clockOffsetMillis : Number(serverTime) - Date.now();
   const body = await response.json();
   if (!response.ok) {
     throw new ApiError(response.status, body.error.message);
@@ -68,10 +83,10 @@ export const fetchHistory = (team, seconds) => sendRequest(formatPath("history",
 /** @type {() => Promise<Ticket[]>} */
 export const fetchQueueHeads = () => sendRequest(formatPath("queue-heads"));
 
-/** @type {(team: string | null, state: string) => Promise<Ticket[]>} */
-export const fetchTickets = (team, state) => sendRequest(formatPath("tickets", { team, state }));
+/** @type {(criteria: Record<string, string | number | null>) => Promise<Ticket[]>} */
+export const fetchTickets = (criteria) => sendRequest(formatPath("tickets", criteria));
 
-/** @type {(id: string) => Promise<Ticket & { profile: QueryProfile | null }>} */
+/** @type {(id: string) => Promise<Ticket & { profile: QueryProfile | null, blocked_by_team: string | null }>} */
 export const fetchTicket = (id) => sendRequest(formatPath("ticket", { id }));
 
 /** @type {(ticketId: number) => Promise<Ticket>} */

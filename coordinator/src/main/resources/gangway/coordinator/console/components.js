@@ -89,18 +89,19 @@ export function createTable(rows, columns, emptyMessage) {
 }
 
 /**
- * Returns a group of buttons of which one is selected, initially the first.
+ * Returns a group of buttons of which one is selected.
  *
  * @template {string} Choice
  * @param {Choice[]} choices
  * @param {(choice: Choice) => void} onSelect
+ * @param {string} initialChoice
  */
-export function createSelector(choices, onSelect) {
+export function createSelector(choices, onSelect, initialChoice = choices[0]) {
   const buttons = choices.map((choice, index) =>
     createElement(
       "button",
       {
-        ariaPressed: String(index === 0),
+        ariaPressed: String(choice === initialChoice),
         onclick() {
           buttons.forEach((button, buttonIndex) => (button.ariaPressed = String(buttonIndex === index)));
           onSelect(choice);

@@ -146,7 +146,7 @@ export class HeatMap {
         createSpan("color-scale", ...swatches),
         this.#fullLabel,
         createSpan("swatch heat-unknown"),
-        "no reply",
+        "dead or no reply",
       ),
     );
   }

@@ -6,7 +6,8 @@ import { hideTooltip } from "./components.js";
 import { formatDuration } from "./format.js";
 import { createNodesPage } from "./nodes-page.js";
 import { createOverviewPage } from "./overview-page.js";
-import { createQueryPage, createTicketCard } from "./query-pages.js";
+import { createQueryPage } from "./query-page.js";
+import { createTicketCard } from "./ticket-card.js";
 import { createTeamPage, createTeamsPage } from "./team-pages.js";
 
 const REFRESH_INTERVAL_MILLIS = 2000;
@@ -32,7 +33,7 @@ function createPage(fragment, identity) {
     case "teams":
       return name ? createTeamPage(identity, name) : createTeamsPage(identity);
     case "queries":
-      return name ? createQueryPage(name) : createTicketCard(null);
+      return name ? createQueryPage(identity, name) : createTicketCard(null);
     case "nodes":
       return createNodesPage();
     default:
@@ -41,7 +42,7 @@ function createPage(fragment, identity) {
 }
 
 async function refreshPage() {
-  const fragment = location.hash;
+  const [fragment] = location.hash.split("?");
   if (route?.fragment !== fragment) {
     container.ariaBusy = "true";
     hideTooltip();
@@ -69,7 +70,7 @@ async function scheduleRefresh() {
       await refreshPage();
       errorBanner.hidden = true;
     } catch (error) {
-      errorBanner.textContent = `This page could not be updated: ${/** @type {Error} */ (error).message}`;
+      errorBanner.textContent = `This page could not be updated, so its data may be old: ${/** @type {Error} */ (error).message}`;
       errorBanner.hidden = false;
       if (error instanceof ApiError && error.status === HTTP_UNAUTHORIZED) {
         // Each further request would open the browser's password dialog again.

@@ -17,7 +17,7 @@ import {
 import { createDiv, createElement, updateChildren } from "./dom.js";
 import { compareNames, formatCount, formatDuration, formatQuantity, sumBy } from "./format.js";
 import { createHistoryCard } from "./history-card.js";
-import { createTicketCard } from "./query-pages.js";
+import { createTicketCard } from "./ticket-card.js";
 import { createThreadCard } from "./thread-card.js";
 
 /** @type {(team: TeamActivity, nowMillis: number) => number} */
@@ -132,6 +132,7 @@ export function createTeamPage(identity, name) {
   const threads = createThreadCard(name);
   const tickets = identity.isAdministrator || identity.team === name ? createTicketCard(name) : null;
   let shownSettings = "";
+  const edits = new Map();
   return {
     title: name,
     element: createDiv(
@@ -185,10 +186,10 @@ export function createTeamPage(identity, name) {
         ),
       );
       threads.showCluster(cluster);
-      // Replacing the form discards the user's edits, so only a change of the settings does it.
+      // Replacing the form moves the focus, so only a change of the settings does it.
       if (shownSettings !== JSON.stringify(status.team.settings)) {
         shownSettings = JSON.stringify(status.team.settings);
-        settings.replaceChildren(createSettingsForm(status.team, identity.isAdministrator));
+        settings.replaceChildren(createSettingsForm(status.team, identity.isAdministrator, edits));
       }
     },
   };

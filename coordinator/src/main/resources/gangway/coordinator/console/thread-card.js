@@ -33,7 +33,7 @@ export function createThreadCard(team) {
     const totalField = measure === "reserved" ? "reservedThreads" : "runningThreads";
     /** @type {(index: number, threadCount: number, limit: number) => number} */
     const computeFraction = (index, threadCount, limit) =>
-      measure === "running" && !workers[index].hasReplied ? NaN : threadCount / Math.max(1, limit);
+      !workers[index].hasReplied ? NaN : threadCount / Math.max(1, limit);
     /** @type {HeatMapRow[]} */
     const rows = [
       {

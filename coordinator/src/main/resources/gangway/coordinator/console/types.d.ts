@@ -132,6 +132,7 @@ export interface Ticket {
   submitted_at: string;
   admitted_at: string | null;
   finished_at: string | null;
+  run_ms: number;
   cpu_ms: number;
   sql: string;
   error: { sqlstate: string; message: string } | null;

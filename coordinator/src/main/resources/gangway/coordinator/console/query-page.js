@@ -1,15 +1,14 @@
-// The list of tickets, and the page of one ticket.
+// The page of one ticket.
 
-/** @import { Column, Page, QueryProfile, StageProgress, Ticket, WorkerLoad } from "./types.js" */
+/** @import { Identity, Page, QueryProfile, StageProgress, Ticket, WorkerLoad } from "./types.js" */
 /** @import { HeatMapRow } from "./heat-map.js" */
-import { createCancelButton, requestRefresh } from "./actions.js";
-import { fetchCluster, fetchTicket, fetchTickets } from "./api.js";
+import { createCancelButton } from "./actions.js";
+import { fetchCluster, fetchTicket } from "./api.js";
 import {
   createBadge,
   createCard,
   createNumberColumn,
   createProgressBar,
-  createSelector,
   createStatistic,
   createTable,
   createTeamLink,
@@ -18,70 +17,14 @@ import {
 import { createDiv, createElement, createSpan, updateChildren } from "./dom.js";
 import { formatBytes, formatCount, formatDuration, formatQuantity, sumBy } from "./format.js";
 import { HeatMap } from "./heat-map.js";
-
-/** @type {(start: string, end: string | null) => string} */
-const formatInterval = (start, end) =>
-  formatDuration((end === null ? Date.now() : Date.parse(end)) - Date.parse(start));
-
-/** @type {(ticket: Ticket) => string} */
-const formatWait = (ticket) => formatInterval(ticket.submitted_at, ticket.admitted_at ?? ticket.finished_at);
-
-/** @type {(ticket: Ticket) => string} */
-const formatRunTime = (ticket) =>
-  ticket.admitted_at === null ? "–" : formatInterval(ticket.admitted_at, ticket.finished_at);
-
-/** @type {Column<Ticket>[]} */
-const TICKET_COLUMNS = [
-  { title: "Ticket", render: (ticket) => createTicketLink(ticket.ticket_id) },
-  { title: "Team", render: (ticket) => createTeamLink(ticket.team) },
-  { title: "User", render: (ticket) => ticket.user_name },
-  createNumberColumn("Workers", (ticket) => formatCount(ticket.worker_count)),
-  createNumberColumn("Threads", (ticket) => formatCount(ticket.reserved_threads)),
-  createNumberColumn("Wait", formatWait),
-  createNumberColumn("Run time", formatRunTime),
-  {
-    title: "Statement",
-    className: "wide",
-    render: (ticket) => [
-      createElement("code", {}, ticket.sql),
-      createDiv(
-        "muted",
-        ticket.position === null
-          ? (ticket.error?.message ?? null)
-          : `Position ${ticket.position} · ${ticket.blocked_reason}`,
-      ),
-    ],
-  },
-  { title: "", render: createCancelButton },
-];
+import { formatRunTime, formatWait } from "./ticket-card.js";
 
 /**
- * @param {string | null} team null for every team that the user may see
- * @returns {Page}
+ * @param {Ticket & { blocked_by_team: string | null }} ticket
+ * @param {Identity} identity
  */
-export function createTicketCard(team) {
-  let state = "running";
-  const selector = createSelector(["running", "queued", "succeeded", "failed", "cancelled"], (choice) => {
-    state = choice;
-    requestRefresh();
-  });
-  const summary = createSpan("muted");
-  const table = createDiv("");
-  return {
-    title: "Queries",
-    element: createCard("Queries", [summary, selector], table),
-    async refresh() {
-      const tickets = await fetchTickets(team, state);
-      summary.textContent =
-        tickets.length > 1 ? `The ${tickets.length} ${tickets[0].finished_at === null ? "oldest" : "latest"}` : "";
-      updateChildren(table, createTable(tickets, TICKET_COLUMNS, `No ${state} queries.`));
-    },
-  };
-}
-
-/** @param {Ticket} ticket */
-function createSummary(ticket) {
-  const blockerId = ticket.blocked_by_ticket_id;
+function createSummary(ticket, identity) {
+  const { blocked_by_ticket_id: blockerId, blocked_by_team: blockerTeam } = ticket;
   return [
     createDiv(
       "heading",
@@ -101,7 +44,15 @@ function createSummary(ticket) {
         "banner warning",
         createElement("strong", {}, `Waiting at position ${ticket.position} of the team's queue`),
         createDiv("", ticket.blocked_reason),
-        blockerId !== null && createDiv("", "Blocked by ticket ", createTicketLink(blockerId)),
+        blockerId !== null &&
+          blockerTeam !== null &&
+          createDiv(
+            "",
+            "Blocked by ticket ",
+            identity.isAdministrator || blockerTeam === identity.team ? createTicketLink(blockerId) : String(blockerId),
+            " of team ",
+            createTeamLink(blockerTeam),
+          ),
       ),
     ticket.error &&
       createDiv(
@@ -174,8 +125,8 @@ function createVectorRow({ vector: { runs } }, workers, threadLimit) {
   };
 }
 
-/** @type {(ticketId: string) => Page} */
-export function createQueryPage(ticketId) {
+/** @type {(identity: Identity, ticketId: string) => Page} */
+export function createQueryPage(identity, ticketId) {
   const summary = createDiv("stack");
   const stages = createDiv("");
   const vector = new HeatMap("team limit");
@@ -188,7 +139,7 @@ export function createQueryPage(ticketId) {
     async refresh() {
       const [ticket, { teams, workers }] = await Promise.all([fetchTicket(ticketId), fetchCluster()]);
       const { profile } = ticket;
-      updateChildren(summary, ...createSummary(ticket));
+      updateChildren(summary, ...createSummary(ticket, identity));
       updateChildren(stages, createStageTable(profile?.stages ?? []));
       vectorCard.hidden = !profile;
       planCard.hidden = !profile?.planLines.length;

@@ -1,0 +1,65 @@
+package gangway.coordinator.http;
+
+import com.google.common.base.Ascii;
+import com.sun.net.httpserver.HttpExchange;
+import gangway.control.ticket.Ticket;
+import gangway.control.ticket.TicketState;
+import gangway.coordinator.security.Identity;
+import gangway.coordinator.state.SettingValue;
+import gangway.coordinator.system.ClusterReader;
+import gangway.coordinator.system.TicketsTable;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One page of the console's ticket list. A null or zero criterion matches every ticket.
+ *
+ * @param text a lower-case part of the statement, the user name or the application name
+ * @param activeAtMillis the start of a minute during which the ticket was queued or running
+ */
+record TicketSearch(@Nullable String team, @Nullable TicketState state, @Nullable String text, long activeAtMillis, long minDurationMillis, int offset) {
+    private static final int PAGE_SIZE = 100;
+    private static final long MINUTE_MILLIS = 60_000;
+
+    static TicketSearch parseParameters(HttpExchange exchange) {
+        String state = Requests.findParameter(exchange, "state");
+        String text = Requests.findParameter(exchange, "text");
+        return new TicketSearch(
+                Requests.findParameter(exchange, "team"),
+                state == null ? null : parseState(state),
+                text == null ? null : text.toLowerCase(Locale.ROOT),
+                (long) parseNumber(exchange, "active_at_ms"),
+                (long) (parseNumber(exchange, "min_seconds") * 1000),
+                (int) (parseNumber(exchange, "page") * PAGE_SIZE));
+    }
+
+    /** Returns queued or running tickets from the oldest, and any others from the latest. */
+    List<Ticket> findTickets(ClusterReader reader, Identity identity) {
+        if (state != null && text == null && activeAtMillis == 0 && minDurationMillis == 0 && offset == 0) {
+            return reader.searchTickets(team, state, PAGE_SIZE, identity);
+        }
+        List<Ticket> candidates = state == null || state.isFinished() ? reader.listTickets(identity, /* includesTexts= */ true).reversed() : reader.listUnfinishedTickets(identity);
+        return candidates.stream().filter(this::matchesTicket).skip(offset).limit(PAGE_SIZE).toList();
+    }
+
+    private boolean matchesTicket(Ticket ticket) {
+        long endMillis = ticket.state().isFinished() ? ticket.finishedAtMillis() : System.currentTimeMillis();
+        return (team == null || team.equals(ticket.team()))
+                && (state == null || state == ticket.state())
+                && (minDurationMillis == 0 || endMillis - ticket.submittedAtMillis() >= minDurationMillis)
+                && (activeAtMillis == 0 || (ticket.submittedAtMillis() < activeAtMillis + MINUTE_MILLIS && endMillis >= activeAtMillis))
+                && (text == null || String.join("\n", ticket.sql(), ticket.userName(), ticket.applicationName()).toLowerCase(Locale.ROOT).contains(text));
+    }
+
+    private static TicketState parseState(String name) {
+        String[] names = Stream.of(TicketState.values()).map(TicketsTable::formatState).toArray(String[]::new);
+        return TicketState.valueOf(Ascii.toUpperCase(new SettingValue("state", name).parseChoice(names)));
+    }
+
+    private static double parseNumber(HttpExchange exchange, String name) {
+        String value = Requests.findParameter(exchange, name);
+        return value == null ? 0 : Math.max(0, new SettingValue(name, value).parseDouble());
+    }
+}

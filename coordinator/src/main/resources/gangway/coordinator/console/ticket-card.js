@@ -1,0 +1,136 @@
+// The searchable list of tickets.
+
+/** @import { Column, Page, Ticket } from "./types.js" */
+import { createCancelButton, requestRefresh } from "./actions.js";
+import { fetchTickets, getServerTimeMillis } from "./api.js";
+import {
+  createBadge,
+  createCard,
+  createNumberColumn,
+  createSelector,
+  createTable,
+  createTeamLink,
+  createTicketLink,
+} from "./components.js";
+import { createDiv, createElement, createSpan, updateChildren } from "./dom.js";
+import { formatCount, formatDuration } from "./format.js";
+
+/** Equals the page size of TicketSearch. */
+const PAGE_SIZE = 100;
+
+/** @type {(ticket: Ticket) => string} */
+export const formatWait = (ticket) =>
+  formatDuration(
+    (ticket.finished_at === null ? getServerTimeMillis() : Date.parse(ticket.finished_at)) -
+      Date.parse(ticket.submitted_at) -
+      ticket.run_ms,
+  );
+
+/** @type {(ticket: Ticket) => string} */
+export const formatRunTime = (ticket) => (ticket.admitted_at === null ? "–" : formatDuration(ticket.run_ms));
+
+/** @type {Column<Ticket>[]} */
+const TICKET_COLUMNS = [
+  { title: "Ticket", render: (ticket) => createTicketLink(ticket.ticket_id) },
+  { title: "State", render: (ticket) => createBadge(ticket.state) },
+  { title: "Submitted", render: (ticket) => new Date(ticket.submitted_at).toLocaleString() },
+  { title: "Team", render: (ticket) => createTeamLink(ticket.team) },
+  { title: "User", render: (ticket) => ticket.user_name },
+  createNumberColumn("Workers", (ticket) => formatCount(ticket.worker_count)),
+  createNumberColumn("Threads", (ticket) => formatCount(ticket.reserved_threads)),
+  createNumberColumn("Wait", formatWait),
+  createNumberColumn("Run time", formatRunTime),
+  {
+    title: "Statement",
+    className: "wide",
+    render: (ticket) => [
+      createElement("code", {}, ticket.sql),
+      createDiv(
+        "muted",
+        ticket.position === null
+          ? (ticket.error?.message ?? null)
+          : `Position ${ticket.position} · ${ticket.blocked_reason}`,
+      ),
+    ],
+  },
+  { title: "", render: createCancelButton },
+];
+
+/**
+ * The criteria are part of the URL's fragment, so that going back shows the same list.
+ *
+ * @param {string | null} team null for every team that the user may see
+ * @returns {Page}
+ */
+export function createTicketCard(team) {
+  const criteria = new URLSearchParams(location.hash.split("?")[1]);
+  /** @type {string | null} */
+  let shownCriteria = null;
+
+  /** @type {(name: string, value: string) => void} */
+  function setCriterion(name, value) {
+    criteria.delete("page");
+    criteria.set(name, value);
+    history.replaceState(null, "", `${location.hash.split("?")[0]}?${criteria}`);
+    shownCriteria = null;
+    requestRefresh();
+  }
+
+  /** @type {(label: string, name: string, type: string) => HTMLElement} */
+  function createField(label, name, type) {
+    const input = createElement("input", { type, value: criteria.get(name) ?? "" });
+    input.onchange = () => setCriterion(name, input.value);
+    return createElement("label", {}, label, input);
+  }
+
+  const getState = () => criteria.get("state") ?? "running";
+  const selector = createSelector(
+    ["running", "queued", "succeeded", "failed", "cancelled", "all"],
+    (choice) => setCriterion("state", choice),
+    getState(),
+  );
+  const fields = createElement(
+    "fieldset",
+    {},
+    createField("Statement, user or application", "text", "search"),
+    createField("Active at", "time", "datetime-local"),
+    createField("Minimum duration (s)", "seconds", "number"),
+  );
+  const pager = createDiv("heading");
+  const table = createDiv("");
+  return {
+    title: "Queries",
+    element: createCard("Queries", [pager, selector], fields, table),
+    async refresh() {
+      const state = getState();
+      const [text, time, seconds] = ["text", "time", "seconds"].map((name) => criteria.get(name) || null);
+      const page = Number(criteria.get("page"));
+      const requestedCriteria = String(criteria);
+      // Such a search reads the whole history from the managers, so the timer does not repeat it.
+      const readsHistory =
+        !["running", "queued"].includes(state) && (state === "all" || text || time || seconds || page);
+      if (readsHistory && shownCriteria === requestedCriteria) {
+        return;
+      }
+      const tickets = await fetchTickets({
+        team,
+        state: state === "all" ? null : state,
+        text,
+        active_at_ms: time && Date.parse(time),
+        min_seconds: seconds,
+        page,
+      });
+      shownCriteria = requestedCriteria;
+      /** @type {(label: string, target: number) => HTMLElement} */
+      const createPageButton = (label, target) =>
+        createElement("button", { onclick: () => setCriterion("page", String(target)) }, label);
+      updateChildren(
+        pager,
+        tickets.length > 0 && createSpan("muted", `${page * PAGE_SIZE + 1} to ${page * PAGE_SIZE + tickets.length}`),
+        page > 0 && createPageButton("Previous", page - 1),
+        tickets.length === PAGE_SIZE && createPageButton("Next", page + 1),
+      );
+      updateChildren(table, createTable(tickets, TICKET_COLUMNS, "No query matches."));
+    },
+  };
+}
