@@ -54,7 +54,7 @@ public final class CopyOptions {
     /** The most rows with invalid values that are skipped before the statement fails. */
     final long rejectLimit;
 
-    final CopyEncoding encoding;
+    final ClientEncoding encoding;
     private final Map<String, List<String>> arguments;
 
     private CopyOptions(Map<String, List<String>> arguments) {
@@ -72,7 +72,7 @@ public final class CopyOptions {
                 ? (Long) TextCodec.forType(DataType.BIGINT, SessionValues.DEFAULT)
                         .parseValue(getValue("reject_limit", Long.toString(Long.MAX_VALUE)))
                 : 0;
-        encoding = CopyEncoding.parseName(getValue("encoding", "UTF8"));
+        encoding = ClientEncoding.parseName(getValue("encoding", "UTF8"));
     }
 
     /**

@@ -160,11 +160,4 @@ public final class CopyWriter {
 
     private void endLine(int lineStart, OutputBuffer output) {
         output.writeByte('\n');
-        if (!options.encoding.isUtf8()) {
-            ByteBuffer line = options.encoding.convertFromUtf8(
-                    ByteBuffer.wrap(output.getBytes(), lineStart, output.getLength() - lineStart));
-            output.truncate(lineStart);
-            output.writeBytes(line.array(), line.arrayOffset(), line.limit());
-        }
-    }
-}
+options.encoding.convertTail(output, lineStart); } }

@@ -171,7 +171,7 @@ class WireProtocolTest extends ClientTestBase {
         "no_such_setting, 1, 42704",
         "TimeZone, Mars, 22023",
         "options, -x, 42601",
-        "client_encoding, LATIN1, 0A000"
+        "client_encoding, EUC_JP, 0A000"
     })
     void refusesAnInvalidStartupParameter(String name, String value, String expectedState) throws IOException {
         try (WireClient newClient = new WireClient(getSqlPort(0))) {

@@ -1,5 +1,6 @@
 package gangway.coordinator.http;
 
+import gangway.coordinator.security.AuditLog;
 import static java.net.HttpURLConnection.HTTP_OK;
 
 import com.google.common.base.Ascii;
@@ -113,8 +114,10 @@ Responses.sendJson(exchange, HTTP_OK, reply);
             throw new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, "must be an administrator to alter a team");
         }
         String name = Requests.requireParameter(exchange, "team").text();
-        CompletableFuture<Catalog> commit = controlPlane.commitTransaction(
-                parseTeamChanges(name, Requests.readJson(exchange.getRequestBody())), List.of());
+        JsonNode fields = Requests.readJson(exchange.getRequestBody());
+ AuditLog.logStatement(identity, "ALTER TEAM " + name + " " + fields);
+ CompletableFuture<Catalog> commit = controlPlane.commitTransaction(
+                parseTeamChanges(name, fields), List.of());
         // The reply to a lowered limit waits until the team is within it, which can take max_run_time. A barrier is
         // applied after the commit, so its reply already has the change.
         Catalog catalog = ClusterReader.awaitReply(controlPlane.synchronizeCatalog());

@@ -90,7 +90,8 @@ public final class CatalogFunctions {
             case "pg_get_function_result" ->
                 FunctionEntry.findEntry(arguments.getInt(0)).map(FunctionEntry::formatResult);
             case "pg_get_expr" -> Optional.of(arguments.getString(0));
-            case "pg_get_viewdef" -> findRelation(arguments).map(entry -> entry.findViewSql(view.createScanRequest()));
+            // pg_dump removes the last character, which is a semicolon in PostgreSQL.
+case "pg_get_viewdef" -> findRelation(arguments).map(entry -> entry.findViewSql(view.createScanRequest())).map(sql -> sql + ";");
             case "pg_relation_is_publishable" -> findRelation(arguments).map(_ -> false);
             case "pg_encoding_to_char" -> Optional.of(arguments.getInt(0) == ServerRows.UTF8_ENCODING ? "UTF8" : "");
             case "obj_description" ->

@@ -1,5 +1,8 @@
 package gangway.coordinator.pgwire;
 
+import gangway.formats.BinaryCodec;
+import gangway.columnar.DataType;
+import gangway.formats.ClientEncoding;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.coordinator.query.CopyTarget;
@@ -11,7 +14,9 @@ final class ClientMessage {
     private final char type;
     private final ByteBuffer body;
 
-    ClientMessage(char type, ByteBuffer body) {
+    private ClientEncoding encoding = ClientEncoding.DEFAULT;
+
+ClientMessage(char type, ByteBuffer body) {
         this.type = type;
         this.body = body;
     }
@@ -71,9 +76,12 @@ final class ClientMessage {
         }
     }
 
-    static String decodeText(byte[] bytes) {
-        return Utf8Text.decode(bytes, 0, bytes.length);
-    }
+    void setEncoding(ClientEncoding newEncoding) { encoding = newEncoding; }
+
+ String decodeText(byte[] bytes) { ByteBuffer text = encoding.convertToUtf8(ByteBuffer.wrap(bytes)); return Utf8Text.decode(text.array(), 0, text.limit()); }
+
+ Object decodeBinary(DataType valueType, byte[] bytes) { ByteBuffer value = encoding.needsConversion(valueType, /* isBinary= */ true) ? encoding.convertToUtf8(ByteBuffer.wrap(bytes)) : ByteBuffer.wrap(bytes);
+ return BinaryCodec.decodeValue(valueType, value.array(), 0, value.limit()); }
 
     private void requireBytes(int length) {
         if (length < 0 || length > body.remaining()) {

@@ -96,8 +96,8 @@ final class ExtendedQueryHandler {
         }
         byte[] bytes = message.readBytes(length);
         return isBinary
-                ? BinaryCodec.decodeValue(type, bytes, 0, length)
-                : TextCodec.forType(type, session.getValues()).parseValue(ClientMessage.decodeText(bytes));
+                ? message.decodeBinary(type, bytes)
+                : TextCodec.forType(type, session.getValues()).parseValue(message.decodeText(bytes));
     }
 
     private static ValueFormats readFormats(ClientMessage message) {
@@ -165,7 +165,7 @@ final class ExtendedQueryHandler {
     /** Uses the time until the client's next request, which probably continues a suspended portal. */
     void prefetchRows() {
         if (suspendedFetch != null) {
-            suspendedFetch.prefetchRows(session.getValues());
+            suspendedFetch.prefetchRows(session.getValues(), writer.getEncoding());
         }
     }
 

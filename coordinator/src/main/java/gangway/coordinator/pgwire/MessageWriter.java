@@ -1,5 +1,7 @@
 package gangway.coordinator.pgwire;
 
+import gangway.coordinator.state.Setting;
+import gangway.formats.ClientEncoding;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlState;
@@ -45,6 +47,7 @@ final class MessageWriter {
     private int completeLength;
 
     private long sentBytes;
+private ClientEncoding encoding = ClientEncoding.DEFAULT;
 
     MessageWriter(Output output) {
         this.output = output;
@@ -124,7 +127,12 @@ final class MessageWriter {
         endMessage();
     }
 
-    void writeParameterStatus(String name, String value) {
+    ClientEncoding getEncoding() { return encoding; }
+
+ void setEncoding(ClientEncoding newEncoding) { encoding = newEncoding; }
+
+ /** A new {@code client_encoding} applies from the message that reports it. */
+ void writeParameterStatus(String name, String value) { if (name.equals(Setting.CLIENT_ENCODING.getSqlName())) { encoding = ClientEncoding.parseName(value); }
         beginMessage('S');
         writeString(name);
         writeString(value);
@@ -224,7 +232,7 @@ final class MessageWriter {
 
     private void writeString(String value) {
         // An error may quote input with a zero byte, which would end the field early.
-        buffer.writeUtf8(value.replace('\0', '?'));
+        byte[] bytes = value.replace('\0', '?').getBytes(encoding.charset()); buffer.writeBytes(bytes, 0, bytes.length);
         buffer.writeByte(0);
     }
 }

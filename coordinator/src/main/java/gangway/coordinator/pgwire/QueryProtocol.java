@@ -1,5 +1,6 @@
 package gangway.coordinator.pgwire;
 
+import java.util.List;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlState;
 import gangway.coordinator.query.StatementResult;
@@ -67,7 +68,7 @@ final class QueryProtocol {
 
     private void handleMessage(ClientMessage message) {
         try {
-            dispatchMessage(message);
+            message.setEncoding(writer.getEncoding()); dispatchMessage(message);
         } catch (FatalException | ClientDisconnectedException exception) {
             throw exception;
         } catch (RuntimeException | StackOverflowError | OutOfMemoryError | AssertionError failure) {
@@ -119,7 +120,7 @@ final class QueryProtocol {
             String tag;
             try (StatementResult result = statements.next().get()) {
                 if (result instanceof StatementResult.Rows rows) {
-                    writer.writeRowDescription(rows.columns(), ValueFormats.TEXT);
+                    writer.writeRowDescription(rows.columns(), new ValueFormats(List.of(rows.isBinary())));
                 }
                 tag = resultSender.transferData(result);
             }

@@ -1,5 +1,6 @@
 package gangway.coordinator.pgwire;
 
+import java.util.List;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.coordinator.query.RowStream;
@@ -26,7 +27,7 @@ final class ResultSender {
     String transferData(StatementResult result) {
         return switch (result) {
             case StatementResult.Command(String tag) -> tag;
-            case StatementResult.Rows rows -> rows.formatTag(sendRows(rows, ValueFormats.TEXT, RowStream.ALL_ROWS));
+            case StatementResult.Rows rows -> rows.formatTag(sendRows(rows, new ValueFormats(List.of(rows.isBinary())), RowStream.ALL_ROWS));
             case StatementResult.CopyIn copy -> "COPY " + receiveCopyData(copy);
             case StatementResult.CopyOut copy -> "COPY " + sendCopyData(copy);
         };

@@ -129,7 +129,7 @@ final class StartupHandshake {
         writer.writeAuthentication(AUTHENTICATION_SASL, String.join("\0", ScramExchange.MECHANISM_NAMES) + "\0\0");
         ClientMessage initialResponse = readSaslResponse(reader, writer);
         String mechanismName = initialResponse.readString();
-        String clientFirst = ClientMessage.decodeText(initialResponse.readBytes(initialResponse.readInt()));
+        String clientFirst = initialResponse.decodeText(initialResponse.readBytes(initialResponse.readInt()));
         writer.writeAuthentication(
                 AUTHENTICATION_SASL_CONTINUE, exchange.answerFirstMessage(mechanismName, clientFirst));
         String clientFinal = readSaslResponse(reader, writer).readRemainingText();

@@ -1,5 +1,6 @@
 package gangway.coordinator.pgwire;
 
+import gangway.formats.ClientEncoding;
 import gangway.columnar.SqlException;
 import gangway.coordinator.query.RowStream;
 import gangway.coordinator.query.StatementResult;
@@ -33,10 +34,10 @@ final class SuspendedFetch {
     }
 
     /** Encodes the next rows, as far as they have arrived from the workers. */
-    void prefetchRows(SessionValues session) {
+    void prefetchRows(SessionValues session, ClientEncoding encoding) {
         List<byte[]> messages = new ArrayList<>();
         MessageWriter writer = new MessageWriter((bytes, length) -> messages.add(Arrays.copyOf(bytes, length)));
-        RowEncoder encoder = new RowEncoder(writer, rows.columns(), portal.getFormats(), session);
+        writer.setEncoding(encoding); RowEncoder encoder = new RowEncoder(writer, rows.columns(), portal.getFormats(), session);
         long rowCount = 0;
         try (RowStream preview = rows.stream().openPreview()) {
             while (rowCount < rowLimit

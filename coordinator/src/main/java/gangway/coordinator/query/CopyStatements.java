@@ -1,5 +1,7 @@
 package gangway.coordinator.query;
 
+import gangway.coordinator.state.Setting;
+import gangway.formats.ClientEncoding;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.Privilege;
@@ -36,7 +38,7 @@ public final class CopyStatements {
         CatalogView view = session.getCatalogView();
         TableDefinition table = view.requireTable(statement.table());
         view.getAccess().requirePrivilege(table, Privilege.INSERT);
-        CopyOptions options = CopyOptions.parse(indexOptions(statement.options()), true);
+        CopyOptions options = parseOptions(statement.options(), true);
         List<ColumnDefinition> columns = selectColumns(table, statement.columnNames());
         CopyBuffer buffer = new CopyBuffer(sql, table, queries.getTickets(), session);
         return new StatementResult.CopyIn(
@@ -51,7 +53,7 @@ public final class CopyStatements {
 
     public StatementResult startCopyTo(
             AnalyzedQuery query, List<@Nullable Object> parameters, List<Option> optionList) {
-        CopyOptions options = CopyOptions.parse(indexOptions(optionList), false);
+        CopyOptions options = parseOptions(optionList, false);
         StatementResult.Rows rows = queries.runQuery(query, parameters);
         try {
             List<CopyColumn> columns = rows.columns().stream()
@@ -65,14 +67,21 @@ public final class CopyStatements {
         }
     }
 
-    private static Map<String, List<String>> indexOptions(List<Option> options) {
+    private CopyOptions parseOptions(List<Option> options, boolean isInput) {
+ Map<String, List<String>> values = indexOptions(options);
+ String name = session.getSettings().getValue(Setting.CLIENT_ENCODING);
+ if (!ClientEncoding.parseName(name).isUtf8()) { values.putIfAbsent("encoding", List.of(name)); }
+ return CopyOptions.parse(values, isInput); }
+
+ private static Map<String, List<String>> indexOptions(List<Option> options) {
         Map<String, List<String>> valuesByName = new LinkedHashMap<>();
         for (Option option : options) {
             if (valuesByName.put(option.name(), option.values()) != null) {
                 throw SqlText.createError(SqlState.SYNTAX_ERROR, "conflicting or redundant options", option.position());
             }
         }
-        return valuesByName;
+        
+ return valuesByName;
     }
 
     private static List<ColumnDefinition> selectColumns(TableDefinition table, List<String> columnNames) {

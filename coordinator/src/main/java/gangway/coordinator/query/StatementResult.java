@@ -14,8 +14,12 @@ public sealed interface StatementResult extends AutoCloseable {
     /** The statement is complete. {@code tag} is PostgreSQL's command tag, or empty for the empty statement. */
     record Command(String tag) implements StatementResult {}
 
-    /** Rows to read. {@code command} is the first word of the command tag. */
-    record Rows(String command, List<ResultColumn> columns, RowStream stream) implements StatementResult {
+    /** Rows to read. {@code command} is the first word of the command tag. {@code isBinary} applies to simple queries. */
+ record Rows(String command, List<ResultColumn> columns, RowStream stream, boolean isBinary) implements StatementResult {
+ public Rows(String command, List<ResultColumn> columns, RowStream stream) { this(command, columns, stream, false); }
+
+ public Rows withBinaryFormat(boolean isBinaryCursor) { return new Rows(command, columns, stream, isBinaryCursor); }
+
         public static Rows fromText(String command, List<ResultColumn> columns, List<List<String>> rows) {
             return new Rows(
                     command,

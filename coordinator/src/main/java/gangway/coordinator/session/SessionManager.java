@@ -1,5 +1,6 @@
 package gangway.coordinator.session;
 
+import gangway.coordinator.security.AuditLog;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Strings;
@@ -80,6 +81,7 @@ public final class SessionManager {
             Settings settings = session.getSettings();
             QueryRunner queries = new QueryRunner(session, directory);
             String sql = statement.sql();
+ if (statement.syntax() instanceof SchemaStatement) { AuditLog.logStatement(session.getLatestIdentity(), sql); }
             switch (statement.syntax()) {
                 case null -> {}
                 case SchemaStatement.CreateTableAs create

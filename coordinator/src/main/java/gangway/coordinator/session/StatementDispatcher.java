@@ -1,5 +1,6 @@
 package gangway.coordinator.session;
 
+import gangway.coordinator.security.AuditLog;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -111,9 +112,10 @@ final class StatementDispatcher {
     }
 
     StatementResult executeStatement(PreparedStatement prepared, List<@Nullable Object> parameters) {
-        return prepared.isWrite()
-                ? recorder.executeWrite(prepared, parameters, () -> dispatchStatement(prepared, parameters))
+        StatementResult result = prepared.isWrite() ? recorder.executeWrite(prepared, parameters, () -> dispatchStatement(prepared, parameters))
                 : dispatchStatement(prepared, parameters);
+ if (prepared.syntax() instanceof SchemaStatement || prepared.syntax() instanceof AdministrationStatement) { AuditLog.logStatement(session.getLatestIdentity(), prepared.sql()); }
+ return result;
     }
 
     private StatementResult dispatchStatement(PreparedStatement prepared, List<@Nullable Object> parameters) {
@@ -124,9 +126,7 @@ final class StatementDispatcher {
                     : queries.runStatement(prepared.query(), parameters);
         }
         if (!endsTransaction(syntax)) {
-            queries.flushInserts();
-        }
-        return switch (syntax) {
+            queries.flushInserts(); } return switch (syntax) {
             case SessionStatement statement ->
                 sessionStatements.executeStatement(statement, prepared, parameters, this);
             case SchemaStatement statement ->

@@ -150,8 +150,7 @@ public final class SessionState {
                 start.timeMicros(),
                 login.userName(),
                 requireNonNullElse(settings.findRole(), login.userName()),
-                explicitSearchPath,
-                processId);
+                explicitSearchPath, processId, settings.getTextStyle());
     }
 
     /** Starts the statement's clock and timeout. {@code displayedSql} must contain no password. */

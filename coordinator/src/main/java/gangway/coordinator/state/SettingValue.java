@@ -97,7 +97,7 @@ public record SettingValue(String name, String text) {
             throw new SqlException(
                     SqlState.FEATURE_NOT_SUPPORTED,
                     "%s \"%s\" is not supported".formatted(name, text),
-                    "The only supported value is \"%s\".".formatted(supportedValue));
+                    "The default is \"%s\". The manual lists the supported values.".formatted(supportedValue));
         }
         return supportedValue;
     }

@@ -1,5 +1,6 @@
 package gangway.coordinator.state;
 
+import gangway.expression.TextStyle;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
@@ -174,4 +175,6 @@ public final class Settings {
     private SettingValue getParser(Setting setting) {
         return new SettingValue(setting.getSqlName(), getValue(setting));
     }
+
+TextStyle getTextStyle() { return new TextStyle(getValue(Setting.DATE_STYLE).endsWith("DMY"), getValue(Setting.INTERVAL_STYLE).equals("iso_8601"), Integer.parseInt(getValue(Setting.EXTRA_FLOAT_DIGITS))); }
 }

@@ -1,5 +1,6 @@
 package gangway.expression.text;
 
+import java.util.Collections;
 import static gangway.expression.value.DateTimes.MICROS_PER_DAY;
 import static gangway.expression.value.DateTimes.MICROS_PER_HOUR;
 import static gangway.expression.value.DateTimes.MICROS_PER_MINUTE;
@@ -25,7 +26,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Parses the date and time spellings that PostgreSQL accepts with {@code DateStyle = MDY}. */
+/** Parses the date and time spellings that PostgreSQL accepts. */
 final class DateTimeParser {
     private static final int MAX_LENGTH = 256;
     private static final int ABSENT = -1;
@@ -227,7 +228,8 @@ final class DateTimeParser {
                 namedMonth == ABSENT && isYearFirst && dateFields.get(1).length() == 3;
         requireSyntax(dateFields.size() == (namedMonth != ABSENT || hasDayOfYear ? 2 : 3));
         int year = parseYear(isYearFirst ? dateFields.removeFirst() : dateFields.removeLast());
-        int day = Integer.parseInt(dateFields.getLast());
+        if (!isYearFirst && session.textStyle().isDayFirst()) { Collections.reverse(dateFields); }
+ int day = Integer.parseInt(dateFields.getLast());
         if (hasDayOfYear) {
             requireSyntax(day >= 1 && day <= 366);
             return DateTimes.createDate(year, 1, 1) + day - 1;

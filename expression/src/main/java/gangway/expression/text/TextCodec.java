@@ -26,10 +26,10 @@ public abstract class TextCodec {
         return switch (type.kind()) {
             case BOOLEAN -> new BooleanCodec();
             case SMALLINT, INTEGER, BIGINT, OID -> new IntegerCodec(type);
-            case REAL, DOUBLE -> new FloatCodec(type);
+            case REAL, DOUBLE -> new FloatCodec(type, session.textStyle().extraFloatDigits());
             case NUMERIC -> new NumericCodec(type);
             case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> new DateTimeCodec(type, session);
-            case INTERVAL -> new IntervalCodec();
+            case INTERVAL -> new IntervalCodec(session.textStyle().usesIsoIntervals());
             case ARRAY -> new ArrayCodec(type, forType(type.requireElementType(), session));
             case TEXT, VARCHAR, CHAR, NAME, INTERNAL_CHAR, VOID, UNKNOWN, UUID, BYTEA, JSON, JSONB ->
                 new StringCodec(type);

@@ -25,9 +25,9 @@ public sealed interface SessionStatement extends Statement {
     record TransactionModes(
             @Nullable String isolationLevel, @Nullable Boolean isReadOnly) {}
 
-    record Commit() implements SessionStatement {}
+    record Commit(boolean isChained) implements SessionStatement {}
 
-    record Rollback() implements SessionStatement {}
+    record Rollback(boolean isChained) implements SessionStatement {}
 
     record Savepoint(String name) implements SessionStatement {}
 
@@ -53,4 +53,12 @@ public sealed interface SessionStatement extends Statement {
     record Deallocate(@Nullable String name) implements SessionStatement {}
 
     record DiscardAll() implements SessionStatement {}
+
+record DiscardTemporary() implements SessionStatement {}
+
+ /** Resets state that no session can have. Connection pools send such statements. */
+ record NoOperation(String commandTag) implements SessionStatement {}
+
+ /** {@code LOCK TABLE ... IN ACCESS SHARE MODE}, with which pg_dump protects the definitions that it reads. */
+ record LockForReading(List<QualifiedName> tables) implements SessionStatement {}
 }

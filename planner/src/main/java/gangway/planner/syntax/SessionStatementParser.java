@@ -46,13 +46,9 @@ final class SessionStatementParser {
                 tokens.acceptAny("work", "transaction");
                 yield new Begin(parseTransactionModes());
             }
-            case "commit", "end" -> {
-                parseTransactionEnd();
-                yield new Commit();
-            }
+            case "commit", "end" -> new Commit(parseTransactionEnd());
             case "rollback", "abort" -> {
-                parseTransactionEnd();
-                yield tokens.accept("to") ? new RollbackToSavepoint(parseSavepointName()) : new Rollback();
+                boolean isChained = parseTransactionEnd(); yield tokens.accept("to") ? new RollbackToSavepoint(parseSavepointName()) : new Rollback(isChained);
             }
             case "savepoint" -> new Savepoint(tokens.parseIdentifier());
             case "release" -> new ReleaseSavepoint(parseSavepointName());
@@ -65,15 +61,19 @@ final class SessionStatementParser {
                 tokens.accept("prepare");
                 yield new Deallocate(parseNameOrAll());
             }
-            case "discard" -> {
-                tokens.expect("all");
-                yield new DiscardAll();
-            }
+            case "discard" -> switch (tokens.expectAny("all", "temp", "temporary", "plans", "sequences")) {
+ case "all" -> new DiscardAll(); case "plans" -> new SessionStatement.NoOperation("DISCARD PLANS"); case "sequences" -> new SessionStatement.NoOperation("DISCARD SEQUENCES"); default -> new SessionStatement.DiscardTemporary(); };
+ case "unlisten" -> { if (!tokens.accept("*")) { tokens.parseIdentifier(); } yield new SessionStatement.NoOperation("UNLISTEN"); }
+ case "lock" -> parseLock();
             default -> throw new IllegalArgumentException("no session statement starts with " + verb);
         };
     }
 
-    private SessionStatement parseSet() {
+    private SessionStatement parseLock() { tokens.accept("table"); List<QualifiedName> tables = tokens.parseList(tokens::parseQualifiedName);
+ if (!tokens.accept("in", "access", "share", "mode")) { throw tokens.createUnsupported("LOCK in a mode other than ACCESS SHARE"); }
+ tokens.accept("nowait"); return new SessionStatement.LockForReading(tables); }
+
+ private SessionStatement parseSet() {
         if (tokens.accept("session", "characteristics", "as", "transaction")) {
             return new SetTransaction(parseTransactionModes(), true);
         }
@@ -137,10 +137,10 @@ final class SessionStatementParser {
         return new TransactionModes(isolationLevel, isReadOnly);
     }
 
-    private void parseTransactionEnd() {
+    /** Returns whether the statement has {@code AND CHAIN}. */
+private boolean parseTransactionEnd() {
         tokens.acceptAny("work", "transaction");
-        tokens.rejectFeature("and", "chain");
-        tokens.accept("and", "no", "chain");
+        return !tokens.accept("and", "no", "chain") && tokens.accept("and", "chain");
     }
 
     private String parseSavepointName() {

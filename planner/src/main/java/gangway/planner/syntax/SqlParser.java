@@ -77,7 +77,7 @@ public final class SqlParser {
                     "prepare",
                     "execute",
                     "deallocate",
-                    "discard" -> new SessionStatementParser(tokens, queries).parseStatement();
+                    "discard", "lock", "unlisten" -> new SessionStatementParser(tokens, queries).parseStatement();
             case "copy" -> new DataStatementParser(tokens, queries).parseCopy();
             case "explain" -> parseExplain();
             case "call",
@@ -86,12 +86,11 @@ public final class SqlParser {
                     "do",
                     "listen",
                     "load",
-                    "lock",
+                    
                     "notify",
                     "reassign",
                     "refresh",
-                    "reindex",
-                    "unlisten" -> throw tokens.createUnsupported(Ascii.toUpperCase(keyword));
+                    "reindex" -> throw tokens.createUnsupported(Ascii.toUpperCase(keyword));
             default -> parseDataStatement();
         };
     }

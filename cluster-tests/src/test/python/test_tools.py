@@ -1,0 +1,92 @@
+"""asyncpg, pg_dump, and the settings and catalog queries on which database tools depend."""
+
+import asyncio
+import subprocess
+import sys
+from pathlib import Path
+
+import asyncpg
+import psycopg
+import pytest
+from test_psql import run_psql
+
+
+@pytest.fixture
+def connection(schema):
+    with psycopg.connect(autocommit=True) as opened:
+        yield opened
+
+
+def test_asyncpg_pool_resets_its_connection():
+    async def run_queries():
+        async with asyncpg.create_pool(min_size=1, max_size=1) as pool:
+            return [await pool.fetchval("SELECT $1::int + 1", 1), await pool.fetchval("SELECT $1::date[]", [])]
+
+    assert asyncio.run(run_queries()) == [2, []]
+
+
+def test_schema_dump_recreates_the_definitions(connection, schema):
+    def dump_schema():
+        program = Path(sys.executable).with_name("pg_dump")
+        command = [program, "--schema-only", "--restrict-key=key", "--schema", schema]
+        return subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True).stdout
+
+    connection.execute("""
+        CREATE TABLE lanes (id int NOT NULL, "Origin" varchar(3) DEFAULT 'HAM', rate numeric(6, 2))
+            WITH (shards = 3) DISTRIBUTED BY (id, "Origin") CLUSTER BY ("Origin", rate);
+        CREATE TABLE ports (code text) DISTRIBUTED REPLICATED;
+        CREATE VIEW cheap_lanes AS SELECT id FROM lanes WHERE rate < 5;
+        COMMENT ON COLUMN lanes.rate IS 'Per tonne';
+        GRANT SELECT ON lanes TO PUBLIC
+    """)
+    dump = dump_schema()
+    for text in ["id integer NOT NULL", "HAM", "shards='3'", "cluster_by", "replicated", "rate < 5", "Per tonne", "TO PUBLIC"]:
+        assert text in dump
+
+    connection.execute(f"DROP SCHEMA {schema} CASCADE")
+    run_psql(dump)
+    assert dump_schema() == dump
+
+
+@pytest.mark.parametrize(
+    "sql, expected",
+    [
+        (
+            """SELECT string_agg(proname, ' ' ORDER BY typname) FROM pg_type JOIN pg_proc p ON p.oid = typreceive
+               WHERE typname IN ('_int4', 'date', 'int4')""",
+            "array_recv date_recv int4recv",
+        ),
+        ("SELECT proargtypes, proargtypes[0] FROM pg_proc WHERE proname = 'left'", "25 23|25"),
+        ("SELECT *, xmin > 0, tableoid::regclass FROM pg_am", "2|heap|0|t|t|pg_am"),
+        ("SELECT has_any_column_privilege(current_user, 't', 'delete'), has_table_privilege('public', 't', 'delete')", "t|f"),
+        ("SELECT has_column_privilege('t', 'id', 'update'), has_schema_privilege('public', current_schema, 'usage')", "t|f"),
+        ("SELECT n_live_tup FROM pg_stat_user_tables WHERE relid = 't'::regclass", "1"),
+        ("SELECT utc_offset FROM pg_timezone_names JOIN pg_timezone_abbrevs USING (abbrev, utc_offset) WHERE name = 'Asia/Tokyo'", "09:00:00"),
+        ("SELECT pg_database_size(oid) > 0, txid_current() > 0, pg_postmaster_start_time() < now() FROM pg_database", "t|t|t"),
+        ("SET DateStyle = 'ISO, DMY'; SELECT (id || '/2/2027')::date, date '13/1/27' FROM t", "2027-02-01|2027-01-13"),
+        ("SET IntervalStyle = iso_8601; SELECT interval '14 months -3 days 04:05:06.5', interval '0'::text", "P1Y2M-3DT4H5M6.5S|PT0S"),
+        ("SET extra_float_digits = 0; SELECT (0.1::float8 + 0.2)::text, 1234567::real", "0.3|1.23457e+06"),
+        ("BEGIN READ ONLY; COMMIT AND CHAIN; SHOW transaction_read_only", "on"),
+        ("CREATE TEMP TABLE notes (id int); DISCARD TEMP; DISCARD SEQUENCES; SELECT to_regclass('notes') IS NULL", "t"),
+    ],
+)
+def test_answers_statement_of_a_tool(sql, expected):
+    assert run_psql(f"CREATE TABLE t AS SELECT 1 AS id; {sql}").splitlines()[-2] == expected
+
+
+def test_converts_text_to_the_client_encoding(connection):
+    with psycopg.connect(autocommit=True, client_encoding="WIN1252") as legacy:
+        legacy.execute("CREATE TABLE prices AS SELECT 'é' AS größe")
+        legacy.execute("INSERT INTO prices VALUES (%t), (%b)", ["ü", "€"])
+        with legacy.cursor().copy("COPY prices FROM STDIN") as copy:
+            copy.write("ß\n".encode("cp1252"))
+        for reader, is_binary in [(connection, False), (legacy, False), (legacy, True)]:
+            sql = "SELECT string_agg(größe, '' ORDER BY größe) FROM prices"
+            assert reader.execute(sql, binary=is_binary).fetchone() == ("ßéü€",)
+        with pytest.raises(psycopg.DataError, match="has no equivalent"):
+            legacy.execute("SELECT chr(20013)")
+
+
+def test_fetches_from_a_binary_cursor(connection):
+    result = connection.pgconn.exec_(b"BEGIN; DECLARE numbers BINARY CURSOR FOR SELECT 258; FETCH numbers")
+    assert result.get_value(0, 0) == b"\0\0\1\2"
