@@ -21,7 +21,7 @@ def test_reflection_describes_tables_and_views(engine, schema):
     assert schema in inspector.get_schema_names()
     assert inspector.get_table_names() == ["rates"]
     assert inspector.get_view_names(schema) == ["prices"]
-    assert inspector.get_view_definition("prices") == "SELECT price FROM rates"
+    assert inspector.get_view_definition("prices") == "SELECT price FROM rates;"
 
     metadata = sqlalchemy.MetaData()
     metadata.reflect(engine, views=True)

@@ -279,6 +279,7 @@ test("shows a stopped worker and its degraded replicas", async () => {
   } finally {
     process.kill(nodesByName["worker-1"].pid, "SIGCONT");
   }
+  await openRoute(page, "nodes");
   await page.getByRole("row", { name: "parcels healthy" }).waitFor();
 });
 

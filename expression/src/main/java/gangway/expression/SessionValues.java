@@ -16,10 +16,27 @@ public record SessionValues(
         String sessionUser,
         String currentUser,
         List<String> searchPath,
-        int backendPid, TextStyle textStyle) {
+        int backendPid,
+        TextStyle textStyle) {
     /** A session in UTC at the epoch, for evaluation outside any connection. */
     public static final SessionValues DEFAULT = new SessionValues("UTC", 0, 0, "admin", "admin", List.of("public"), 0);
 
-public SessionValues(String timeZone, long transactionTimeMicros, long statementTimeMicros, String sessionUser, String currentUser, List<String> searchPath, int backendPid) {
- this(timeZone, transactionTimeMicros, statementTimeMicros, sessionUser, currentUser, searchPath, backendPid, TextStyle.DEFAULT); }
+    public SessionValues(
+            String timeZone,
+            long transactionTimeMicros,
+            long statementTimeMicros,
+            String sessionUser,
+            String currentUser,
+            List<String> searchPath,
+            int backendPid) {
+        this(
+                timeZone,
+                transactionTimeMicros,
+                statementTimeMicros,
+                sessionUser,
+                currentUser,
+                searchPath,
+                backendPid,
+                TextStyle.DEFAULT);
+    }
 }

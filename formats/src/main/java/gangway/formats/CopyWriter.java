@@ -8,7 +8,6 @@ import gangway.columnar.Vector;
 import gangway.expression.SessionValues;
 import gangway.expression.text.OutputBuffer;
 import gangway.expression.text.TextCodec;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 
@@ -160,4 +159,6 @@ public final class CopyWriter {
 
     private void endLine(int lineStart, OutputBuffer output) {
         output.writeByte('\n');
-options.encoding.convertTail(output, lineStart); } }
+        options.encoding.convertTail(output, lineStart);
+    }
+}

@@ -7,9 +7,9 @@ import java.util.Map;
 
 /** Runs the console's tests, which are written in JavaScript. */
 final class BrowserTests {
- private BrowserTests() {}
+    private BrowserTests() {}
 
- static void assertPasses(String fileName, Map<String, String> environment) {
+    static void assertPasses(String fileName, Map<String, String> environment) {
         String browser = GangwayCommand.runProcess(new ProcessBuilder(
                         GangwayCommand.HOME.resolve("bin/find-browser").toString()))
                 .requireSuccess()
@@ -19,5 +19,8 @@ final class BrowserTests {
         ProcessBuilder node = new ProcessBuilder(
                         "node", "--test", "--test-reporter=tap", "src/test/javascript/" + fileName)
                 .directory(GangwayCommand.HOME.resolve("coordinator").toFile());
-        node.environment().putAll(environment); node.environment().put("GANGWAY_BROWSER", browser);
-assertThat(GangwayCommand.runProcess(node).requireSuccess()).containsPattern("# pass [1-9]");}}
+        node.environment().putAll(environment);
+        node.environment().put("GANGWAY_BROWSER", browser);
+        assertThat(GangwayCommand.runProcess(node).requireSuccess()).containsPattern("# pass [1-9]");
+    }
+}

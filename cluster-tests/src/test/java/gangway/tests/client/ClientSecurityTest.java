@@ -1,6 +1,5 @@
 package gangway.tests.client;
 
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
@@ -23,6 +22,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -118,22 +118,28 @@ class ClientSecurityTest {
     }
 
     @Test
- void logsInToTheConsole() {
-   BrowserTests.assertPasses("login.test.js", Map.of("CONSOLE_URL", "https://127.0.0.1:" + (ports.getBasePort() + 1), "CONSOLE_PASSWORD", PASSWORD));
- }
+    void logsInToTheConsole() {
+        BrowserTests.assertPasses(
+                "login.test.js",
+                Map.of("CONSOLE_URL", "https://127.0.0.1:" + (ports.getBasePort() + 1), "CONSOLE_PASSWORD", PASSWORD));
+    }
 
- @Test
- void servesMetricsWhileTheManagerIsStopped() throws Exception {
-   GangwayCommand.sendSignal(processes.getFirst().pid(), "STOP");
-   try {
-     TestCluster.waitUntilAsserted(() -> assertThat(sendRequest("ana", PASSWORD, "GET", "/metrics", "").body()).contains("gangway_managers_reachable 0"));
-     assertThat(sendRequest("ana", "wrong", "GET", "/metrics", "").statusCode()).isEqualTo(401);
-   } finally {
-     GangwayCommand.sendSignal(processes.getFirst().pid(), "CONT");
-   }
- }
+    @Test
+    void servesMetricsWhileTheManagerIsStopped() throws Exception {
+        GangwayCommand.sendSignal(processes.getFirst().pid(), "STOP");
+        try {
+            TestCluster.waitUntilAsserted(() -> assertThat(
+                            sendRequest("ana", PASSWORD, "GET", "/metrics", "").body())
+                    .contains("gangway_managers_reachable 0"));
+            assertThat(sendRequest("ana", "wrong", "GET", "/metrics", "").statusCode())
+                    .isEqualTo(401);
+        } finally {
+            GangwayCommand.sendSignal(processes.getFirst().pid(), "CONT");
+        }
+    }
 
- @Test void completesAnEncryptedCancelRequestOfLibpq() {
+    @Test
+    void completesAnEncryptedCancelRequestOfLibpq() {
         ProcessBuilder python = new ProcessBuilder(
                 PostgresServer.findProgramDirectory().resolve("python").toString(),
                 "-c",

@@ -12,7 +12,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Runs the pytest modules that drive psql and the Python libraries. */
 class ExternalClientTest extends ClientTestBase {
     @ParameterizedTest
-    @ValueSource(strings = {"test_psql.py", "test_tools.py", "test_psycopg.py", "test_sqlalchemy.py", "test_dbt_statements.py"})
+    @ValueSource(
+            strings = {
+                "test_psql.py",
+                "test_tools.py",
+                "test_psycopg.py",
+                "test_sqlalchemy.py",
+                "test_dbt_statements.py"
+            })
     void passesPythonModule(String moduleName) {
         Path programDirectory = PostgresServer.findProgramDirectory();
         ProcessBuilder pytest = new ProcessBuilder(

@@ -2,7 +2,6 @@ package gangway.tests.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gangway.tests.fixture.GangwayCommand;
 import java.nio.file.Files;
 import java.sql.SQLException;
 import java.util.List;
@@ -16,7 +15,9 @@ class MonitoringTest extends ClientTestBase {
         client.execute(
                 "CREATE TABLE parcels (id int) WITH (shards = 8) DISTRIBUTED BY (id)",
                 "INSERT INTO parcels SELECT generate_series(1, 100)");
-BrowserTests.assertPasses("console.test.js", Map.of("CLUSTER_DIRECTORY", cluster.getDirectory().toString()));
+        BrowserTests.assertPasses(
+                "console.test.js",
+                Map.of("CLUSTER_DIRECTORY", cluster.getDirectory().toString()));
     }
 
     @Test

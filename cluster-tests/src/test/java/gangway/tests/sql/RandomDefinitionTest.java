@@ -127,7 +127,7 @@ final class RandomDefinitionTest {
                         .getFirst();
                 compareOutcomes(
                         "SELECT q::text FROM %s q".formatted(relation.name()),
-                        "SELECT q::text FROM (%s) q".formatted(definition));
+                        "SELECT q::text FROM (%s) q".formatted(definition.replaceFirst(";$", "")));
             }
         }
 

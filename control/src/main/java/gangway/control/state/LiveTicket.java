@@ -6,6 +6,7 @@ import gangway.control.protocol.CoordinatorIdentity;
 import gangway.control.protocol.ReadResult;
 import gangway.control.ticket.QueryRequest;
 import gangway.control.ticket.QueueStatus;
+import gangway.control.ticket.RunTime;
 import gangway.control.ticket.Ticket;
 import gangway.control.ticket.TicketState;
 import gangway.plan.ResourceVector;
@@ -33,7 +34,9 @@ public final class LiveTicket {
             long cpuMillis,
             long grantedAtClusterMillis,
             @Nullable Long writtenRowCount,
-            long grantCatalogVersion) {}
+            long grantCatalogVersion,
+            long runMillis,
+            long grantedAtMillis) {}
 
     final QueryRequest request;
     final AdmissionRequest admission;
@@ -58,6 +61,8 @@ public final class LiveTicket {
     /** The cluster time of the latest grant. */
     long grantedAtClusterMillis;
 
+    RunTime runTime = RunTime.ZERO;
+
     @Nullable
     Long writtenRowCount;
 
@@ -81,6 +86,7 @@ public final class LiveTicket {
         attempt = snapshot.attempt();
         admittedAtMillis = snapshot.admittedAtMillis();
         cpuMillis = snapshot.cpuMillis();
+        runTime = new RunTime(snapshot.runMillis(), snapshot.grantedAtMillis());
         grantedAtClusterMillis = snapshot.grantedAtClusterMillis();
         writtenRowCount = snapshot.writtenRowCount();
         grantCatalogVersion = snapshot.grantCatalogVersion();
@@ -129,7 +135,9 @@ public final class LiveTicket {
                 cpuMillis,
                 grantedAtClusterMillis,
                 writtenRowCount,
-                grantCatalogVersion);
+                grantCatalogVersion,
+                runTime.endedMillis(),
+                runTime.grantedAtMillis());
     }
 
     private Ticket createStatus(
@@ -158,7 +166,8 @@ public final class LiveTicket {
                 cpuMillis,
                 error,
                 writtenRowCount,
-                request.isPrivileged());
+                request.isPrivileged(),
+                runTime);
     }
 
     private static String truncateSql(String sql) {
@@ -166,6 +175,9 @@ public final class LiveTicket {
             return sql;
         }
         return sql.substring(
-                0, MAX_RETAINED_SQL_LENGTH - (Character.isLowSurrogate(sql.charAt(MAX_RETAINED_SQL_LENGTH)) ? 1 : 0)) + "...";
+                        0,
+                        MAX_RETAINED_SQL_LENGTH
+                                - (Character.isLowSurrogate(sql.charAt(MAX_RETAINED_SQL_LENGTH)) ? 1 : 0))
+                + "...";
     }
 }

@@ -18,6 +18,7 @@ import gangway.control.protocol.Outcome;
 import gangway.control.protocol.Timeouts;
 import gangway.control.ticket.Grant;
 import gangway.control.ticket.QueryRequest;
+import gangway.control.ticket.RunTime;
 import gangway.control.ticket.TeamUsage;
 import gangway.control.ticket.Ticket;
 import gangway.control.ticket.TicketState;
@@ -344,6 +345,7 @@ public final class TicketRegistry {
                     ticket.request.team(), Math.max(0, ticket.admittedAtMillis - ticket.submittedAtMillis));
         }
         ticket.grantedAtClusterMillis = context.clusterTimeMillis;
+        ticket.runTime = new RunTime(ticket.runTime.endedMillis(), context.wallTimeMillis);
         long runTimeMillis = isUnattended(ticket)
                 ? Math.min(Timeouts.UNATTENDED_RUN_TIME_MILLIS, settings.maxRunTimeMillis())
                 : settings.maxRunTimeMillis();
@@ -443,6 +445,7 @@ public final class TicketRegistry {
 
     private void recordGrantEnd(LiveTicket ticket, long cpuMillis) {
         long durationMillis = context.clusterTimeMillis - ticket.grantedAtClusterMillis;
+        ticket.runTime = new RunTime(ticket.runTime.getTotalMillis(context.wallTimeMillis), 0);
         usage.recordGrantEnd(
                 ticket.request.team(),
                 cpuMillis,

@@ -40,4 +40,5 @@ public record Ticket(
         long cpuMillis,
         @Nullable SqlError error,
         @Nullable Long writtenRowCount,
-        boolean isPrivileged) {}
+        boolean isPrivileged,
+        RunTime runTime) {}

@@ -35,6 +35,7 @@ public record TicketBlock(long[] ticketIds, int[] searchKeys, byte[] fields, byt
     private static final int NULL_MARKER = -1;
     private static final int HAS_ROW_COUNT = 1;
     private static final int IS_PRIVILEGED = 2;
+    private static final int HAS_RUN_TIME = 4;
 
     public static TicketBlock encodeTickets(List<Ticket> tickets) {
         ByteArrayDataOutput fields = ByteStreams.newDataOutput();
@@ -107,11 +108,13 @@ public record TicketBlock(long[] ticketIds, int[] searchKeys, byte[] fields, byt
         output.writeLong(ticket.cpuMillis());
         writeString(
                 output, ticket.error() == null ? null : ticket.error().state().name());
-        output.writeByte(
-                (ticket.writtenRowCount() == null ? 0 : HAS_ROW_COUNT) | (ticket.isPrivileged() ? IS_PRIVILEGED : 0));
+        output.writeByte(HAS_RUN_TIME
+                | (ticket.writtenRowCount() == null ? 0 : HAS_ROW_COUNT)
+                | (ticket.isPrivileged() ? IS_PRIVILEGED : 0));
         if (ticket.writtenRowCount() != null) {
             output.writeLong(ticket.writtenRowCount());
         }
+        output.writeLong(ticket.runTime().endedMillis());
     }
 
     private static void writeTexts(ByteArrayDataOutput output, Ticket ticket) {
@@ -151,7 +154,8 @@ public record TicketBlock(long[] ticketIds, int[] searchKeys, byte[] fields, byt
                 fields.getLong(),
                 readError(fields, texts),
                 ((flags = fields.get()) & HAS_ROW_COUNT) == 0 ? null : fields.getLong(),
-                (flags & IS_PRIVILEGED) != 0);
+                (flags & IS_PRIVILEGED) != 0,
+                (flags & HAS_RUN_TIME) == 0 ? RunTime.ZERO : new RunTime(fields.getLong(), 0));
     }
 
     private static @Nullable SqlError readError(ByteBuffer fields, @Nullable ByteBuffer texts) {

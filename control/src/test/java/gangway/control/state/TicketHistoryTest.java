@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlState;
 import gangway.control.protocol.ReadResult;
+import gangway.control.ticket.RunTime;
 import gangway.control.ticket.Ticket;
 import gangway.control.ticket.TicketState;
 import java.util.ArrayList;
@@ -95,6 +96,7 @@ class TicketHistoryTest {
                 10,
                 hasFailed ? new SqlError(SqlState.IO_ERROR, "message", "detail", null, "context", 11) : null,
                 hasFailed ? null : 12L,
-                ticketId % 3 == 0);
+                ticketId % 3 == 0,
+                new RunTime(13, 0));
     }
 }

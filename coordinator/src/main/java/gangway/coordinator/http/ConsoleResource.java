@@ -1,9 +1,7 @@
 package gangway.coordinator.http;
 
-import gangway.coordinator.security.AuditLog;
 import static java.net.HttpURLConnection.HTTP_OK;
 
-import com.google.common.base.Ascii;
 import com.google.common.primitives.Longs;
 import com.sun.net.httpserver.HttpExchange;
 import gangway.columnar.SqlException;
@@ -14,7 +12,6 @@ import gangway.control.catalog.Team;
 import gangway.control.protocol.ReadRequest;
 import gangway.control.protocol.ReadResult;
 import gangway.control.ticket.Ticket;
-import gangway.control.ticket.TicketState;
 import gangway.coordinator.administration.TeamChanges;
 import gangway.coordinator.execution.Blocking;
 import gangway.coordinator.execution.ControlPlane;
@@ -23,10 +20,10 @@ import gangway.coordinator.monitoring.ClusterOverview;
 import gangway.coordinator.monitoring.QueueHistory;
 import gangway.coordinator.monitoring.SharedRead;
 import gangway.coordinator.security.AccessControl;
+import gangway.coordinator.security.AuditLog;
 import gangway.coordinator.security.Authenticator;
 import gangway.coordinator.security.Identity;
 import gangway.coordinator.system.ClusterReader;
-import gangway.coordinator.system.TicketsTable;
 import gangway.planner.syntax.Option;
 import java.io.IOException;
 import java.time.Duration;
@@ -35,7 +32,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -43,7 +39,6 @@ import tools.jackson.databind.node.ObjectNode;
 final class ConsoleResource {
     static final String PATH_PREFIX = "/console/api/";
 
-    
     private static final long COMMIT_REPLY_TIMEOUT_MILLIS = 500;
 
     record ClusterReply(ClusterOverview overview, long ageMillis) {}
@@ -90,7 +85,7 @@ final class ConsoleResource {
             default -> throw Requests.createUnknownPath(exchange);
         };
         exchange.getResponseHeaders().set("Server-Time-Millis", Long.toString(System.currentTimeMillis()));
-Responses.sendJson(exchange, HTTP_OK, reply);
+        Responses.sendJson(exchange, HTTP_OK, reply);
     }
 
     private ClusterReply describeCluster(Identity identity) {
@@ -105,7 +100,13 @@ Responses.sendJson(exchange, HTTP_OK, reply);
     }
 
     private ObjectNode describeTicket(Ticket ticket) {
-        return tickets.formatTicket(ticket).put("blocked_by_team", ticket.queueStatus() == null ? null : reader.findTeamOfTicket(ticket.queueStatus().blockedByTicketId())).putPOJO("profile", queries.getProfiles().fetchProfile(ticket));
+        return tickets.formatTicket(ticket)
+                .put(
+                        "blocked_by_team",
+                        ticket.queueStatus() == null
+                                ? null
+                                : reader.findTeamOfTicket(ticket.queueStatus().blockedByTicketId()))
+                .putPOJO("profile", queries.getProfiles().fetchProfile(ticket));
     }
 
     /** Applies {@code is_paused} and the options of {@code ALTER TEAM}, and returns the team as committed. */
@@ -115,9 +116,8 @@ Responses.sendJson(exchange, HTTP_OK, reply);
         }
         String name = Requests.requireParameter(exchange, "team").text();
         JsonNode fields = Requests.readJson(exchange.getRequestBody());
- AuditLog.logStatement(identity, "ALTER TEAM " + name + " " + fields);
- CompletableFuture<Catalog> commit = controlPlane.commitTransaction(
-                parseTeamChanges(name, fields), List.of());
+        AuditLog.logStatement(identity, "ALTER TEAM " + name + " " + fields);
+        CompletableFuture<Catalog> commit = controlPlane.commitTransaction(parseTeamChanges(name, fields), List.of());
         // The reply to a lowered limit waits until the team is within it, which can take max_run_time. A barrier is
         // applied after the commit, so its reply already has the change.
         Catalog catalog = ClusterReader.awaitReply(controlPlane.synchronizeCatalog());

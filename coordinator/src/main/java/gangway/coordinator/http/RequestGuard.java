@@ -20,7 +20,7 @@ final class RequestGuard {
 
     private record Login(String userName, String password) {}
 
-private final boolean usesTls;
+    private final boolean usesTls;
     private final Authenticator authenticator;
 
     RequestGuard(boolean usesTls, Authenticator authenticator) {
@@ -51,11 +51,23 @@ private final boolean usesTls;
     }
 
     /** Admits any user, and on a local cluster also a request that names none. It needs no manager. */
- void requirePasswordIfSecured(HttpExchange exchange) { if (usesTls) { Login login = parseLogin(exchange); authenticator.checkLastKnownPassword(login.userName(), login.password(), exchange.getRemoteAddress().getAddress()); } }
+    void requirePasswordIfSecured(HttpExchange exchange) {
+        if (usesTls) {
+            Login login = parseLogin(exchange);
+            authenticator.checkLastKnownPassword(
+                    login.userName(),
+                    login.password(),
+                    exchange.getRemoteAddress().getAddress());
+        }
+    }
 
- Identity authenticateUser(HttpExchange exchange) { Login login = parseLogin(exchange); return authenticator.authenticate(login.userName(), login.password(), exchange.getRemoteAddress().getAddress()); }
+    Identity authenticateUser(HttpExchange exchange) {
+        Login login = parseLogin(exchange);
+        return authenticator.authenticate(
+                login.userName(), login.password(), exchange.getRemoteAddress().getAddress());
+    }
 
- private static Login parseLogin(HttpExchange exchange) {
+    private static Login parseLogin(HttpExchange exchange) {
         String credentials = decodeCredentials(
                 Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst("Authorization"), ""));
         int separatorIndex = credentials.indexOf(':');

@@ -19,7 +19,13 @@ import org.jspecify.annotations.Nullable;
  * @param text a lower-case part of the statement, the user name or the application name
  * @param activeAtMillis the start of a minute during which the ticket was queued or running
  */
-record TicketSearch(@Nullable String team, @Nullable TicketState state, @Nullable String text, long activeAtMillis, long minDurationMillis, int offset) {
+record TicketSearch(
+        @Nullable String team,
+        @Nullable TicketState state,
+        @Nullable String text,
+        long activeAtMillis,
+        long minDurationMillis,
+        int offset) {
     private static final int PAGE_SIZE = 100;
     private static final long MINUTE_MILLIS = 60_000;
 
@@ -40,8 +46,14 @@ record TicketSearch(@Nullable String team, @Nullable TicketState state, @Nullabl
         if (state != null && text == null && activeAtMillis == 0 && minDurationMillis == 0 && offset == 0) {
             return reader.searchTickets(team, state, PAGE_SIZE, identity);
         }
-        List<Ticket> candidates = state == null || state.isFinished() ? reader.listTickets(identity, /* includesTexts= */ true).reversed() : reader.listUnfinishedTickets(identity);
-        return candidates.stream().filter(this::matchesTicket).skip(offset).limit(PAGE_SIZE).toList();
+        List<Ticket> candidates = state == null || state.isFinished()
+                ? reader.listTickets(identity, /* includesTexts= */ true).reversed()
+                : reader.listUnfinishedTickets(identity);
+        return candidates.stream()
+                .filter(this::matchesTicket)
+                .skip(offset)
+                .limit(PAGE_SIZE)
+                .toList();
     }
 
     private boolean matchesTicket(Ticket ticket) {
@@ -49,12 +61,17 @@ record TicketSearch(@Nullable String team, @Nullable TicketState state, @Nullabl
         return (team == null || team.equals(ticket.team()))
                 && (state == null || state == ticket.state())
                 && (minDurationMillis == 0 || endMillis - ticket.submittedAtMillis() >= minDurationMillis)
-                && (activeAtMillis == 0 || (ticket.submittedAtMillis() < activeAtMillis + MINUTE_MILLIS && endMillis >= activeAtMillis))
-                && (text == null || String.join("\n", ticket.sql(), ticket.userName(), ticket.applicationName()).toLowerCase(Locale.ROOT).contains(text));
+                && (activeAtMillis == 0
+                        || (ticket.submittedAtMillis() < activeAtMillis + MINUTE_MILLIS && endMillis >= activeAtMillis))
+                && (text == null
+                        || String.join("\n", ticket.sql(), ticket.userName(), ticket.applicationName())
+                                .toLowerCase(Locale.ROOT)
+                                .contains(text));
     }
 
     private static TicketState parseState(String name) {
-        String[] names = Stream.of(TicketState.values()).map(TicketsTable::formatState).toArray(String[]::new);
+        String[] names =
+                Stream.of(TicketState.values()).map(TicketsTable::formatState).toArray(String[]::new);
         return TicketState.valueOf(Ascii.toUpperCase(new SettingValue("state", name).parseChoice(names)));
     }
 

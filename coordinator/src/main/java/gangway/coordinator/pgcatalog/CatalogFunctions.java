@@ -91,7 +91,10 @@ public final class CatalogFunctions {
                 FunctionEntry.findEntry(arguments.getInt(0)).map(FunctionEntry::formatResult);
             case "pg_get_expr" -> Optional.of(arguments.getString(0));
             // pg_dump removes the last character, which is a semicolon in PostgreSQL.
-case "pg_get_viewdef" -> findRelation(arguments).map(entry -> entry.findViewSql(view.createScanRequest())).map(sql -> sql + ";");
+            case "pg_get_viewdef" ->
+                findRelation(arguments)
+                        .map(entry -> entry.findViewSql(view.createScanRequest()))
+                        .map(sql -> sql + ";");
             case "pg_relation_is_publishable" -> findRelation(arguments).map(_ -> false);
             case "pg_encoding_to_char" -> Optional.of(arguments.getInt(0) == ServerRows.UTF8_ENCODING ? "UTF8" : "");
             case "obj_description" ->

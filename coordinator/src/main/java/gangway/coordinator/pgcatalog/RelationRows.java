@@ -210,7 +210,9 @@ final class RelationRows {
         if (!table.clusterKeys().isEmpty()) {
             options.add(table.clusterKeys().stream()
                     .map(key -> {
-                        String name = Identifiers.quoteIfNeeded(table.columns().get(table.getColumnIndex(key.columnId())).name());
+                        String name = Identifiers.quoteIfNeeded(table.columns()
+                                .get(table.getColumnIndex(key.columnId()))
+                                .name());
                         return key.truncationUnit() == null
                                 ? name
                                 : "date_trunc('%s',%s)".formatted(key.truncationUnit(), name);

@@ -1,12 +1,12 @@
 package gangway.coordinator.pgwire;
 
-import gangway.formats.BinaryCodec;
 import gangway.columnar.DataType;
-import gangway.formats.ClientEncoding;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.coordinator.query.CopyTarget;
 import gangway.expression.text.Utf8Text;
+import gangway.formats.BinaryCodec;
+import gangway.formats.ClientEncoding;
 import java.nio.ByteBuffer;
 
 /** Reads the fields of one message in order. A body that is too short or too long is reported as 08P01. */
@@ -16,7 +16,7 @@ final class ClientMessage {
 
     private ClientEncoding encoding = ClientEncoding.DEFAULT;
 
-ClientMessage(char type, ByteBuffer body) {
+    ClientMessage(char type, ByteBuffer body) {
         this.type = type;
         this.body = body;
     }
@@ -76,12 +76,21 @@ ClientMessage(char type, ByteBuffer body) {
         }
     }
 
-    void setEncoding(ClientEncoding newEncoding) { encoding = newEncoding; }
+    void setEncoding(ClientEncoding newEncoding) {
+        encoding = newEncoding;
+    }
 
- String decodeText(byte[] bytes) { ByteBuffer text = encoding.convertToUtf8(ByteBuffer.wrap(bytes)); return Utf8Text.decode(text.array(), 0, text.limit()); }
+    String decodeText(byte[] bytes) {
+        ByteBuffer text = encoding.convertToUtf8(ByteBuffer.wrap(bytes));
+        return Utf8Text.decode(text.array(), 0, text.limit());
+    }
 
- Object decodeBinary(DataType valueType, byte[] bytes) { ByteBuffer value = encoding.needsConversion(valueType, /* isBinary= */ true) ? encoding.convertToUtf8(ByteBuffer.wrap(bytes)) : ByteBuffer.wrap(bytes);
- return BinaryCodec.decodeValue(valueType, value.array(), 0, value.limit()); }
+    Object decodeBinary(DataType valueType, byte[] bytes) {
+        ByteBuffer value = encoding.needsConversion(valueType, /* isBinary= */ true)
+                ? encoding.convertToUtf8(ByteBuffer.wrap(bytes))
+                : ByteBuffer.wrap(bytes);
+        return BinaryCodec.decodeValue(valueType, value.array(), 0, value.limit());
+    }
 
     private void requireBytes(int length) {
         if (length < 0 || length > body.remaining()) {

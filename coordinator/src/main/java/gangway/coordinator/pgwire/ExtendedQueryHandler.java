@@ -13,7 +13,6 @@ import gangway.coordinator.session.PreparedStatement;
 import gangway.coordinator.session.Session;
 import gangway.coordinator.session.ValueFormats;
 import gangway.expression.text.TextCodec;
-import gangway.formats.BinaryCodec;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

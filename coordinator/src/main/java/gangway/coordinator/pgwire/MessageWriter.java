@@ -1,7 +1,5 @@
 package gangway.coordinator.pgwire;
 
-import gangway.coordinator.state.Setting;
-import gangway.formats.ClientEncoding;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlState;
@@ -9,8 +7,10 @@ import gangway.coordinator.pgcatalog.PostgresTypes;
 import gangway.coordinator.query.ResultColumn;
 import gangway.coordinator.session.PreparedStatement;
 import gangway.coordinator.session.ValueFormats;
+import gangway.coordinator.state.Setting;
 import gangway.coordinator.state.TransactionStatus;
 import gangway.expression.text.OutputBuffer;
+import gangway.formats.ClientEncoding;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +47,7 @@ final class MessageWriter {
     private int completeLength;
 
     private long sentBytes;
-private ClientEncoding encoding = ClientEncoding.DEFAULT;
+    private ClientEncoding encoding = ClientEncoding.DEFAULT;
 
     MessageWriter(Output output) {
         this.output = output;
@@ -127,12 +127,19 @@ private ClientEncoding encoding = ClientEncoding.DEFAULT;
         endMessage();
     }
 
-    ClientEncoding getEncoding() { return encoding; }
+    ClientEncoding getEncoding() {
+        return encoding;
+    }
 
- void setEncoding(ClientEncoding newEncoding) { encoding = newEncoding; }
+    void setEncoding(ClientEncoding newEncoding) {
+        encoding = newEncoding;
+    }
 
- /** A new {@code client_encoding} applies from the message that reports it. */
- void writeParameterStatus(String name, String value) { if (name.equals(Setting.CLIENT_ENCODING.getSqlName())) { encoding = ClientEncoding.parseName(value); }
+    /** A new {@code client_encoding} applies from the message that reports it. */
+    void writeParameterStatus(String name, String value) {
+        if (name.equals(Setting.CLIENT_ENCODING.getSqlName())) {
+            encoding = ClientEncoding.parseName(value);
+        }
         beginMessage('S');
         writeString(name);
         writeString(value);
@@ -232,7 +239,8 @@ private ClientEncoding encoding = ClientEncoding.DEFAULT;
 
     private void writeString(String value) {
         // An error may quote input with a zero byte, which would end the field early.
-        byte[] bytes = value.replace('\0', '?').getBytes(encoding.charset()); buffer.writeBytes(bytes, 0, bytes.length);
+        byte[] bytes = value.replace('\0', '?').getBytes(encoding.charset());
+        buffer.writeBytes(bytes, 0, bytes.length);
         buffer.writeByte(0);
     }
 }

@@ -1,6 +1,5 @@
 package gangway.coordinator.pgwire;
 
-import java.util.List;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlState;
 import gangway.coordinator.query.StatementResult;
@@ -8,6 +7,7 @@ import gangway.coordinator.session.Session;
 import gangway.coordinator.session.ValueFormats;
 import gangway.coordinator.state.TransactionStatus;
 import java.util.Iterator;
+import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 
@@ -68,7 +68,8 @@ final class QueryProtocol {
 
     private void handleMessage(ClientMessage message) {
         try {
-            message.setEncoding(writer.getEncoding()); dispatchMessage(message);
+            message.setEncoding(writer.getEncoding());
+            dispatchMessage(message);
         } catch (FatalException | ClientDisconnectedException exception) {
             throw exception;
         } catch (RuntimeException | StackOverflowError | OutOfMemoryError | AssertionError failure) {

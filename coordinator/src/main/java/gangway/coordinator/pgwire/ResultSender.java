@@ -1,6 +1,5 @@
 package gangway.coordinator.pgwire;
 
-import java.util.List;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.coordinator.query.RowStream;
@@ -9,6 +8,7 @@ import gangway.coordinator.session.Session;
 import gangway.coordinator.session.ValueFormats;
 import gangway.expression.text.OutputBuffer;
 import gangway.formats.CopyWriter;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** Completes a statement on the wire: its rows, its {@code COPY} data in either direction, and its command tag. */
@@ -27,7 +27,8 @@ final class ResultSender {
     String transferData(StatementResult result) {
         return switch (result) {
             case StatementResult.Command(String tag) -> tag;
-            case StatementResult.Rows rows -> rows.formatTag(sendRows(rows, new ValueFormats(List.of(rows.isBinary())), RowStream.ALL_ROWS));
+            case StatementResult.Rows rows ->
+                rows.formatTag(sendRows(rows, new ValueFormats(List.of(rows.isBinary())), RowStream.ALL_ROWS));
             case StatementResult.CopyIn copy -> "COPY " + receiveCopyData(copy);
             case StatementResult.CopyOut copy -> "COPY " + sendCopyData(copy);
         };

@@ -21,7 +21,8 @@ final class RowEncoder implements RowStream.RowConsumer {
     private static final boolean[] NO_NULLS = {};
 
     private final MessageWriter writer;
-    private final boolean isUtf8; private final DataType[] types;
+    private final boolean isUtf8;
+    private final DataType[] types;
     /** Null for a column in binary format. */
     private final @Nullable TextCodec[] textCodecs;
 
@@ -31,7 +32,8 @@ final class RowEncoder implements RowStream.RowConsumer {
     private boolean hasBatch;
 
     RowEncoder(MessageWriter writer, List<ResultColumn> columns, ValueFormats formats, SessionValues session) {
-        this.writer = writer; isUtf8 = writer.getEncoding().isUtf8();
+        this.writer = writer;
+        isUtf8 = writer.getEncoding().isUtf8();
         types = new DataType[columns.size()];
         textCodecs = new TextCodec[columns.size()];
         nullsByColumn = new boolean[columns.size()][];
@@ -67,8 +69,10 @@ final class RowEncoder implements RowStream.RowConsumer {
             } else {
                 BinaryCodec.encodeRow(types[columnIndex], vector, rowIndex, output);
             }
-            if (!isUtf8 && writer.getEncoding().needsConversion(types[columnIndex], textCodec == null)) { writer.getEncoding().convertTail(output, valueOffset); }
- output.setInt(valueOffset - Integer.BYTES, output.getLength() - valueOffset);
+            if (!isUtf8 && writer.getEncoding().needsConversion(types[columnIndex], textCodec == null)) {
+                writer.getEncoding().convertTail(output, valueOffset);
+            }
+            output.setInt(valueOffset - Integer.BYTES, output.getLength() - valueOffset);
         }
         writer.endMessage();
     }

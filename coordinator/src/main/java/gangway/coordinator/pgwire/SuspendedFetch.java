@@ -1,11 +1,11 @@
 package gangway.coordinator.pgwire;
 
-import gangway.formats.ClientEncoding;
 import gangway.columnar.SqlException;
 import gangway.coordinator.query.RowStream;
 import gangway.coordinator.query.StatementResult;
 import gangway.coordinator.session.Portal;
 import gangway.expression.SessionValues;
+import gangway.formats.ClientEncoding;
 import java.lang.ref.SoftReference;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -37,7 +37,8 @@ final class SuspendedFetch {
     void prefetchRows(SessionValues session, ClientEncoding encoding) {
         List<byte[]> messages = new ArrayList<>();
         MessageWriter writer = new MessageWriter((bytes, length) -> messages.add(Arrays.copyOf(bytes, length)));
-        writer.setEncoding(encoding); RowEncoder encoder = new RowEncoder(writer, rows.columns(), portal.getFormats(), session);
+        writer.setEncoding(encoding);
+        RowEncoder encoder = new RowEncoder(writer, rows.columns(), portal.getFormats(), session);
         long rowCount = 0;
         try (RowStream preview = rows.stream().openPreview()) {
             while (rowCount < rowLimit

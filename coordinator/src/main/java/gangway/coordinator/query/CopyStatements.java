@@ -1,12 +1,12 @@
 package gangway.coordinator.query;
 
-import gangway.coordinator.state.Setting;
-import gangway.formats.ClientEncoding;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.Privilege;
 import gangway.coordinator.state.CatalogView;
 import gangway.coordinator.state.SessionState;
+import gangway.coordinator.state.Setting;
+import gangway.formats.ClientEncoding;
 import gangway.formats.CopyColumn;
 import gangway.formats.CopyOptions;
 import gangway.formats.CopyWriter;
@@ -68,20 +68,23 @@ public final class CopyStatements {
     }
 
     private CopyOptions parseOptions(List<Option> options, boolean isInput) {
- Map<String, List<String>> values = indexOptions(options);
- String name = session.getSettings().getValue(Setting.CLIENT_ENCODING);
- if (!ClientEncoding.parseName(name).isUtf8()) { values.putIfAbsent("encoding", List.of(name)); }
- return CopyOptions.parse(values, isInput); }
+        Map<String, List<String>> values = indexOptions(options);
+        String name = session.getSettings().getValue(Setting.CLIENT_ENCODING);
+        if (!ClientEncoding.parseName(name).isUtf8()) {
+            values.putIfAbsent("encoding", List.of(name));
+        }
+        return CopyOptions.parse(values, isInput);
+    }
 
- private static Map<String, List<String>> indexOptions(List<Option> options) {
+    private static Map<String, List<String>> indexOptions(List<Option> options) {
         Map<String, List<String>> valuesByName = new LinkedHashMap<>();
         for (Option option : options) {
             if (valuesByName.put(option.name(), option.values()) != null) {
                 throw SqlText.createError(SqlState.SYNTAX_ERROR, "conflicting or redundant options", option.position());
             }
         }
-        
- return valuesByName;
+
+        return valuesByName;
     }
 
     private static List<ColumnDefinition> selectColumns(TableDefinition table, List<String> columnNames) {

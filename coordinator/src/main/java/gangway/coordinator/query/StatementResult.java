@@ -15,10 +15,15 @@ public sealed interface StatementResult extends AutoCloseable {
     record Command(String tag) implements StatementResult {}
 
     /** Rows to read. {@code command} is the first word of the command tag. {@code isBinary} applies to simple queries. */
- record Rows(String command, List<ResultColumn> columns, RowStream stream, boolean isBinary) implements StatementResult {
- public Rows(String command, List<ResultColumn> columns, RowStream stream) { this(command, columns, stream, false); }
+    record Rows(String command, List<ResultColumn> columns, RowStream stream, boolean isBinary)
+            implements StatementResult {
+        public Rows(String command, List<ResultColumn> columns, RowStream stream) {
+            this(command, columns, stream, false);
+        }
 
- public Rows withBinaryFormat(boolean isBinaryCursor) { return new Rows(command, columns, stream, isBinaryCursor); }
+        public Rows withBinaryFormat(boolean isBinaryCursor) {
+            return new Rows(command, columns, stream, isBinaryCursor);
+        }
 
         public static Rows fromText(String command, List<ResultColumn> columns, List<List<String>> rows) {
             return new Rows(

@@ -11,6 +11,10 @@ public final class AuditLog {
 
     /** Must precede the commit, so that no committed statement is missing. {@code sql} must contain no password. */
     public static void logStatement(Identity identity, String sql) {
-        LOG.atInfo().addKeyValue("user", identity.userName()).addKeyValue("team", identity.team()).addKeyValue("sql", sql).log("Catalog statement");
+        LOG.atInfo()
+                .addKeyValue("user", identity.userName())
+                .addKeyValue("team", identity.team())
+                .addKeyValue("sql", sql)
+                .log("Catalog statement");
     }
 }

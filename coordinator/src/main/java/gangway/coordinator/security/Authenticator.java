@@ -63,11 +63,15 @@ public final class Authenticator {
     }
 
     /** Checks a password against the catalog replica, so that metrics stay readable while the managers are down. */
- public void checkLastKnownPassword(String userName, String password, InetAddress clientAddress) {
-   awaitManagers(controlPlane.getRegistration());
-   limiter.checkAttempt(userName, clientAddress, getVerifier(controlPlane.getCatalog(), userName).matchesPassword(password)); }
+    public void checkLastKnownPassword(String userName, String password, InetAddress clientAddress) {
+        awaitManagers(controlPlane.getRegistration());
+        limiter.checkAttempt(
+                userName,
+                clientAddress,
+                getVerifier(controlPlane.getCatalog(), userName).matchesPassword(password));
+    }
 
- public ScramExchange startExchange(String userName, InetAddress clientAddress, X509Certificate serverCertificate) {
+    public ScramExchange startExchange(String userName, InetAddress clientAddress, X509Certificate serverCertificate) {
         return new ScramExchange(
                 fetchVerifier(userName),
                 serverCertificate,
@@ -164,9 +168,11 @@ public final class Authenticator {
 
     private ScramVerifier fetchVerifier(String userName) {
         awaitManagers(controlPlane.getRegistration());
-        return getVerifier(awaitManagers(controlPlane.synchronizeCatalog()), userName); }
+        return getVerifier(awaitManagers(controlPlane.synchronizeCatalog()), userName);
+    }
 
- private ScramVerifier getVerifier(Catalog catalog, String userName) { User user = findUser(catalog, userName);
+    private ScramVerifier getVerifier(Catalog catalog, String userName) {
+        User user = findUser(catalog, userName);
         return user == null || user.passwordVerifier() == null
                 ? ScramVerifier.createUnmatchable(
                         userName, requireNonNull(credentials).clusterSecret())

@@ -1,6 +1,5 @@
 package gangway.coordinator.session;
 
-import gangway.coordinator.security.AuditLog;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Strings;
@@ -18,6 +17,7 @@ import gangway.coordinator.execution.QuerySpecification;
 import gangway.coordinator.query.AnalyzedQuery;
 import gangway.coordinator.query.QueryInvocation;
 import gangway.coordinator.query.QueryRunner;
+import gangway.coordinator.security.AuditLog;
 import gangway.coordinator.security.Identity;
 import gangway.coordinator.state.CatalogView;
 import gangway.coordinator.state.CoordinatorServices;
@@ -81,7 +81,9 @@ public final class SessionManager {
             Settings settings = session.getSettings();
             QueryRunner queries = new QueryRunner(session, directory);
             String sql = statement.sql();
- if (statement.syntax() instanceof SchemaStatement) { AuditLog.logStatement(session.getLatestIdentity(), sql); }
+            if (statement.syntax() instanceof SchemaStatement) {
+                AuditLog.logStatement(session.getLatestIdentity(), sql);
+            }
             switch (statement.syntax()) {
                 case null -> {}
                 case SchemaStatement.CreateTableAs create

@@ -82,11 +82,14 @@ final class SessionStatements {
                 }
                 yield runCommand("SET", () -> transactionControl.applyModes(set.modes(), set.isSessionDefault()));
             }
-            case SessionStatement.Commit(boolean isChained) -> new Command(transactionControl.endBlock(true, isChained));
-            case SessionStatement.Rollback(boolean isChained) -> new Command(transactionControl.endBlock(false, isChained));
- case SessionStatement.NoOperation(String commandTag) -> new Command(commandTag);
- case SessionStatement.DiscardTemporary() -> runCommand("DISCARD TEMP", this::dropTemporaryTables);
- case SessionStatement.LockForReading lock -> runCommand("LOCK TABLE", () -> transactionControl.lockForReading(lock));
+            case SessionStatement.Commit(boolean isChained) ->
+                new Command(transactionControl.endBlock(true, isChained));
+            case SessionStatement.Rollback(boolean isChained) ->
+                new Command(transactionControl.endBlock(false, isChained));
+            case SessionStatement.NoOperation(String commandTag) -> new Command(commandTag);
+            case SessionStatement.DiscardTemporary() -> runCommand("DISCARD TEMP", this::dropTemporaryTables);
+            case SessionStatement.LockForReading lock ->
+                runCommand("LOCK TABLE", () -> transactionControl.lockForReading(lock));
             case SessionStatement.Savepoint(String name) -> {
                 transaction.requireBlock("SAVEPOINT");
                 transaction.createSavepoint(name);
@@ -168,14 +171,16 @@ final class SessionStatements {
 
     private Command declareCursor(
             SessionStatement.DeclareCursor statement, PreparedStatement prepared, List<@Nullable Object> parameters) {
-        
+
         if (!statement.isHoldable()) {
             session.getTransaction().requireBlock("DECLARE CURSOR");
         }
         portals.checkNameIsFree(statement.name());
         portals.addPortal(
                 statement.name(),
-                new Portal(prepared, queries.runQuery(prepared.requireQuery(), parameters).withBinaryFormat(statement.isBinary())),
+                new Portal(
+                        prepared,
+                        queries.runQuery(prepared.requireQuery(), parameters).withBinaryFormat(statement.isBinary())),
                 statement.isHoldable());
         return new Command("DECLARE CURSOR");
     }
@@ -246,9 +251,12 @@ final class SessionStatements {
         preparedStatements.removeAll();
         session.changeSetting(Setting.ROLE.getSqlName(), null, false);
         session.resetSettings();
-        dropTemporaryTables(); }
+        dropTemporaryTables();
+    }
 
- private void dropTemporaryTables() { Transaction transaction = session.getTransaction(); DropPlanner.planSchemaDrop(transaction.getCatalog(), session.getTemporarySchema())
+    private void dropTemporaryTables() {
+        Transaction transaction = session.getTransaction();
+        DropPlanner.planSchemaDrop(transaction.getCatalog(), session.getTemporarySchema())
                 .forEach(transaction::addChange);
         // The closed portals and statements can't be restored, so a later error in a pipeline must not undo the rest.
         transactionControl.commit();

@@ -1,6 +1,5 @@
 package gangway.coordinator.session;
 
-import gangway.coordinator.security.AuditLog;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -12,6 +11,7 @@ import gangway.coordinator.query.ExplainStatement;
 import gangway.coordinator.query.QueryRunner;
 import gangway.coordinator.query.ResultColumn;
 import gangway.coordinator.query.StatementResult;
+import gangway.coordinator.security.AuditLog;
 import gangway.coordinator.state.SessionState;
 import gangway.coordinator.state.TransactionStatus;
 import gangway.planner.syntax.AdministrationStatement;
@@ -112,10 +112,13 @@ final class StatementDispatcher {
     }
 
     StatementResult executeStatement(PreparedStatement prepared, List<@Nullable Object> parameters) {
-        StatementResult result = prepared.isWrite() ? recorder.executeWrite(prepared, parameters, () -> dispatchStatement(prepared, parameters))
+        StatementResult result = prepared.isWrite()
+                ? recorder.executeWrite(prepared, parameters, () -> dispatchStatement(prepared, parameters))
                 : dispatchStatement(prepared, parameters);
- if (prepared.syntax() instanceof SchemaStatement || prepared.syntax() instanceof AdministrationStatement) { AuditLog.logStatement(session.getLatestIdentity(), prepared.sql()); }
- return result;
+        if (prepared.syntax() instanceof SchemaStatement || prepared.syntax() instanceof AdministrationStatement) {
+            AuditLog.logStatement(session.getLatestIdentity(), prepared.sql());
+        }
+        return result;
     }
 
     private StatementResult dispatchStatement(PreparedStatement prepared, List<@Nullable Object> parameters) {
@@ -126,7 +129,9 @@ final class StatementDispatcher {
                     : queries.runStatement(prepared.query(), parameters);
         }
         if (!endsTransaction(syntax)) {
-            queries.flushInserts(); } return switch (syntax) {
+            queries.flushInserts();
+        }
+        return switch (syntax) {
             case SessionStatement statement ->
                 sessionStatements.executeStatement(statement, prepared, parameters, this);
             case SchemaStatement statement ->

@@ -18,8 +18,9 @@ final class TransactionControl {
     private final Transaction transaction;
     private final QueryRunner queries;
     private final Portals portals;
-/** Unlike the settings, these survive a failure of the block. */
-private SessionStatement.TransactionModes blockModes = new SessionStatement.TransactionModes(null, null);
+    /** Unlike the settings, these survive a failure of the block. */
+    private SessionStatement.TransactionModes blockModes = new SessionStatement.TransactionModes(null, null);
+
     private final RequestIds requestIds;
 
     TransactionControl(SessionState session, QueryRunner queries, Portals portals) {
@@ -48,20 +49,27 @@ private SessionStatement.TransactionModes blockModes = new SessionStatement.Tran
         if (modes.isReadOnly() != null) {
             session.changeSetting(
                     prefix + Setting.TRANSACTION_READ_ONLY.getSqlName(),
-                    modes.isReadOnly().toString(), !isSessionDefault); }
- blockModes = new SessionStatement.TransactionModes(session.getSettings().getValue(Setting.TRANSACTION_ISOLATION), session.getSettings().getValue(Setting.TRANSACTION_READ_ONLY).equals("on"));
+                    modes.isReadOnly().toString(),
+                    !isSessionDefault);
+        }
+        blockModes = new SessionStatement.TransactionModes(
+                session.getSettings().getValue(Setting.TRANSACTION_ISOLATION),
+                session.getSettings().getValue(Setting.TRANSACTION_READ_ONLY).equals("on"));
     }
 
     /** Runs {@code COMMIT} or {@code ROLLBACK} and returns the command tag. A failed block is always rolled back. */
     String endBlock(boolean isCommit, boolean isChained) {
- if (!isChained) { return endBlock(isCommit); }
- transaction.requireBlock((isCommit ? "COMMIT" : "ROLLBACK") + " AND CHAIN");
- SessionStatement.TransactionModes modes = blockModes;
- String tag = endBlock(isCommit);
- beginBlock(modes);
- return tag; }
+        if (!isChained) {
+            return endBlock(isCommit);
+        }
+        transaction.requireBlock((isCommit ? "COMMIT" : "ROLLBACK") + " AND CHAIN");
+        SessionStatement.TransactionModes modes = blockModes;
+        String tag = endBlock(isCommit);
+        beginBlock(modes);
+        return tag;
+    }
 
- private String endBlock(boolean isCommit) {
+    private String endBlock(boolean isCommit) {
         if (transaction.getStatus() == TransactionStatus.IDLE) {
             session.sendWarning(SqlState.NO_ACTIVE_SQL_TRANSACTION, "there is no transaction in progress");
         }
@@ -145,10 +153,13 @@ private SessionStatement.TransactionModes blockModes = new SessionStatement.Tran
         }
     }
 
-/** A snapshot keeps the tables readable as they are, which is all that this lock promises. */
- void lockForReading(SessionStatement.LockForReading lock) {
- transaction.requireBlock("LOCK TABLE");
- if (!session.getSettings().getValue(Setting.TRANSACTION_ISOLATION).equals("repeatable read")) { throw SqlException.createUnsupported("LOCK outside a REPEATABLE READ transaction"); }
- session.synchronizeCatalog();
- lock.tables().forEach(session.getCatalogView()::requireRelation); }
+    /** A snapshot keeps the tables readable as they are, which is all that this lock promises. */
+    void lockForReading(SessionStatement.LockForReading lock) {
+        transaction.requireBlock("LOCK TABLE");
+        if (!session.getSettings().getValue(Setting.TRANSACTION_ISOLATION).equals("repeatable read")) {
+            throw SqlException.createUnsupported("LOCK outside a REPEATABLE READ transaction");
+        }
+        session.synchronizeCatalog();
+        lock.tables().forEach(session.getCatalogView()::requireRelation);
+    }
 }

@@ -150,7 +150,9 @@ public final class SessionState {
                 start.timeMicros(),
                 login.userName(),
                 requireNonNullElse(settings.findRole(), login.userName()),
-                explicitSearchPath, processId, settings.getTextStyle());
+                explicitSearchPath,
+                processId,
+                settings.getTextStyle());
     }
 
     /** Starts the statement's clock and timeout. {@code displayedSql} must contain no password. */

@@ -1,8 +1,7 @@
 package gangway.coordinator.state;
 
-import gangway.formats.ClientEncoding;
-import com.google.common.base.CharMatcher;
 import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Maps;
@@ -10,6 +9,7 @@ import com.google.common.collect.Sets;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.expression.value.TimeZones;
+import gangway.formats.ClientEncoding;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,11 +17,13 @@ import org.jspecify.annotations.Nullable;
 public enum Setting {
     APPLICATION_NAME("application_name", ""),
     BYTEA_OUTPUT("bytea_output", "hex"),
-    CHECK_FUNCTION_BODIES("check_function_bodies", "on"), CLIENT_ENCODING("client_encoding", "UTF8"),
+    CHECK_FUNCTION_BODIES("check_function_bodies", "on"),
+    CLIENT_ENCODING("client_encoding", "UTF8"),
     CLIENT_MIN_MESSAGES("client_min_messages", "notice"),
     DATE_STYLE("DateStyle", "ISO, MDY"),
     DEFAULT_TABLE_ACCESS_METHOD("default_table_access_method", "heap"),
-    DEFAULT_TABLESPACE("default_tablespace", ""), DEFAULT_TRANSACTION_ISOLATION("default_transaction_isolation", "read committed"),
+    DEFAULT_TABLESPACE("default_tablespace", ""),
+    DEFAULT_TRANSACTION_ISOLATION("default_transaction_isolation", "read committed"),
     DEFAULT_TRANSACTION_READ_ONLY("default_transaction_read_only", "off"),
     EXTRA_FLOAT_DIGITS("extra_float_digits", "1"),
     MAX_THREADS_PER_WORKER("gangway.max_threads_per_worker", "0"),
@@ -31,22 +33,27 @@ public enum Setting {
     INTEGER_DATETIMES("integer_datetimes", "on"),
     INTERVAL_STYLE("IntervalStyle", "postgres"),
     IS_SUPERUSER("is_superuser", "off"),
-    JIT("jit", "off"), LC_COLLATE("lc_collate", "C"),
+    JIT("jit", "off"),
+    LC_COLLATE("lc_collate", "C"),
     /** No statement waits for a lock, so it never expires. */
     LOCK_TIMEOUT("lock_timeout", "0"),
     MAX_IDENTIFIER_LENGTH("max_identifier_length", "63"),
     MAX_INDEX_KEYS("max_index_keys", "32"),
     ROLE("role", "none"),
-    ROW_SECURITY("row_security", "on"), SEARCH_PATH("search_path", "\"$user\", public"),
+    ROW_SECURITY("row_security", "on"),
+    SEARCH_PATH("search_path", "\"$user\", public"),
     SERVER_ENCODING("server_encoding", "UTF8"),
     SERVER_VERSION("server_version", "18.0"),
     SERVER_VERSION_NUM("server_version_num", "180000"),
     SESSION_AUTHORIZATION("session_authorization", ""),
     STANDARD_CONFORMING_STRINGS("standard_conforming_strings", "on"),
     STATEMENT_TIMEOUT("statement_timeout", "0"),
-    SYNCHRONIZE_SEQSCANS("synchronize_seqscans", "on"), TIME_ZONE("TimeZone", "UTC"),
+    SYNCHRONIZE_SEQSCANS("synchronize_seqscans", "on"),
+    TIME_ZONE("TimeZone", "UTC"),
     TRANSACTION_ISOLATION("transaction_isolation", "read committed"),
-    TRANSACTION_READ_ONLY("transaction_read_only", "off"), TRANSACTION_TIMEOUT("transaction_timeout", "0"), XML_OPTION("xmloption", "content");
+    TRANSACTION_READ_ONLY("transaction_read_only", "off"),
+    TRANSACTION_TIMEOUT("transaction_timeout", "0"),
+    XML_OPTION("xmloption", "content");
 
     /** The settings whose values the protocol sends to the client at the start and after each change. */
     public static final ImmutableSet<Setting> REPORTED = Sets.immutableEnumSet(
@@ -103,9 +110,16 @@ public enum Setting {
             case CLIENT_ENCODING ->
                 Ascii.equalsIgnoreCase(value, "SQL_ASCII")
                         ? "SQL_ASCII"
-                        : ClientEncoding.parseName(CharMatcher.is('\'').trimFrom(value)).getName();
-            case DATE_STYLE -> Ascii.toLowerCase(value).matches("(iso *, *)?(dmy|euro(pean)?)( *, *iso)?") ? "ISO, DMY" : input.requireSupported("(iso|mdy|us)( *, *(iso|mdy|us))?", defaultValue);
- case INTERVAL_STYLE -> Ascii.equalsIgnoreCase(value, "iso_8601") ? "iso_8601" : input.requireSupported(defaultValue, defaultValue);
+                        : ClientEncoding.parseName(CharMatcher.is('\'').trimFrom(value))
+                                .getName();
+            case DATE_STYLE ->
+                Ascii.toLowerCase(value).matches("(iso *, *)?(dmy|euro(pean)?)( *, *iso)?")
+                        ? "ISO, DMY"
+                        : input.requireSupported("(iso|mdy|us)( *, *(iso|mdy|us))?", defaultValue);
+            case INTERVAL_STYLE ->
+                Ascii.equalsIgnoreCase(value, "iso_8601")
+                        ? "iso_8601"
+                        : input.requireSupported(defaultValue, defaultValue);
             case BYTEA_OUTPUT, DEFAULT_TABLE_ACCESS_METHOD, DEFAULT_TABLESPACE, TRANSACTION_TIMEOUT, XML_OPTION ->
                 input.requireSupported(defaultValue, defaultValue);
             case STANDARD_CONFORMING_STRINGS -> input.requireSupported("on|true|yes|1", defaultValue);
@@ -114,8 +128,13 @@ public enum Setting {
             case CLIENT_MIN_MESSAGES ->
                 input.parseChoice(
                         "debug5", "debug4", "debug3", "debug2", "debug1", "debug", "log", "notice", "warning", "error");
-            case CHECK_FUNCTION_BODIES, DEFAULT_TRANSACTION_READ_ONLY, JIT, ROW_SECURITY, SYNCHRONIZE_SEQSCANS, TRANSACTION_READ_ONLY -> input.parseBoolean() ? "on" : "off";
-            
+            case CHECK_FUNCTION_BODIES,
+                    DEFAULT_TRANSACTION_READ_ONLY,
+                    JIT,
+                    ROW_SECURITY,
+                    SYNCHRONIZE_SEQSCANS,
+                    TRANSACTION_READ_ONLY -> input.parseBoolean() ? "on" : "off";
+
             case EXTRA_FLOAT_DIGITS -> Integer.toString(input.parseInteger(-15, 3));
             case MAX_THREADS_PER_WORKER -> Integer.toString(input.parseInteger(0, Integer.MAX_VALUE));
             case IDLE_IN_TRANSACTION_SESSION_TIMEOUT, LOCK_TIMEOUT, STATEMENT_TIMEOUT ->

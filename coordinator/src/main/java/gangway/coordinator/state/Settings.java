@@ -1,12 +1,12 @@
 package gangway.coordinator.state;
 
-import gangway.expression.TextStyle;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.coordinator.security.Identity;
+import gangway.expression.TextStyle;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -176,5 +176,10 @@ public final class Settings {
         return new SettingValue(setting.getSqlName(), getValue(setting));
     }
 
-TextStyle getTextStyle() { return new TextStyle(getValue(Setting.DATE_STYLE).endsWith("DMY"), getValue(Setting.INTERVAL_STYLE).equals("iso_8601"), Integer.parseInt(getValue(Setting.EXTRA_FLOAT_DIGITS))); }
+    TextStyle getTextStyle() {
+        return new TextStyle(
+                getValue(Setting.DATE_STYLE).endsWith("DMY"),
+                getValue(Setting.INTERVAL_STYLE).equals("iso_8601"),
+                Integer.parseInt(getValue(Setting.EXTRA_FLOAT_DIGITS)));
+    }
 }

@@ -62,10 +62,14 @@ public final class ClusterReader {
     }
 
     /** Returns the team of any ticket, which is no secret, or null if the ticket does not exist. */
- public @Nullable String findTeamOfTicket(long ticketId) {
-   return readTickets(new ReadRequest.GetTicket(ticketId)).tickets().stream().map(Ticket::team).findFirst().orElse(null); }
+    public @Nullable String findTeamOfTicket(long ticketId) {
+        return readTickets(new ReadRequest.GetTicket(ticketId)).tickets().stream()
+                .map(Ticket::team)
+                .findFirst()
+                .orElse(null);
+    }
 
- /** Returns the queued and running tickets, in ticket order. */
+    /** Returns the queued and running tickets, in ticket order. */
     public List<Ticket> listUnfinishedTickets(Identity identity) {
         return filterVisible(readTickets(new ReadRequest.ListUnfinishedTickets()), identity);
     }

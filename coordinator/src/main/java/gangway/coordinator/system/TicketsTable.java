@@ -69,7 +69,11 @@ public final class TicketsTable {
                 .withColumn(
                         "error_message",
                         DataType.TEXT,
-                        ticket -> ticket.error() == null ? null : ticket.error().message());
+                        ticket -> ticket.error() == null ? null : ticket.error().message())
+                .withColumn(
+                        "run_ms",
+                        DataType.BIGINT,
+                        ticket -> ticket.runTime().getTotalMillis(System.currentTimeMillis()));
     }
 
     public static String formatState(TicketState state) {

@@ -32,8 +32,8 @@ public final class TypeCoercion {
 
     private static final Pattern RELATIVE_TIME = Pattern.compile("(?i)now|today|tomorrow|yesterday");
 
- /** A date whose meaning depends on {@code DateStyle}. */
- private static final Pattern DAY_AND_MONTH_FIRST = Pattern.compile("(?<![-/.:\\d])\\d{1,2}[-/. ]\\d{1,2}[-/. ]\\d");
+    /** A date whose meaning depends on {@code DateStyle}. */
+    private static final Pattern DAY_AND_MONTH_FIRST = Pattern.compile("(?<![-/.:\\d])\\d{1,2}[-/. ]\\d{1,2}[-/. ]\\d");
 
     private TypeCoercion() {}
 
@@ -204,8 +204,11 @@ public final class TypeCoercion {
             return new Constant(null, target);
         }
         if (expression instanceof Constant(String text, DataType source)) {
-            if (Casts.getVolatility(source, target) == Volatility.STABLE && DAY_AND_MONTH_FIRST.matcher(text).find()) { return new Cast(expression, target, false); }
- Object value = TextCodec.forType(target, SessionValues.DEFAULT).parseValue(text);
+            if (Casts.getVolatility(source, target) == Volatility.STABLE
+                    && DAY_AND_MONTH_FIRST.matcher(text).find()) {
+                return new Cast(expression, target, false);
+            }
+            Object value = TextCodec.forType(target, SessionValues.DEFAULT).parseValue(text);
             boolean dependsOnSession = Casts.getVolatility(source, target) == Volatility.STABLE
                     && (Objects.requireNonNullElse(target.elementType(), target).kind() == TypeKind.TIMESTAMPTZ
                             || RELATIVE_TIME.matcher(text).find());

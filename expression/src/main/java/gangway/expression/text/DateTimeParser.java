@@ -1,6 +1,5 @@
 package gangway.expression.text;
 
-import java.util.Collections;
 import static gangway.expression.value.DateTimes.MICROS_PER_DAY;
 import static gangway.expression.value.DateTimes.MICROS_PER_HOUR;
 import static gangway.expression.value.DateTimes.MICROS_PER_MINUTE;
@@ -20,6 +19,7 @@ import gangway.expression.value.TimeZones;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
@@ -228,8 +228,10 @@ final class DateTimeParser {
                 namedMonth == ABSENT && isYearFirst && dateFields.get(1).length() == 3;
         requireSyntax(dateFields.size() == (namedMonth != ABSENT || hasDayOfYear ? 2 : 3));
         int year = parseYear(isYearFirst ? dateFields.removeFirst() : dateFields.removeLast());
-        if (!isYearFirst && session.textStyle().isDayFirst()) { Collections.reverse(dateFields); }
- int day = Integer.parseInt(dateFields.getLast());
+        if (!isYearFirst && session.textStyle().isDayFirst()) {
+            Collections.reverse(dateFields);
+        }
+        int day = Integer.parseInt(dateFields.getLast());
         if (hasDayOfYear) {
             requireSyntax(day >= 1 && day <= 366);
             return DateTimes.createDate(year, 1, 1) + day - 1;

@@ -1,7 +1,5 @@
 package gangway.expression.text;
 
-import java.math.RoundingMode;
-import java.math.MathContext;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import gangway.columnar.DataType;
@@ -16,6 +14,8 @@ import gangway.expression.value.Numerics;
 import gangway.expression.value.Texts;
 import gangway.expression.value.ValueErrors;
 import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -30,9 +30,12 @@ final class FloatCodec extends TextCodec {
     private final boolean isReal;
 
     /** The significant digits to which output is rounded, or 0 for the shortest exact form. */
- private final int digitCount;
+    private final int digitCount;
 
- FloatCodec(DataType type, int extraDigitCount) { super(type); isReal = type.kind() == TypeKind.REAL; digitCount = extraDigitCount > 0 ? 0 : Math.max(1, (isReal ? 6 : 15) + extraDigitCount);
+    FloatCodec(DataType type, int extraDigitCount) {
+        super(type);
+        isReal = type.kind() == TypeKind.REAL;
+        digitCount = extraDigitCount > 0 ? 0 : Math.max(1, (isReal ? 6 : 15) + extraDigitCount);
     }
 
     @Override
@@ -77,7 +80,9 @@ final class FloatCodec extends TextCodec {
         double value = ((DoubleVector) vector).values()[rowIndex];
         double multiplier = (double) Numerics.getPowerOfTen(SHORT_SCALE);
         long unscaled = Math.round(value * multiplier);
-        if (isReal || digitCount > 0 || !(Math.abs(value) >= 1e-4 && Math.abs(value) < 1e9 && unscaled / multiplier == value)) {
+        if (isReal
+                || digitCount > 0
+                || !(Math.abs(value) >= 1e-4 && Math.abs(value) < 1e9 && unscaled / multiplier == value)) {
             super.formatRow(vector, rowIndex, output);
             return;
         }
@@ -91,14 +96,19 @@ final class FloatCodec extends TextCodec {
     @Override
     public String formatValue(Object value) {
         double number = (Double) value;
-        if (digitCount > 0 && Double.isFinite(number) && number != 0) { return formatDecimal(new BigDecimal(number, new MathContext(digitCount, RoundingMode.HALF_EVEN)), digitCount); }
- String text = isReal ? Float.toString((float) number) : Double.toString(number);
+        if (digitCount > 0 && Double.isFinite(number) && number != 0) {
+            return formatDecimal(
+                    new BigDecimal(number, new MathContext(digitCount, RoundingMode.HALF_EVEN)), digitCount);
+        }
+        String text = isReal ? Float.toString((float) number) : Double.toString(number);
         if (text.indexOf('E') < 0 && !(isReal && Double.isFinite(number) && Math.abs(number) >= 1e6)) {
             return text.endsWith(".0") ? text.substring(0, text.length() - 2) : text;
         }
-        return formatDecimal(new BigDecimal(text), isReal ? 6 : 15); }
+        return formatDecimal(new BigDecimal(text), isReal ? 6 : 15);
+    }
 
- private static String formatDecimal(BigDecimal value, int exponentLimit) { BigDecimal decimal = value.stripTrailingZeros();
+    private static String formatDecimal(BigDecimal value, int exponentLimit) {
+        BigDecimal decimal = value.stripTrailingZeros();
         int exponent = decimal.precision() - decimal.scale() - 1;
         if (exponent >= -4 && exponent < exponentLimit) {
             return decimal.toPlainString();

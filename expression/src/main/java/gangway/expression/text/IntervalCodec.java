@@ -1,16 +1,18 @@
 package gangway.expression.text;
 
-import gangway.expression.value.DateTimes;
-import java.math.BigDecimal;
 import gangway.columnar.DataType;
 import gangway.columnar.Interval;
+import gangway.expression.value.DateTimes;
+import java.math.BigDecimal;
 import java.util.StringJoiner;
 
 /** Intervals, formatted as in {@code 1 year 2 mons -3 days +04:05:06}. */
 final class IntervalCodec extends TextCodec {
     private final boolean isIso;
 
- IntervalCodec(boolean isIso) { super(DataType.INTERVAL); this.isIso = isIso;
+    IntervalCodec(boolean isIso) {
+        super(DataType.INTERVAL);
+        this.isIso = isIso;
     }
 
     @Override
@@ -21,8 +23,10 @@ final class IntervalCodec extends TextCodec {
     @Override
     public String formatValue(Object value) {
         Interval interval = (Interval) value;
-        if (isIso) { return formatIso(interval); }
- StringJoiner parts = new StringJoiner(" ");
+        if (isIso) {
+            return formatIso(interval);
+        }
+        StringJoiner parts = new StringJoiner(" ");
         int[] counts = {interval.months() / 12, interval.months() % 12, interval.days()};
         String[] units = {" year", " mon", " day"};
         String plusSign = "";
@@ -41,11 +45,20 @@ final class IntervalCodec extends TextCodec {
         return parts.toString();
     }
 
-private static String formatIso(Interval interval) {
- long minutes = interval.micros() / DateTimes.MICROS_PER_MINUTE;
- String time = formatField(minutes / 60, 0, "H") + formatField(minutes % 60, 0, "M") + formatField(interval.micros() % DateTimes.MICROS_PER_MINUTE, 6, "S");
- String date = formatField(interval.months() / 12, 0, "Y") + formatField(interval.months() % 12, 0, "M") + formatField(interval.days(), 0, "D");
- return date.isEmpty() && time.isEmpty() ? "PT0S" : "P" + date + (time.isEmpty() ? "" : "T" + time); }
+    private static String formatIso(Interval interval) {
+        long minutes = interval.micros() / DateTimes.MICROS_PER_MINUTE;
+        String time = formatField(minutes / 60, 0, "H")
+                + formatField(minutes % 60, 0, "M")
+                + formatField(interval.micros() % DateTimes.MICROS_PER_MINUTE, 6, "S");
+        String date = formatField(interval.months() / 12, 0, "Y")
+                + formatField(interval.months() % 12, 0, "M")
+                + formatField(interval.days(), 0, "D");
+        return date.isEmpty() && time.isEmpty() ? "PT0S" : "P" + date + (time.isEmpty() ? "" : "T" + time);
+    }
 
- private static String formatField(long unscaled, int scale, String unit) { return unscaled == 0 ? "" : BigDecimal.valueOf(unscaled, scale).stripTrailingZeros().toPlainString() + unit; }
+    private static String formatField(long unscaled, int scale, String unit) {
+        return unscaled == 0
+                ? ""
+                : BigDecimal.valueOf(unscaled, scale).stripTrailingZeros().toPlainString() + unit;
+    }
 }

@@ -1,6 +1,5 @@
 package gangway.planner.syntax;
 
-import java.util.Map;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
@@ -21,13 +20,15 @@ import gangway.planner.syntax.SchemaStatement.Truncate;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Parses the statements of {@link SchemaStatement}. */
 final class SchemaStatementParser {
- private static final Map<String, String> CLAUSES_BY_OPTION = Map.of("distribution", "DISTRIBUTED %s", "distributed_by", "DISTRIBUTED BY (%s)", "cluster_by", "CLUSTER BY (%s)");
+    private static final Map<String, String> CLAUSES_BY_OPTION = Map.of(
+            "distribution", "DISTRIBUTED %s", "distributed_by", "DISTRIBUTED BY (%s)", "cluster_by", "CLUSTER BY (%s)");
     private static final Set<String> UNSUPPORTED_OBJECT_KEYWORDS = Set.of(
             "aggregate",
             "cast",
@@ -167,20 +168,32 @@ final class SchemaStatementParser {
         boolean dropsOnCommit =
                 !tokens.accept("on", "commit", "preserve", "rows") && tokens.accept("on", "commit", "drop");
         tokens.rejectFeature("on", "commit", "delete", "rows");
-        return parseRowPlacement(expandClauseOptions(options, dropsOnCommit)); }
+        return parseRowPlacement(expandClauseOptions(options, dropsOnCommit));
+    }
 
- /** Parses the options that stand for clauses. They appear in {@code pg_class.reloptions}, and so in pg_dump's output. */
- private static TableLayout expandClauseOptions(List<Option> options, boolean dropsOnCommit) {
-   TableLayout layout = new TableLayout(options.stream().filter(option -> !CLAUSES_BY_OPTION.containsKey(option.name())).toList(), dropsOnCommit, List.of(), false, List.of());
-   for (Option option : options) {
-     String clause = CLAUSES_BY_OPTION.get(option.name());
-     if (clause != null) {
-       TokenCursor clauseTokens = new TokenCursor(clause.formatted(option.requireValue()));
-       layout = new SchemaStatementParser(clauseTokens, new QueryParser(clauseTokens)).parseRowPlacement(layout);
-       if (clauseTokens.peek().kind() != Token.Kind.END) { throw clauseTokens.createSyntaxError(); }
-     }
-   }
-   return layout; }
+    /** Parses the options that stand for clauses. They appear in {@code pg_class.reloptions}, and so in pg_dump's output. */
+    private static TableLayout expandClauseOptions(List<Option> options, boolean dropsOnCommit) {
+        TableLayout layout = new TableLayout(
+                options.stream()
+                        .filter(option -> !CLAUSES_BY_OPTION.containsKey(option.name()))
+                        .toList(),
+                dropsOnCommit,
+                List.of(),
+                false,
+                List.of());
+        for (Option option : options) {
+            String clause = CLAUSES_BY_OPTION.get(option.name());
+            if (clause != null) {
+                TokenCursor clauseTokens = new TokenCursor(clause.formatted(option.requireValue()));
+                layout = new SchemaStatementParser(clauseTokens, new QueryParser(clauseTokens))
+                        .parseRowPlacement(layout);
+                if (clauseTokens.peek().kind() != Token.Kind.END) {
+                    throw clauseTokens.createSyntaxError();
+                }
+            }
+        }
+        return layout;
+    }
 
     /** Adds the optional {@code DISTRIBUTED} and {@code CLUSTER BY} clauses to {@code layout}. */
     private TableLayout parseRowPlacement(TableLayout layout) {

@@ -54,11 +54,11 @@ public sealed interface SessionStatement extends Statement {
 
     record DiscardAll() implements SessionStatement {}
 
-record DiscardTemporary() implements SessionStatement {}
+    record DiscardTemporary() implements SessionStatement {}
 
- /** Resets state that no session can have. Connection pools send such statements. */
- record NoOperation(String commandTag) implements SessionStatement {}
+    /** Resets state that no session can have. Connection pools send such statements. */
+    record NoOperation(String commandTag) implements SessionStatement {}
 
- /** {@code LOCK TABLE ... IN ACCESS SHARE MODE}, with which pg_dump protects the definitions that it reads. */
- record LockForReading(List<QualifiedName> tables) implements SessionStatement {}
+    /** {@code LOCK TABLE ... IN ACCESS SHARE MODE}, with which pg_dump protects the definitions that it reads. */
+    record LockForReading(List<QualifiedName> tables) implements SessionStatement {}
 }

@@ -48,7 +48,8 @@ final class SessionStatementParser {
             }
             case "commit", "end" -> new Commit(parseTransactionEnd());
             case "rollback", "abort" -> {
-                boolean isChained = parseTransactionEnd(); yield tokens.accept("to") ? new RollbackToSavepoint(parseSavepointName()) : new Rollback(isChained);
+                boolean isChained = parseTransactionEnd();
+                yield tokens.accept("to") ? new RollbackToSavepoint(parseSavepointName()) : new Rollback(isChained);
             }
             case "savepoint" -> new Savepoint(tokens.parseIdentifier());
             case "release" -> new ReleaseSavepoint(parseSavepointName());
@@ -61,19 +62,35 @@ final class SessionStatementParser {
                 tokens.accept("prepare");
                 yield new Deallocate(parseNameOrAll());
             }
-            case "discard" -> switch (tokens.expectAny("all", "temp", "temporary", "plans", "sequences")) {
- case "all" -> new DiscardAll(); case "plans" -> new SessionStatement.NoOperation("DISCARD PLANS"); case "sequences" -> new SessionStatement.NoOperation("DISCARD SEQUENCES"); default -> new SessionStatement.DiscardTemporary(); };
- case "unlisten" -> { if (!tokens.accept("*")) { tokens.parseIdentifier(); } yield new SessionStatement.NoOperation("UNLISTEN"); }
- case "lock" -> parseLock();
+            case "discard" ->
+                switch (tokens.expectAny("all", "temp", "temporary", "plans", "sequences")) {
+                    case "all" -> new DiscardAll();
+                    case "plans" -> new SessionStatement.NoOperation("DISCARD PLANS");
+                    case "sequences" -> new SessionStatement.NoOperation("DISCARD SEQUENCES");
+                    default -> new SessionStatement.DiscardTemporary();
+                };
+            case "unlisten" -> {
+                if (!tokens.accept("*")) {
+                    tokens.parseIdentifier();
+                }
+                yield new SessionStatement.NoOperation("UNLISTEN");
+            }
+            case "lock" -> parseLock();
             default -> throw new IllegalArgumentException("no session statement starts with " + verb);
         };
     }
 
-    private SessionStatement parseLock() { tokens.accept("table"); List<QualifiedName> tables = tokens.parseList(tokens::parseQualifiedName);
- if (!tokens.accept("in", "access", "share", "mode")) { throw tokens.createUnsupported("LOCK in a mode other than ACCESS SHARE"); }
- tokens.accept("nowait"); return new SessionStatement.LockForReading(tables); }
+    private SessionStatement parseLock() {
+        tokens.accept("table");
+        List<QualifiedName> tables = tokens.parseList(tokens::parseQualifiedName);
+        if (!tokens.accept("in", "access", "share", "mode")) {
+            throw tokens.createUnsupported("LOCK in a mode other than ACCESS SHARE");
+        }
+        tokens.accept("nowait");
+        return new SessionStatement.LockForReading(tables);
+    }
 
- private SessionStatement parseSet() {
+    private SessionStatement parseSet() {
         if (tokens.accept("session", "characteristics", "as", "transaction")) {
             return new SetTransaction(parseTransactionModes(), true);
         }
@@ -138,7 +155,7 @@ final class SessionStatementParser {
     }
 
     /** Returns whether the statement has {@code AND CHAIN}. */
-private boolean parseTransactionEnd() {
+    private boolean parseTransactionEnd() {
         tokens.acceptAny("work", "transaction");
         return !tokens.accept("and", "no", "chain") && tokens.accept("and", "chain");
     }

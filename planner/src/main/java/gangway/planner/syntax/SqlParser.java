@@ -77,20 +77,13 @@ public final class SqlParser {
                     "prepare",
                     "execute",
                     "deallocate",
-                    "discard", "lock", "unlisten" -> new SessionStatementParser(tokens, queries).parseStatement();
+                    "discard",
+                    "lock",
+                    "unlisten" -> new SessionStatementParser(tokens, queries).parseStatement();
             case "copy" -> new DataStatementParser(tokens, queries).parseCopy();
             case "explain" -> parseExplain();
-            case "call",
-                    "checkpoint",
-                    "cluster",
-                    "do",
-                    "listen",
-                    "load",
-                    
-                    "notify",
-                    "reassign",
-                    "refresh",
-                    "reindex" -> throw tokens.createUnsupported(Ascii.toUpperCase(keyword));
+            case "call", "checkpoint", "cluster", "do", "listen", "load", "notify", "reassign", "refresh", "reindex" ->
+                throw tokens.createUnsupported(Ascii.toUpperCase(keyword));
             default -> parseDataStatement();
         };
     }
