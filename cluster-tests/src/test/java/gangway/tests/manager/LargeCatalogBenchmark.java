@@ -32,7 +32,7 @@ final class LargeCatalogBenchmark {
     private static final int TABLE_COUNT = Integer.getInteger("gangway.tableCount", 20_000);
     private static final int COORDINATOR_COUNT = Integer.getInteger("gangway.coordinatorCount", 50);
     private static final Duration LOAD_DURATION = Duration.ofSeconds(Integer.getInteger("gangway.loadSeconds", 600));
-    private static final Duration PHASE_DURATION = Duration.ofSeconds(5);
+    private static final Duration PHASE_DURATION = Duration.ofSeconds(Integer.getInteger("gangway.phaseSeconds", 5));
     private static final int WORKER_COUNT = 400;
     private static final int TEAM_COUNT = 60;
     private static final int CLIENT_COUNT = 600;
@@ -61,7 +61,13 @@ final class LargeCatalogBenchmark {
         measureCost("commit of 250 shards", 8, this::writeRandomTable);
         measureCost("CREATE and DROP TABLE", 8, () -> tables.createAndDropTable(getRandomCoordinator()));
         measureCost("grant", CLIENT_COUNT, this::requestGrant);
-        measureCoordinatorStart();
+        if (LOAD_DURATION.isPositive()) {
+            measureCoordinatorStart();
+            measureLoadAndFaults();
+        }
+    }
+
+    private void measureLoadAndFaults() throws Exception {
         try (SyntheticLoad commits = SyntheticLoad.startPaced(COMMITS_PER_SECOND, this::writeRandomTable)) {
             measureMixedLoad(commits);
             try (SyntheticLoad grants = SyntheticLoad.startPaced(2_000, this::requestGrant)) {
