@@ -184,7 +184,7 @@ final class InterleavedClient implements AutoCloseable {
         if (random.nextInt(3) == 0) {
             return new Script(null, false, List.of(generator.drawStatement()), new ArrayList<>());
         }
-        boolean isRepeatableRead = false;
+        boolean isRepeatableRead = random.nextInt(4) == 0;
         List<ModelStatement> statements = Lists.newArrayList(
                 createControl(isRepeatableRead ? "BEGIN ISOLATION LEVEL REPEATABLE READ" : "BEGIN", "BEGIN"));
         for (int count = random.nextInt(1, 5); count > 0; count--) {

@@ -10,6 +10,7 @@ import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.Worker;
 import gangway.control.catalog.WorkerIdentity;
+import gangway.control.catalog.WriteValidator;
 import gangway.control.protocol.Command;
 import gangway.control.protocol.CommandBatch;
 import gangway.control.protocol.CoordinatorIdentity;
@@ -318,6 +319,9 @@ public final class ClusterStateMachine {
         } catch (RuntimeException exception) {
             // Validation changes nothing. A malformed commit must fail alone, not stop every manager at each replay.
             SqlError error = SqlError.fromThrowable(exception);
+            if (WriteValidator.isConflict(error)) {
+                tickets.requeueDetachedWrites(commit.writeIds(), error);
+            }
             tickets.closeWrites(commit.writeIds(), error);
             sendReply(coordinatorId, commit.requestId(), error);
             return;
@@ -350,7 +354,10 @@ public final class ClusterStateMachine {
         for (CatalogChange.AppendWrite write : Iterables.filter(commit.changes(), CatalogChange.AppendWrite.class)) {
             if (tableIds.add(write.tableId())) {
                 changes.add(new CatalogChange.TrimHistory(
-                        write.tableId(), tickets.getOldestReadVersion(write.tableId(), closingWriteIds)));
+                        write.tableId(),
+                        Math.min(
+                                pins.getOldestCatalogVersion(),
+                                tickets.getOldestReadVersion(write.tableId(), closingWriteIds))));
             }
         }
         return changes;

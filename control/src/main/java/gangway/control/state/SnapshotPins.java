@@ -30,6 +30,11 @@ public final class SnapshotPins {
         pins.keySet().removeIf(id -> id.coordinatorId() == coordinatorId);
     }
 
+    /** Returns {@code Long.MAX_VALUE} if there is no pin. */
+    long getOldestCatalogVersion() {
+        return pins.isEmpty() ? Long.MAX_VALUE : pins.values().iterator().next().catalogVersion();
+    }
+
     /** Returns the pins, oldest first. */
     List<Pin> listPins() {
         return List.copyOf(pins.values());

@@ -180,6 +180,20 @@ public final class TicketRegistry {
         return ticket != null && ticket.admission.getGrantIndex() == 0;
     }
 
+    /** Runs the detached statements of a conflicting commit again. Their owner has forgotten them, so it adopts them. */
+    void requeueDetachedWrites(List<Long> writeIds, SqlError conflict) {
+        for (long writeId : writeIds) {
+            LiveTicket ticket = ticketsByWriteId.get(writeId);
+            if (ticket != null
+                    && ticket.request.isDetached()
+                    && canCommitWrite(writeId)
+                    && tryRequeueTicket(ticket, MAX_GRANT_COUNT, conflict)) {
+                transferTicket(ticket, requireNonNull(coordinators.findById(ticket.ownerId)));
+                coordinators.sendEvent(ticket.ownerId, new Event.TicketAdopted(ticket.getTicketId(), ticket.request));
+            }
+        }
+    }
+
     /** Closes those of the intents that are open: as committed if {@code error} is null, otherwise as aborted. */
     void closeWrites(List<Long> writeIds, @Nullable SqlError error) {
         for (long writeId : writeIds) {

@@ -8,8 +8,7 @@ public interface Authorization {
     Authorization INTERNAL = _ -> true;
 
     /**
-     * Throws if the statement may not run on {@code catalog}. Returns false if only a new analysis can tell, which
-     * requires a detached statement.
+     * Throws if the statement may not run on {@code catalog}. Returns false if only a new analysis can tell.
      */
     boolean checkStatement(Catalog catalog);
 }

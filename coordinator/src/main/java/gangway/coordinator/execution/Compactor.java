@@ -196,7 +196,14 @@ final class Compactor implements AutoCloseable {
                 .withWrite(true);
         QuerySpecification.Work work = new QuerySpecification.DistributedWork(new CompactionPlanner(job), 1, null);
         try (QueryHandle handle = submitQuery.apply(new QuerySpecification(
-                request, SessionValues.DEFAULT, List.of(), List.of(), 0, work, Authorization.INTERNAL))) {
+                request,
+                SessionValues.DEFAULT,
+                List.of(),
+                TransactionView.EMPTY,
+                0,
+                work,
+                Authorization.INTERNAL,
+                null))) {
             WriteResult write = handle.awaitWrite(_ -> {});
             Table compacted = Blocking.awaitFuture(controlPlane.commitTransaction(write.changes(), write.writeIds()))
                     .tables()

@@ -114,16 +114,21 @@ final class QueryExecution implements Attempt.Listener {
             try {
                 return planSpecification();
             } catch (SqlException exception) {
-                if (!needsNewAnalysis(exception.getError()) || analysisCount == MAX_ANALYSIS_COUNT) {
+                boolean canAnalyze = needsNewAnalysis(exception.getError())
+                        || (exception.getState() == SqlState.SERIALIZATION_FAILURE
+                                && specification.reanalysis() != null);
+                if (!canAnalyze || analysisCount == MAX_ANALYSIS_COUNT) {
                     throw exception;
                 }
-                analyzeAgain();
+                analyzeAgain(controlPlane.getCatalog());
             }
         }
     }
 
-    private void analyzeAgain() {
-        specification = services.detachedAnalyzer().apply(specification.request());
+    private void analyzeAgain(Catalog committedCatalog) {
+        specification = specification.reanalysis() != null
+                ? specification.reanalysis().apply(specification.applyTransaction(committedCatalog))
+                : services.detachedAnalyzer().apply(specification.request());
         plans = createPlanSelector(specification, services);
     }
 
@@ -146,7 +151,8 @@ final class QueryExecution implements Attempt.Listener {
         }
         Catalog committedCatalog = controlPlane.getCatalog();
         DistributedPlan plan = plans.createPlan(specification.applyTransaction(committedCatalog));
-        handle.setReadSet(new ReadSet(committedCatalog.version(), plan.tables()));
+        handle.setReadSet(new ReadSet(
+                specification.transaction().selectBase(committedCatalog).version(), plan.tables()));
         return plan.vector();
     }
 
@@ -200,7 +206,7 @@ final class QueryExecution implements Attempt.Listener {
         attemptStartNanos = System.nanoTime();
         try {
             if (!specification.authorization().checkStatement(specification.applyTransaction(committedCatalog))) {
-                analyzeAgain();
+                analyzeAgain(committedCatalog);
             }
             if (specification.work() instanceof QuerySpecification.LocalWork work) {
                 runLocalWork(grant, work);
@@ -212,7 +218,8 @@ final class QueryExecution implements Attempt.Listener {
                 releaseGrant(grant, List.of(), 0, retries.createRetry(plan.vector(), PLAN_INVALID));
                 return;
             }
-            handle.setReadSet(new ReadSet(committedCatalog.version(), plan.tables()));
+            handle.setReadSet(new ReadSet(
+                    specification.transaction().selectBase(committedCatalog).version(), plan.tables()));
             Attempt next = new Attempt(
                     services,
                     grant,
@@ -402,6 +409,9 @@ final class QueryExecution implements Attempt.Listener {
 
     /** Finds a write whose commit is already certain to fail, while it can still be repeated. */
     private @Nullable FailureCause findConflict(WriteResult write) {
+        if (specification.transaction().snapshot() != null) {
+            return null; // Another attempt would read the same version.
+        }
         try {
             var _ = controlPlane.getCatalog().applyChanges(appendToTransaction(write));
             return null;
@@ -413,7 +423,7 @@ final class QueryExecution implements Attempt.Listener {
     }
 
     private List<CatalogChange> appendToTransaction(WriteResult write) {
-        return Stream.concat(specification.transactionChanges().stream(), write.changes().stream())
+        return Stream.concat(specification.transaction().changes().stream(), write.changes().stream())
                 .toList();
     }
 
@@ -450,7 +460,7 @@ final class QueryExecution implements Attempt.Listener {
         if (isWrite) {
             // A schema change. As for a write of rows, the commit or its failure ends the ticket.
             var _ = controlPlane.commitTransaction(
-                    specification.transactionChanges(),
+                    specification.transaction().changes(),
                     List.of(grant.grantIndex()),
                     specification.createRequestRecord());
         }

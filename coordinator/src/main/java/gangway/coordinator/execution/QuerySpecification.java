@@ -4,7 +4,6 @@ import gangway.columnar.Batch;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
-import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.Table;
 import gangway.control.ticket.QueryRequest;
 import gangway.control.ticket.RequestKey;
@@ -22,22 +21,19 @@ import org.jspecify.annotations.Nullable;
  * A statement to run under a ticket.
  *
  * @param columns the result columns; none for a write
- * @param transactionChanges the transaction's uncommitted changes, which the statement sees on top of the grant's catalog.
- *     A detached write commits them together with its rows.
+ * @param transaction what the statement sees at its grant. A detached write commits the changes together with its rows.
  * @param timeoutMillis the {@code statement_timeout}, or 0 for none
+ * @param reanalysis specifies a connection's statement anew, after its relations have changed in the given catalog
  */
 public record QuerySpecification(
         QueryRequest request,
         SessionValues session,
         List<OutputColumn> columns,
-        List<CatalogChange> transactionChanges,
+        TransactionView transaction,
         long timeoutMillis,
         Work work,
-        Authorization authorization) {
-
-    public QuerySpecification {
-        transactionChanges = List.copyOf(transactionChanges);
-    }
+        Authorization authorization,
+        @Nullable Function<Catalog, QuerySpecification> reanalysis) {
 
     /** What runs once the ticket is granted. */
     public sealed interface Work {}
@@ -70,11 +66,18 @@ public record QuerySpecification(
         QueryRequest detachedRequest = QueryRequest.createSessionless(
                 request.team(), request.userName(), "", null, request.sql(), /* isDetached= */ true);
         return new QuerySpecification(
-                detachedRequest, SessionValues.DEFAULT, List.of(), List.of(), 0, work, Authorization.INTERNAL);
+                detachedRequest,
+                SessionValues.DEFAULT,
+                List.of(),
+                TransactionView.EMPTY,
+                0,
+                work,
+                Authorization.INTERNAL,
+                null);
     }
 
     Catalog applyTransaction(Catalog catalog) {
-        return transactionChanges.isEmpty() ? catalog : catalog.applyChanges(transactionChanges);
+        return transaction.selectBase(catalog).applyChanges(transaction.changes());
     }
 
     /** Returns whether other connections and coordinators can ask for the result. */

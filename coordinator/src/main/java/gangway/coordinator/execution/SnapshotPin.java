@@ -1,9 +1,11 @@
 package gangway.coordinator.execution;
 
+import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.control.catalog.Catalog;
 import gangway.control.protocol.Command;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps the files of one catalog version on the workers, until it is closed or the coordinator's lease ends. Thread-safe. */
 public final class SnapshotPin implements AutoCloseable {
@@ -11,7 +13,7 @@ public final class SnapshotPin implements AutoCloseable {
 
     private final ControlPlane controlPlane;
     private final long requestId;
-    private volatile boolean isHeld = true;
+    private volatile @Nullable SqlError endCause;
 
     SnapshotPin(ControlPlane controlPlane, long requestId) {
         this.controlPlane = controlPlane;
@@ -25,13 +27,22 @@ public final class SnapshotPin implements AutoCloseable {
 
     /** Throws 40001 if the pin is known to have ended. Before that is known, a read of a deleted file fails. */
     public void checkHeld() {
-        if (!isHeld) {
-            throw new SqlException(Command.PinSnapshot.LEASE_EXPIRED);
+        SqlError cause = endCause;
+        if (cause != null) {
+            throw new SqlException(cause);
         }
     }
 
     void markEnded() {
-        isHeld = false;
+        if (endCause == null) {
+            endCause = Command.PinSnapshot.LEASE_EXPIRED;
+        }
+    }
+
+    /** Closes the pin, and makes {@link #checkHeld} throw {@code cause}. */
+    public void expire(SqlError cause) {
+        endCause = cause;
+        close();
     }
 
     @Override

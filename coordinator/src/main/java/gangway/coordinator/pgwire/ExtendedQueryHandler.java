@@ -1,5 +1,7 @@
 package gangway.coordinator.pgwire;
 
+import static java.util.Objects.requireNonNullElse;
+
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -33,6 +35,9 @@ final class ExtendedQueryHandler {
     private final Session session;
     private final ResultSender resultSender;
     private @Nullable SuspendedFetch suspendedFetch;
+
+    /** The tag of the latest Execute message. If Sync follows, the commit may run the statement again. */
+    private @Nullable String withheldTag;
 
     ExtendedQueryHandler(MessageWriter writer, Session session, ResultSender resultSender) {
         this.writer = writer;
@@ -148,7 +153,7 @@ final class ExtendedQueryHandler {
         discardPrefetchedRows();
         StatementResult result = session.executePortal(portal);
         if (!(result instanceof StatementResult.Rows rows)) {
-            resultSender.writeCompletion(resultSender.transferData(result));
+            withheldTag = resultSender.transferData(result);
             return;
         }
         long sentRowCount = previousFetch == null ? 0 : previousFetch.sendPrefetchedRows(portal, maxRowCount, writer);
@@ -158,6 +163,24 @@ final class ExtendedQueryHandler {
             writer.writeSignal(Signal.PORTAL_SUSPENDED);
         } else {
             resultSender.writeCompletion(rows.formatTag(rowCount));
+        }
+    }
+
+    void handleSync() {
+        String tag = withheldTag;
+        withheldTag = null;
+        String newTag = session.finishRequest();
+        if (tag != null) {
+            resultSender.writeCompletion(requireNonNullElse(newTag, tag));
+        }
+    }
+
+    /** Must precede every message but Sync. */
+    void sendWithheldTag() {
+        if (withheldTag != null) {
+            resultSender.writeCompletion(withheldTag);
+            withheldTag = null;
+            session.preventRetry();
         }
     }
 

@@ -1,5 +1,7 @@
 package gangway.coordinator.pgwire;
 
+import static java.util.Objects.requireNonNullElse;
+
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlState;
 import gangway.coordinator.query.StatementResult;
@@ -91,6 +93,9 @@ final class QueryProtocol {
     }
 
     private void dispatchMessage(ClientMessage message) {
+        if (message.getType() != 'S') {
+            extendedQueries.sendWithheldTag();
+        }
         switch (message.getType()) {
             case 'Q' -> handleQuery(message);
             case 'P' -> extendedQueries.handleParse(message);
@@ -99,7 +104,7 @@ final class QueryProtocol {
             case 'E' -> extendedQueries.handleExecute(message);
             case 'C' -> extendedQueries.handleClose(message);
             case 'H' -> writer.flush();
-            case 'S' -> session.finishRequest();
+            case 'S' -> extendedQueries.handleSync();
             case 'd', 'c', 'f' -> {
                 // The rest of a COPY that has already failed.
             }
@@ -127,7 +132,7 @@ final class QueryProtocol {
             }
             if (!statements.hasNext()) {
                 // The last tag confirms the commit, so it must follow it.
-                session.finishRequest();
+                tag = requireNonNullElse(session.finishRequest(), tag);
             }
             resultSender.writeCompletion(tag);
             if (statements.hasNext()) {

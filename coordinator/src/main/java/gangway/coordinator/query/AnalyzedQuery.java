@@ -1,9 +1,13 @@
 package gangway.coordinator.query;
 
+import gangway.control.catalog.Catalog;
 import gangway.control.catalog.Privilege;
 import gangway.coordinator.state.CatalogView;
+import gangway.plan.catalog.Relation;
 import gangway.planner.PreparedQuery;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A query or write whose names were resolved with {@code searchPath}. */
@@ -24,9 +28,22 @@ public record AnalyzedQuery(String sql, PreparedQuery prepared, List<String> sea
     }
 
     public void checkPrivileges(CatalogView view) {
-        prepared.getReadRelations().forEach(view.getAccess()::requireReadable);
+        checkPrivileges(view, _ -> true);
+    }
+
+    /** Checks the privileges on those relations of {@code snapshot} that {@code view} still has under the same name. */
+    void checkRemainingPrivileges(CatalogView view, Catalog snapshot) {
+        checkPrivileges(
+                view,
+                relation -> Objects.equals(
+                        snapshot.relationIds().get(relation.name()),
+                        view.getCatalog().relationIds().get(relation.name())));
+    }
+
+    private void checkPrivileges(CatalogView view, Predicate<Relation> isChecked) {
+        prepared.getReadRelations().stream().filter(isChecked).forEach(view.getAccess()::requireReadable);
         PreparedQuery.WriteTarget target = prepared.findWriteTarget();
-        if (target != null) {
+        if (target != null && isChecked.test(target.table())) {
             target.actions()
                     .forEach(action ->
                             view.getAccess().requirePrivilege(target.table(), Privilege.valueOf(action.name())));

@@ -121,13 +121,17 @@ public final class ExplainStatement {
             session.getTransaction().requireWritable(target.operation().name());
         }
         TicketClient tickets = queries.getTickets();
-        try (QueryHandle handle = tickets.submitQuery(invocation)) {
+        TicketClient.SubmittedQuery submitted = tickets.submitQuery(invocation);
+        try (QueryHandle handle = submitted.handle()) {
             long rowCount = target == null
                     ? tickets.awaitRows(handle).readRows(RowStream.ALL_ROWS, (_, _) -> {})
                     : tickets.awaitWrite(handle);
             QueryStatistics statistics = requireNonNull(handle.getStatistics());
             return ImmutableList.<String>builder()
-                    .addAll(invocation.bound().explainPlan(statistics.plan(), statistics.catalog(), statistics))
+                    .addAll(submitted
+                            .getInvocation()
+                            .bound()
+                            .explainPlan(statistics.plan(), statistics.catalog(), statistics))
                     .add(
                             statistics.describeThreads(),
                             "Ticket: " + Blocking.awaitFuture(handle.getTicketId()),

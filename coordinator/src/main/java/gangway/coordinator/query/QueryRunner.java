@@ -3,6 +3,7 @@ package gangway.coordinator.query;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import gangway.columnar.Batch;
 import gangway.columnar.BatchBuilder;
@@ -31,10 +32,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Analysis uses the catalog replica without asking the managers, although the replica may lag. Two checks make that
  * safe. An error is reported only after the replica has been synchronized. And a grant brings the replica up to date,
- * so the analysis and the privileges are checked again before the client sees a row.
+ * so the analysis and the privileges are checked again before the statement runs.
  */
 public final class QueryRunner {
-    private static final int MAX_ANALYSIS_COUNT = 3;
 
     /** The SQLSTATE classes that an old definition can cause. Even 42601 can: an INSERT may fill a new column. */
     private static final ImmutableSet<String> CATALOG_DEPENDENT_CLASSES = ImmutableSet.of("22", "3F", "42");
@@ -47,7 +47,7 @@ public final class QueryRunner {
     public QueryRunner(SessionState session, SessionDirectory directory) {
         this.session = session;
         this.directory = directory;
-        tickets = new TicketClient(session);
+        tickets = new TicketClient(session, this::bindAgain);
         insertBuffer = new InsertBuffer(tickets, session.getMemory());
     }
 
@@ -82,21 +82,35 @@ public final class QueryRunner {
         if (readRelations.stream().anyMatch(PostgresCatalog::describesCatalog)) {
             session.synchronizeCatalog();
         }
-        return retryWithFreshCatalog(view -> {
-            AnalyzedQuery currentQuery = query.isCurrent(view)
-                    ? query
-                    : analyzeQuery(query.sql(), query.prepared().getParameterTypes(), view);
-            currentQuery.checkPrivileges(view);
-            EvaluationContext context = createContext(view);
-            BoundQuery bound = currentQuery
-                    .prepared()
-                    .bindParameters(
-                            parameters,
-                            context,
-                            view.getCatalog(),
-                            table -> session.getServices().virtualTables().readRows(table, view.createScanRequest()));
-            return new QueryInvocation(currentQuery, parameters, view, context, bound, session.getMemory());
-        });
+        QueryInvocation invocation = retryWithFreshCatalog(view -> bindQuery(query, parameters, view));
+        // A local plan can come from a view, and has no grant that would reveal a newer definition.
+        if (!Iterables.all(invocation.query().prepared().getReadRelations(), VirtualTableDefinition.class::isInstance)
+                && invocation.bound().findLocalPlan() != null) {
+            session.synchronizeCatalog();
+            return bindAgain(invocation, session.getCatalogView());
+        }
+        return invocation;
+    }
+
+    /** May be called from any thread while the session waits for the statement. */
+    private QueryInvocation bindAgain(QueryInvocation invocation, CatalogView view) {
+        return bindQuery(invocation.query(), invocation.parameters(), view);
+    }
+
+    private QueryInvocation bindQuery(AnalyzedQuery query, List<@Nullable Object> parameters, CatalogView view) {
+        AnalyzedQuery currentQuery = query.isCurrent(view)
+                ? query
+                : analyzeQuery(query.sql(), query.prepared().getParameterTypes(), view);
+        currentQuery.checkPrivileges(view);
+        EvaluationContext context = createContext(view);
+        BoundQuery bound = currentQuery
+                .prepared()
+                .bindParameters(
+                        parameters,
+                        context,
+                        view.getCatalog(),
+                        table -> session.getServices().virtualTables().readRows(table, view.createScanRequest()));
+        return new QueryInvocation(currentQuery, parameters, view, context, bound, session.getMemory());
     }
 
     /** Runs {@code action} once more, with a synchronized catalog, if it fails on a name, a type or a privilege. */
@@ -127,22 +141,21 @@ public final class QueryRunner {
 
     /** Starts a query, and returns when its first rows can be read. */
     public StatementResult.Rows runQuery(AnalyzedQuery query, List<@Nullable Object> parameters) {
-        for (int analysisCount = 1; ; analysisCount++) {
-            QueryInvocation invocation = bindQuery(query, parameters);
-            try {
-                return new StatementResult.Rows(
-                        "SELECT",
-                        invocation.query().getColumns(),
-                        openRows(invocation, /* isSynchronized= */ analysisCount > 1));
-            } catch (SqlException exception) {
-                if (exception.getState() != SqlState.SERIALIZATION_FAILURE
-                        || analysisCount == MAX_ANALYSIS_COUNT
-                        || invocation.query().isCurrent(session.getCatalogView())) {
-                    throw exception;
-                }
-                session.synchronizeCatalog();
-            }
+        QueryInvocation invocation = bindQuery(query, parameters);
+        LocalPlan localPlan = invocation.bound().findLocalPlan();
+        if (localPlan != null) {
+            Batch batch = invocation.runLocalPlan(localPlan);
+            return new StatementResult.Rows(
+                    "SELECT",
+                    invocation.query().getColumns(),
+                    new BatchRowStream(
+                            batch,
+                            session.getMemory().openAllocation().resize(BatchSizes.estimateBytes(batch))::close));
         }
+        TicketClient.SubmittedQuery submitted = tickets.submitQuery(invocation);
+        RowStream rows = tickets.awaitRows(submitted.handle());
+        return new StatementResult.Rows(
+                "SELECT", submitted.getInvocation().query().getColumns(), rows);
     }
 
     /** Runs a query that another statement needs, and returns its boxed rows. */
@@ -156,29 +169,11 @@ public final class QueryRunner {
         }
     }
 
-    private RowStream openRows(QueryInvocation invocation, boolean isSynchronized) {
-        LocalPlan localPlan = invocation.bound().findLocalPlan();
-        if (localPlan != null) {
-            Batch batch = runLocalPlan(invocation, localPlan);
-            return new BatchRowStream(
-                    batch, session.getMemory().openAllocation().resize(BatchSizes.estimateBytes(batch))::close);
-        }
-        RowStream rows = tickets.awaitRows(tickets.submitQuery(invocation));
-        try {
-            revalidateInvocation(invocation, isSynchronized);
-            return rows;
-        } catch (RuntimeException exception) {
-            rows.close();
-            throw exception;
-        }
-    }
-
     /** Runs a write as part of the transaction, and returns the number of affected rows. */
     public long runWrite(AnalyzedQuery query, List<@Nullable Object> parameters) {
         session.requireConnection();
-        boolean isSynchronized = insertBuffer.isEmpty();
-        if (isSynchronized) {
-            // A write is not analyzed again after its grant. The later INSERTs of a batch avoid the round trip.
+        if (insertBuffer.isEmpty()) {
+            // Buffered rows are not computed again at their grant. The later INSERTs of a batch avoid the round trip.
             session.synchronizeCatalog();
         }
         QueryInvocation invocation = bindQuery(query, parameters);
@@ -188,49 +183,16 @@ public final class QueryRunner {
         LocalPlan localPlan = invocation.bound().findLocalPlan();
         if (localPlan == null) {
             insertBuffer.flushRows();
-            try (QueryHandle handle = tickets.submitQuery(invocation)) {
-                long rowCount = tickets.awaitWrite(handle);
-                revalidateInvocation(invocation, isSynchronized);
-                return rowCount;
+            try (QueryHandle handle = tickets.submitQuery(invocation).handle()) {
+                return tickets.awaitWrite(handle);
             }
         }
-        Batch rows = runLocalPlan(invocation, localPlan);
+        Batch rows = invocation.runLocalPlan(localPlan);
 
         if (rows.rowCount() > 0) {
             insertBuffer.appendRows(query.sql(), target.table(), rows);
         }
         return rows.rowCount();
-    }
-
-    private Batch runLocalPlan(QueryInvocation invocation, LocalPlan plan) {
-        // A local plan can come from a view, and has no grant that would reveal a newer definition.
-        if (!invocation.query().prepared().getReadRelations().stream()
-                .allMatch(VirtualTableDefinition.class::isInstance)) {
-            session.synchronizeCatalog();
-            revalidateInvocation(invocation, /* isSynchronized= */ false);
-        }
-        return invocation.runLocalPlan(plan);
-    }
-
-    /**
-     * Checks the analysis and the privileges against the current catalog.
-     *
-     * @param isSynchronized whether the analysis saw every commit that preceded the statement. A later change is then
-     *     concurrent with the statement, and the planner refuses those that matter.
-     */
-    private void revalidateInvocation(QueryInvocation invocation, boolean isSynchronized) {
-        if (!session.getTransaction().hasChanges()
-                && session.getTransaction().getCatalog().version()
-                        == invocation.view().getCatalog().version()) {
-            return;
-        }
-        CatalogView view = session.getCatalogView();
-        if (invocation.query().isCurrent(view)) {
-            invocation.query().checkPrivileges(view);
-        } else if (!isSynchronized) {
-            throw new SqlException(
-                    SqlState.SERIALIZATION_FAILURE, "a table or view of the statement was changed concurrently");
-        }
     }
 
     /** Stores the buffered rows of {@code INSERT} statements. Required before a commit, a savepoint or a utility statement. */

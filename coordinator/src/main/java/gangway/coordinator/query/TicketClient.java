@@ -1,5 +1,7 @@
 package gangway.coordinator.query;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
 import com.google.common.collect.Iterables;
@@ -12,6 +14,7 @@ import gangway.coordinator.execution.Blocking;
 import gangway.coordinator.execution.InputBuffer;
 import gangway.coordinator.execution.QueryHandle;
 import gangway.coordinator.execution.QuerySpecification;
+import gangway.coordinator.execution.TransactionView;
 import gangway.coordinator.execution.WriteResult;
 import gangway.coordinator.security.Identity;
 import gangway.coordinator.state.Cancellation;
@@ -22,13 +25,12 @@ import gangway.coordinator.state.SessionState;
 import gangway.coordinator.state.Setting;
 import gangway.coordinator.state.Settings;
 import gangway.engine.vector.BatchSizes;
-import gangway.expression.SessionValues;
 import gangway.plan.catalog.TableDefinition;
-import gangway.planner.OutputColumn;
 import gangway.planner.Planner;
 import gangway.planner.PreparedQuery;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Submits a session's work under tickets, and waits for it in a way that the client can observe and cancel. */
@@ -38,9 +40,18 @@ final class TicketClient {
 
     private static final int MAX_PARAMETER_LENGTH = 256;
 
-    private final SessionState session;
+    /** A query or write with a ticket. If its relations change while it is queued, it is bound again under that ticket. */
+    record SubmittedQuery(QueryHandle handle, AtomicReference<QueryInvocation> latestInvocation) {
+        QueryInvocation getInvocation() {
+            return requireNonNull(latestInvocation.get());
+        }
+    }
 
-    TicketClient(SessionState session) {
+    private final SessionState session;
+    private final BiFunction<QueryInvocation, CatalogView, QueryInvocation> rebinder;
+
+    TicketClient(SessionState session, BiFunction<QueryInvocation, CatalogView, QueryInvocation> rebinder) {
+        this.rebinder = rebinder;
         this.session = session;
     }
 
@@ -51,7 +62,7 @@ final class TicketClient {
                 InputBuffer.fromBatches(table.getColumnTypes(), List.of(rows)));
     }
 
-    QueryHandle submitQuery(QueryInvocation invocation) {
+    SubmittedQuery submitQuery(QueryInvocation invocation) {
         PreparedQuery prepared = invocation.query().prepared();
         QueryRequest request = createRequest(
                 invocation.view(),
@@ -59,23 +70,79 @@ final class TicketClient {
                 prepared.getParameterTypes(),
                 invocation.parameters(),
                 prepared.findWriteTarget() != null);
-        return submitWork(
+        AtomicReference<QueryInvocation> latestInvocation = new AtomicReference<>();
+        return new SubmittedQuery(
+                submitSpecification(specifyQuery(
+                        request,
+                        invocation,
+                        session.getTransaction().captureView(),
+                        session.getSettings(),
+                        latestInvocation)),
+                latestInvocation);
+    }
+
+    private QuerySpecification specifyQuery(
+            QueryRequest request,
+            QueryInvocation invocation,
+            TransactionView transaction,
+            Settings settings,
+            AtomicReference<QueryInvocation> latestInvocation) {
+        latestInvocation.set(invocation);
+        // Such a write may be part of a statement that has used the earlier definitions, as CREATE TABLE AS does.
+        boolean keepsAnalysis = request.isWrite() && !transaction.changes().isEmpty();
+        return new QuerySpecification(
                 request,
                 invocation.context().getSession(),
-                prepared.getColumns(),
-                invocation.createDistributedWork(session.getSettings()),
-                invocation.query()::checkPrivileges);
+                invocation.query().prepared().getColumns(),
+                transaction,
+                settings.getStatementTimeoutMillis(),
+                invocation.createDistributedWork(settings),
+                catalog -> {
+                    CatalogView view = session.createCatalogView(catalog, settings);
+                    if (!keepsAnalysis && !invocation.query().isCurrent(view)) {
+                        return false;
+                    }
+                    invocation.query().checkPrivileges(view);
+                    if (transaction.snapshot() != null) {
+                        // A snapshot preserves rows, but not privileges.
+                        invocation
+                                .query()
+                                .checkRemainingPrivileges(
+                                        session.createCatalogView(
+                                                session.getServices()
+                                                        .getControlPlane()
+                                                        .getCatalog(),
+                                                settings),
+                                        catalog);
+                    }
+                    return true;
+                },
+                keepsAnalysis
+                        ? null
+                        : catalog -> specifyQuery(
+                                request,
+                                rebinder.apply(invocation, session.createCatalogView(catalog, settings)),
+                                transaction,
+                                settings,
+                                latestInvocation));
     }
 
     /** Submits a write of rows that come from the coordinator. */
     QueryHandle submitInput(String sql, TableDefinition table, QuerySpecification.Work work) {
         CatalogView view = session.getCatalogView();
-        return submitWork(
+        Settings settings = session.getSettings();
+        return submitSpecification(new QuerySpecification(
                 createRequest(view, sql, List.of(), List.of(), true),
                 session.getValues(view.getExplicitSearchPath()),
                 List.of(),
+                session.getTransaction().captureView(),
+                settings.getStatementTimeoutMillis(),
                 work,
-                grantView -> grantView.getAccess().requirePrivilege(table, Privilege.INSERT));
+                catalog -> {
+                    session.createCatalogView(catalog, settings).getAccess().requirePrivilege(table, Privilege.INSERT);
+                    return true;
+                },
+                null));
     }
 
     /** Stores {@code rows} under one ticket and adds them to the transaction. */
@@ -131,6 +198,7 @@ final class TicketClient {
                         || (sql.length() <= MAX_SQL_LENGTH && Iterables.all(values, TicketClient::isSmallValue)));
         boolean needsSession = !isComplete
                 || session.getTransaction().hasChanges()
+                || session.getTransaction().hasSnapshot()
                 || view.getSearchPath().contains(view.getTemporarySchema());
         return new QueryRequest(
                 identity.team(),
@@ -163,27 +231,9 @@ final class TicketClient {
         return value instanceof String text ? text.length() <= MAX_PARAMETER_LENGTH : !(value instanceof List);
     }
 
-    private QueryHandle submitWork(
-            QueryRequest request,
-            SessionValues values,
-            List<OutputColumn> columns,
-            QuerySpecification.Work work,
-            Consumer<CatalogView> privilegeCheck) {
+    private QueryHandle submitSpecification(QuerySpecification specification) {
         session.getCancellation().throwIfCanceled();
-        Settings settings = session.getSettings();
-        QueryHandle handle = session.getServices()
-                .queries()
-                .submitQuery(new QuerySpecification(
-                        request,
-                        values,
-                        columns,
-                        session.getTransaction().getChanges(),
-                        settings.getStatementTimeoutMillis(),
-                        work,
-                        catalog -> {
-                            privilegeCheck.accept(session.createCatalogView(catalog, settings));
-                            return true;
-                        }));
+        QueryHandle handle = session.getServices().queries().submitQuery(specification);
         session.getCancellation().setTarget(handle::cancel);
         return handle;
     }

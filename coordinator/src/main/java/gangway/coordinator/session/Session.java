@@ -38,6 +38,7 @@ public final class Session implements AutoCloseable {
     private final PreparedStatements preparedStatements = new PreparedStatements();
     private final Portals portals;
     private final TransactionControl transactionControl;
+    private final AutocommitRetry retry;
     private final StatementDispatcher dispatcher;
     private SessionMemory.Allocation scriptAllocation;
     private @Nullable Settings reportedSettings;
@@ -50,11 +51,13 @@ public final class Session implements AutoCloseable {
         scriptAllocation = state.getMemory().openAllocation();
         QueryRunner queries = new QueryRunner(state, directory);
         transactionControl = new TransactionControl(state, queries, portals);
+        retry = new AutocommitRetry(state, transactionControl);
         dispatcher = new StatementDispatcher(
                 state,
                 queries,
                 new SessionStatements(state, queries, transactionControl, preparedStatements, portals),
-                new WriteRecorder(state.getRequestIds(), transactionControl));
+                new WriteRecorder(state.getRequestIds(), transactionControl),
+                retry);
     }
 
     public int getProcessId() {
@@ -145,19 +148,29 @@ public final class Session implements AutoCloseable {
         return portal.resumeExecution(dispatcher);
     }
 
+    /** Declares that the client has the result of the latest statement, which therefore must not run again. */
+    public void preventRetry() {
+        retry.forgetWrite();
+    }
+
     /** Stops {@code statement_timeout} while the client decides how its request continues. */
     public void suspendRequest() {
         state.stopTimeout();
     }
 
-    /** Commits the request's work, unless a transaction block is open. */
-    public void finishRequest() {
+    /**
+     * Commits the request's work, unless a transaction block is open. If a conflict made its statement run again,
+     * returns the command tag that replaces the first.
+     */
+    public @Nullable String finishRequest() {
+        String newTag = null;
         scriptAllocation.close();
         if (getTransactionStatus() == TransactionStatus.IDLE) {
             state.startTimeout();
-            transactionControl.commit();
+            newTag = retry.commitTransaction();
         }
         state.endRequest();
+        return newTag;
     }
 
     /** Rolls back the request's work or fails the transaction block, and returns the error for the client. */

@@ -181,9 +181,10 @@ public final class SessionManager {
                 analyzedRequest,
                 session.getValues(view.getExplicitSearchPath()),
                 columns,
-                session.getTransaction().getChanges(),
+                session.getTransaction().captureView(),
                 settings.getStatementTimeoutMillis(),
                 work,
-                authorization);
+                authorization,
+                null);
     }
 }

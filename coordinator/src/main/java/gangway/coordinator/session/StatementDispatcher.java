@@ -32,9 +32,15 @@ final class StatementDispatcher {
     private final QueryRunner queries;
     private final SessionStatements sessionStatements;
     private final WriteRecorder recorder;
+    private final AutocommitRetry retry;
 
     StatementDispatcher(
-            SessionState session, QueryRunner queries, SessionStatements sessionStatements, WriteRecorder recorder) {
+            SessionState session,
+            QueryRunner queries,
+            SessionStatements sessionStatements,
+            WriteRecorder recorder,
+            AutocommitRetry retry) {
+        this.retry = retry;
         this.recorder = recorder;
         this.session = session;
         this.queries = queries;
@@ -113,7 +119,10 @@ final class StatementDispatcher {
 
     StatementResult executeStatement(PreparedStatement prepared, List<@Nullable Object> parameters) {
         StatementResult result = prepared.isWrite()
-                ? recorder.executeWrite(prepared, parameters, () -> dispatchStatement(prepared, parameters))
+                ? retry.executeWrite(
+                        prepared,
+                        () -> recorder.executeWrite(
+                                prepared, parameters, () -> dispatchStatement(prepared, parameters)))
                 : dispatchStatement(prepared, parameters);
         if (prepared.syntax() instanceof SchemaStatement || prepared.syntax() instanceof AdministrationStatement) {
             AuditLog.logStatement(session.getLatestIdentity(), prepared.sql());
@@ -123,6 +132,9 @@ final class StatementDispatcher {
 
     private StatementResult dispatchStatement(PreparedStatement prepared, List<@Nullable Object> parameters) {
         Statement syntax = prepared.syntax();
+        if (prepared.query() != null || (syntax != null && !(syntax instanceof SessionStatement))) {
+            session.startDataAccess();
+        }
         if (syntax == null) {
             return prepared.query() == null
                     ? new StatementResult.Command("")

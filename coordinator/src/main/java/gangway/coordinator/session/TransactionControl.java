@@ -125,6 +125,13 @@ final class TransactionControl {
         }
     }
 
+    /** Undoes a transaction of one statement, but keeps its request ids. */
+    void restart(SqlError conflict) {
+        queries.discardInserts();
+        transaction.restart(conflict);
+        requestIds.clearStatements();
+    }
+
     void rollback() {
         queries.discardInserts();
         portals.closeAfterRollback();

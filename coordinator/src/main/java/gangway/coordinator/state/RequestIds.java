@@ -147,9 +147,13 @@ public final class RequestIds {
                 : new RequestRecord(session.getLatestIdentity().team(), listKeys(), log.listRuns());
     }
 
-    public void startNextTransaction() {
+    public void clearStatements() {
         log.clear();
         statementCountsBySavepointId.clear();
+    }
+
+    public void startNextTransaction() {
+        clearStatements();
         transactionIds.clear();
         checkedIds.clear();
         original = null;

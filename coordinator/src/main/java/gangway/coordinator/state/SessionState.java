@@ -122,6 +122,11 @@ public final class SessionState {
                 settings);
     }
 
+    /** Takes the snapshot of a {@code REPEATABLE READ} transaction, unless it has one. */
+    public void startDataAccess() {
+        transaction.startDataAccess(latestIdentity.team());
+    }
+
     /** Waits until the catalog replica includes every commit that preceded this call. */
     public void synchronizeCatalog() {
         cancellation.awaitFuture(services.getControlPlane().synchronizeCatalog());
@@ -229,6 +234,20 @@ public final class SessionState {
             return;
         }
         Settings newSettings = getSettings().withValue(name, value, isLocal);
+        if (setting == Setting.TRANSACTION_ISOLATION
+                && (transaction.hasAccessedData() || transaction.hasSavepoint())
+                && !newSettings.getValue(setting).equals(getSettings().getValue(setting))) {
+            throw new SqlException(
+                    SqlState.ACTIVE_SQL_TRANSACTION,
+                    "SET TRANSACTION ISOLATION LEVEL must be called before any query or savepoint");
+        }
+        if (setting == Setting.DEFAULT_TRANSACTION_ISOLATION) {
+            // The default applies from the next transaction.
+            newSettings = newSettings.withValue(
+                    Setting.TRANSACTION_ISOLATION.getSqlName(),
+                    getSettings().getValue(Setting.TRANSACTION_ISOLATION),
+                    true);
+        }
         if (setting == Setting.ROLE) {
             checkRole(newSettings);
         }

@@ -71,6 +71,8 @@ public enum Setting {
             STANDARD_CONFORMING_STRINGS,
             TIME_ZONE);
 
+    static final String REPEATABLE_READ = "repeatable read";
+
     private static final int MAX_APPLICATION_NAME_LENGTH = 63;
     private static final ImmutableMap<String, Setting> BY_LOWER_CASE_NAME =
             Maps.uniqueIndex(List.of(values()), setting -> Ascii.toLowerCase(setting.sqlName));
@@ -124,7 +126,9 @@ public enum Setting {
                 input.requireSupported(defaultValue, defaultValue);
             case STANDARD_CONFORMING_STRINGS -> input.requireSupported("on|true|yes|1", defaultValue);
             case DEFAULT_TRANSACTION_ISOLATION, TRANSACTION_ISOLATION ->
-                input.requireSupported("read (un)?committed", defaultValue);
+                Ascii.equalsIgnoreCase(value, REPEATABLE_READ)
+                        ? REPEATABLE_READ
+                        : input.requireSupported("read (un)?committed", defaultValue);
             case CLIENT_MIN_MESSAGES ->
                 input.parseChoice(
                         "debug5", "debug4", "debug3", "debug2", "debug1", "debug", "log", "notice", "warning", "error");

@@ -83,7 +83,9 @@ public final class Settings {
     Settings withValue(String name, @Nullable String value, boolean isLocal) {
         String key = resolveName(name);
         String newValue = value == null ? startupValues.get(key) : normalizeValue(name, value);
-        boolean endsWithTransaction = isLocal || key.equals(Setting.TRANSACTION_READ_ONLY.getSqlName());
+        boolean endsWithTransaction = isLocal
+                || key.equals(Setting.TRANSACTION_READ_ONLY.getSqlName())
+                || key.equals(Setting.TRANSACTION_ISOLATION.getSqlName());
         return new Settings(
                 startupValues,
                 endsWithTransaction ? sessionValues : replaceValue(sessionValues, key, newValue),
@@ -96,7 +98,10 @@ public final class Settings {
 
     /** Applies {@code RESET ALL}, which keeps the role and the mode of the transaction. */
     Settings withStartupValues() {
-        Set<String> keptNames = Set.of(Setting.ROLE.getSqlName(), Setting.TRANSACTION_READ_ONLY.getSqlName());
+        Set<String> keptNames = Set.of(
+                Setting.ROLE.getSqlName(),
+                Setting.TRANSACTION_READ_ONLY.getSqlName(),
+                Setting.TRANSACTION_ISOLATION.getSqlName());
         UnaryOperator<Map<String, String>> reset = values -> ImmutableMap.<String, String>builder()
                 .putAll(startupValues)
                 .putAll(Maps.filterKeys(values, keptNames::contains))
@@ -120,9 +125,11 @@ public final class Settings {
         if (value != null) {
             return value;
         }
-        return setting == Setting.TRANSACTION_READ_ONLY
-                ? getValue(Setting.DEFAULT_TRANSACTION_READ_ONLY)
-                : setting.getDefaultValue();
+        return switch (setting) {
+            case TRANSACTION_READ_ONLY -> getValue(Setting.DEFAULT_TRANSACTION_READ_ONLY);
+            case TRANSACTION_ISOLATION -> getValue(Setting.DEFAULT_TRANSACTION_ISOLATION);
+            default -> setting.getDefaultValue();
+        };
     }
 
     @Nullable

@@ -9,10 +9,13 @@ import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.Team;
+import gangway.control.catalog.TeamSettings;
 import gangway.control.ticket.RequestRecord;
 import gangway.coordinator.execution.Blocking;
 import gangway.coordinator.execution.ControlPlane;
 import gangway.coordinator.execution.ReadSet;
+import gangway.coordinator.execution.TransactionView;
 import gangway.coordinator.execution.WriteResult;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A session's current transaction: the catalog changes that it will commit in one command, and its settings.
  *
- * <p>Statements see the changes on top of the latest catalog, which gives READ COMMITTED. A transaction holds no lock
+ * <p>Statements see the changes on top of the latest catalog, or of a snapshot. A transaction holds no lock
  * and no thread; a conflict is found when the changes are applied, and is reported as 40001. After a commit or rollback
  * this object stands for the next transaction.
  */
@@ -61,6 +64,9 @@ public final class Transaction {
     private long lastSavepointId;
     private int statementCount;
     private boolean isInScript;
+    private boolean hasAccessedData;
+    private @Nullable TransactionSnapshot snapshot;
+    private long overlayReplicaVersion;
 
     Transaction(ControlPlane controlPlane, Cancellation cancellation, Settings settings) {
         this.controlPlane = controlPlane;
@@ -107,10 +113,35 @@ public final class Transaction {
     }
 
     /** Returns the changes, after their preconditions. */
-    public List<CatalogChange> getChanges() {
+    private List<CatalogChange> getChanges() {
         return changes.isEmpty()
                 ? List.of()
                 : ImmutableList.copyOf(Iterables.concat(guards.listPreconditions(isSingleStatement()), changes));
+    }
+
+    public TransactionView captureView() {
+        return new TransactionView(getChanges(), snapshot == null ? null : snapshot.pin());
+    }
+
+    public boolean hasSnapshot() {
+        return snapshot != null;
+    }
+
+    boolean hasAccessedData() {
+        return hasAccessedData;
+    }
+
+    /** Precedes each query, write and schema change. The first one fixes the isolation level, and takes the snapshot. */
+    void startDataAccess(String teamName) {
+        if (!hasAccessedData && settings.getValue(Setting.TRANSACTION_ISOLATION).equals(Setting.REPEATABLE_READ)) {
+            Team team = controlPlane.getCatalog().teams().get(teamName);
+            snapshot = TransactionSnapshot.takeSnapshot(
+                    controlPlane,
+                    cancellation,
+                    (team == null ? TeamSettings.DEFAULT : team.settings()).maxRunTimeMillis());
+            overlay = null;
+        }
+        hasAccessedData = true;
     }
 
     public void recordRead(ReadSet reads) {
@@ -120,9 +151,14 @@ public final class Transaction {
     /** Returns the catalog replica with this transaction's changes. */
     public Catalog getCatalog() {
         Catalog replica = controlPlane.getCatalog();
-        if (overlay == null || overlayBase == null || overlayBase.version() != replica.version()) {
-            overlay = replica.applyChanges(getChanges());
-            overlayBase = replica;
+        if (snapshot != null) {
+            snapshot.pin().checkHeld();
+        }
+        if (overlay == null || overlayReplicaVersion != replica.version()) {
+            TransactionView view = captureView();
+            overlayBase = view.selectBase(replica);
+            overlay = overlayBase.applyChanges(view.changes());
+            overlayReplicaVersion = replica.version();
         }
         return overlay;
     }
@@ -141,6 +177,10 @@ public final class Transaction {
         // All changes are applied as one commit, in which a write does not conflict with earlier ones.
         changes.addAll(result.changes());
         overlay = null;
+        if (snapshot != null) {
+            // As in PostgreSQL, a write fails at once if its rows have changed since the snapshot.
+            var _ = controlPlane.getCatalog().applyChanges(getChanges());
+        }
     }
 
     public void dropTableOnCommit(long tableId) {
@@ -237,6 +277,12 @@ public final class Transaction {
         settings = currentSettings;
     }
 
+    /** Forgets what the transaction has read and changed, so that its only statement can run again. */
+    public void restart(SqlError conflict) {
+        restoreLastSavepoint(conflict);
+        forgetReads();
+    }
+
     /** Returns once the changes and {@code request} are durable. After an exception the caller must call {@link #fail}. */
     public void commit(@Nullable RequestRecord request) {
         if (hasChanges() || request != null) {
@@ -281,7 +327,7 @@ public final class Transaction {
     private void startNextTransaction() {
         changes.clear();
         tableIdsToDrop.clear();
-        guards.clear();
+        forgetReads();
         savepoints.clear();
         settings = settings.withoutLocalValues();
         createSavepoint("");
@@ -290,6 +336,15 @@ public final class Transaction {
         overlayBase = null;
         statementCount = 0;
         isInScript = false;
+    }
+
+    private void forgetReads() {
+        guards.clear();
+        hasAccessedData = false;
+        if (snapshot != null) {
+            snapshot.close();
+            snapshot = null;
+        }
     }
 
     private int findSavepointIndex(String name) {

@@ -1,0 +1,103 @@
+package gangway.tests.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.util.concurrent.Futures;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ConcurrentWriteTest extends ClientTestBase {
+    private static final int WRITER_COUNT = 6;
+
+    @Test
+    void repeatsConflictingAutocommitUpdatesWithoutLosingOne() throws Exception {
+        client.execute("CREATE TABLE counter AS SELECT 0 AS n");
+
+        assertThat(sumUpdateCounts("UPDATE counter SET n = n + 1 WHERE n < 50", 10))
+                .isEqualTo(50);
+        client.assertRows("TABLE counter", "50");
+    }
+
+    @Test
+    void insertsAKeyOnceForConcurrentMerges() throws Exception {
+        client.execute("CREATE TABLE totals (code text, n int)");
+
+        sumUpdateCounts(
+                "MERGE INTO totals USING (VALUES ('a')) s (code) ON totals.code = s.code WHEN MATCHED THEN UPDATE SET n = n + 1 WHEN NOT MATCHED THEN INSERT VALUES (s.code, 1)",
+                1);
+
+        client.assertRows("TABLE totals", "a|" + WRITER_COUNT);
+    }
+
+    @Test
+    void commitsMergesOfDifferentKeys() throws SQLException {
+        String sql =
+                "BEGIN; MERGE INTO rates USING (VALUES (%s)) s (id) ON rates.id = s.id WHEN NOT MATCHED THEN INSERT VALUES (s.id)";
+        client.execute("CREATE TABLE rates (id bigint)", sql.formatted(1));
+
+        otherClient.execute(sql.formatted(2), "COMMIT");
+        client.execute("COMMIT");
+
+        client.assertRows("SELECT id FROM rates ORDER BY id", "1", "2");
+    }
+
+    @Test
+    void repeatsConflictingHttpUpdates() throws Exception {
+        client.execute("CREATE TABLE posted AS SELECT 0 AS n", "ALTER TEAM admin PAUSE");
+        for (int index = 0; index < WRITER_COUNT; index++) {
+            cluster.sendHttp(index % 2, "admin", "POST", "/v1/queries", "{\"sql\": \"UPDATE posted SET n = n + 1\"}");
+        }
+
+        client.execute("ALTER TEAM admin RESUME");
+
+        client.waitForRows("SELECT DISTINCT state FROM gangway.tickets WHERE sql LIKE 'UPDATE posted%'", "succeeded");
+        client.assertRows("TABLE posted", Integer.toString(WRITER_COUNT));
+    }
+
+    @Test
+    void keepsTheTicketOfAQueuedReadThroughASwap() throws Exception {
+        String ticketsSql = "SELECT state FROM gangway.tickets WHERE team = 'reader'";
+        try (SqlClient reader = connect(0, "reader");
+                ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            client.execute("CREATE TABLE report AS SELECT 'old'", "ALTER TEAM reader PAUSE");
+            Future<List<String>> rows = executor.submit(() -> reader.queryRows("TABLE report"));
+            client.waitForRows(ticketsSql, "queued");
+
+            client.execute(
+                    "CREATE TABLE fresh AS SELECT 'new'; ALTER TABLE report RENAME TO stale; ALTER TABLE fresh RENAME TO report",
+                    "DROP TABLE stale",
+                    "ALTER TEAM reader RESUME");
+
+            assertThat(rows.get()).containsExactly("new");
+            client.waitForRows(ticketsSql, "succeeded");
+        }
+    }
+
+    /** Runs {@code sql} {@code runCount} times on each of several connections at once. */
+    private static int sumUpdateCounts(String sql, int runCount) throws Exception {
+        List<Callable<Integer>> writers = IntStream.range(0, WRITER_COUNT)
+                .<Callable<Integer>>mapToObj(index -> () -> {
+                    try (SqlClient writer = connect(index % 2, "admin");
+                            Statement statement = writer.connection().createStatement()) {
+                        int rowCount = 0;
+                        for (int run = 0; run < runCount; run++) {
+                            rowCount += statement.executeUpdate(sql);
+                        }
+                        return rowCount;
+                    }
+                })
+                .toList();
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            return executor.invokeAll(writers).stream()
+                    .mapToInt(Futures::getUnchecked)
+                    .sum();
+        }
+    }
+}

@@ -1,0 +1,106 @@
+package gangway.coordinator.session;
+
+import static java.util.Objects.requireNonNull;
+
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.control.catalog.WriteValidator;
+import gangway.coordinator.execution.Blocking;
+import gangway.coordinator.query.StatementResult;
+import gangway.coordinator.state.SessionState;
+import gangway.coordinator.state.Transaction;
+import gangway.planner.syntax.DataStatement;
+import java.time.Duration;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a write or schema change again after a conflict, if it is its transaction's only statement. Its client has then
+ * seen nothing of the failed run.
+ */
+final class AutocommitRetry {
+    private static final int MAX_RUN_COUNT = 32;
+    private static final long MAX_BACKOFF_MILLIS = 256;
+
+    /** {@code transactionId} tells whether the statement is that of the current transaction. */
+    private record Write(long transactionId, PreparedStatement statement, Supplier<StatementResult> execution) {}
+
+    private final SessionState session;
+    private final Transaction transaction;
+    private final TransactionControl transactionControl;
+    private @Nullable Write write;
+    private int runCount;
+
+    AutocommitRetry(SessionState session, TransactionControl transactionControl) {
+        this.session = session;
+        this.transactionControl = transactionControl;
+        transaction = session.getTransaction();
+    }
+
+    StatementResult executeWrite(PreparedStatement statement, Supplier<StatementResult> execution) {
+        // The data of a COPY is not kept.
+        write = statement.syntax() instanceof DataStatement.CopyFrom
+                ? null
+                : new Write(transaction.getSavepointId(), statement, execution);
+        runCount = 1;
+        return runUntilDone(execution);
+    }
+
+    void forgetWrite() {
+        write = null;
+    }
+
+    /** Commits an implicit transaction. Returns the new command tag if its statement ran again, and otherwise null. */
+    @Nullable
+    String commitTransaction() {
+        String tag = null;
+        while (true) {
+            try {
+                transactionControl.commit();
+                write = null;
+                return tag;
+            } catch (SqlException exception) {
+                restartOrThrow(exception);
+                tag = ((StatementResult.Command)
+                                runUntilDone(requireNonNull(write).execution()))
+                        .tag();
+            }
+        }
+    }
+
+    private StatementResult runUntilDone(Supplier<StatementResult> execution) {
+        while (true) {
+            try {
+                return execution.get();
+            } catch (SqlException exception) {
+                restartOrThrow(exception);
+            }
+        }
+    }
+
+    private void restartOrThrow(SqlException failure) {
+        if (write == null
+                || write.transactionId() != transaction.getSavepointId()
+                || !transaction.isSingleStatement()
+                || runCount == MAX_RUN_COUNT
+                || !isConflict(failure, write.statement())) {
+            throw failure;
+        }
+        transactionControl.restart(failure.getError());
+        Blocking.sleep(Duration.ofMillis(
+                ThreadLocalRandom.current().nextLong(Math.min(MAX_BACKOFF_MILLIS, 1L << runCount++))));
+        session.getCancellation().throwIfCanceled();
+    }
+
+    /** A failed node also causes 40001, but the ticket has then used up its attempts. */
+    private boolean isConflict(SqlException failure, PreparedStatement statement) {
+        return WriteValidator.isConflict(failure.getError())
+                || (failure.getState() == SqlState.SERIALIZATION_FAILURE
+                        && statement.query() != null
+                        && !statement
+                                .query()
+                                .isCurrent(session.createCatalogView(
+                                        session.getServices().getControlPlane().getCatalog(), session.getSettings())));
+    }
+}

@@ -1,0 +1,37 @@
+package gangway.coordinator.state;
+
+import gangway.columnar.SqlError;
+import gangway.columnar.SqlState;
+import gangway.coordinator.execution.ControlPlane;
+import gangway.coordinator.execution.SnapshotPin;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+
+/** The catalog version of a {@code REPEATABLE READ} transaction. It keeps files on the workers, so it has a time limit. */
+record TransactionSnapshot(SnapshotPin pin, Future<?> expiry) {
+    /** Waits for a version that includes every commit that preceded the call. */
+    static TransactionSnapshot takeSnapshot(
+            ControlPlane controlPlane, Cancellation cancellation, long maxDurationMillis) {
+        SnapshotPin pin = controlPlane.pinSnapshot();
+        try {
+            cancellation.awaitFuture(pin.getCatalog());
+        } catch (RuntimeException exception) {
+            pin.close();
+            throw exception;
+        }
+        SqlError timeout = new SqlError(
+                SqlState.SERIALIZATION_FAILURE,
+                "the snapshot of the transaction is older than the team's max_run_time of %s ms"
+                        .formatted(maxDurationMillis));
+        return new TransactionSnapshot(
+                pin,
+                ForkJoinPool.commonPool()
+                        .schedule(() -> pin.expire(timeout), maxDurationMillis, TimeUnit.MILLISECONDS));
+    }
+
+    void close() {
+        expiry.cancel(false);
+        pin.close();
+    }
+}
