@@ -6,6 +6,7 @@ import gangway.tests.faults.injector.FaultSchedule;
 import gangway.tests.faults.injector.ProcessCluster;
 import gangway.tests.faults.workload.Workload;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Runs a scenario under the workload on a new cluster on this machine, and checks the history. */
 final class LocalRun {
@@ -22,12 +23,18 @@ final class LocalRun {
     private LocalRun() {}
 
     static CheckReport runAndCheck(RunOptions options, int managerCount, Scenario scenario) throws Exception {
+        return runAndCheck(options, managerCount, Workload::addTransactionClients, scenario);
+    }
+
+    static CheckReport runAndCheck(
+            RunOptions options, int managerCount, Consumer<Workload> addClients, Scenario scenario) throws Exception {
         ProcessCluster.Shape shape = new ProcessCluster.Shape(managerCount, WORKER_COUNT, WORKER_THREADS, JVM_OPTIONS);
         try (HistoryFile history = new HistoryFile(options.directory);
                 ProcessCluster cluster = new ProcessCluster(options.directory, shape)) {
             cluster.startNodes();
             try (Workload workload =
                     new Workload(cluster.getEndpoints(), history, options.seed, options.analystCount)) {
+                addClients.accept(workload);
                 workload.startClients(options.analystDelayMillis);
                 System.out.printf("Recording in %s with seed %s.%n", options.directory, options.seed);
                 scenario.runScenario(cluster, new FaultSchedule(cluster, history, options.seed));

@@ -44,6 +44,7 @@ final class RecordCommand implements Callable<Integer> {
                 credentialsDirectory);
         try (HistoryFile history = new HistoryFile(options.directory);
                 Workload workload = new Workload(endpoints, history, options.seed, options.analystCount)) {
+            workload.addTransactionClients();
             workload.startClients(options.analystDelayMillis);
             System.out.printf("Recording for %s s with seed %s.%n", durationSeconds, options.seed);
             Thread.sleep(Duration.ofSeconds(durationSeconds));

@@ -31,8 +31,8 @@ final class SoakCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws Exception {
-        int exitStatus =
-                CheckCommand.printReport(LocalRun.runAndCheck(options, 3, (cluster, _) -> collectSamples(cluster)));
+        int exitStatus = CheckCommand.printReport(
+                LocalRun.runAndCheck(options, 3, _ -> {}, (cluster, _) -> collectSamples(cluster)));
         for (String resource : samplesByResource.keySet()) {
             List<Long> samples = samplesByResource.get(resource);
             long baseline = Collections.max(samples.subList(0, BASELINE_SAMPLE_COUNT));

@@ -55,6 +55,7 @@ record OutcomeCheck(History history, CheckReport report) {
     /** Returns whether the workload itself causes the error, by a write conflict or by exceeding the run time. */
     private static boolean isExpectedError(Request request) {
         boolean canConflict = request instanceof Increment
+                || (request instanceof Query query && query.name().equals("ROTATION"))
                 || (request instanceof BatchWrite write && write.state() != BatchState.INSERTED);
         String sqlState = request.call().sqlState();
         return (canConflict && sqlState.equals("40001")) || (isHolder(request) && sqlState.equals("57014"));

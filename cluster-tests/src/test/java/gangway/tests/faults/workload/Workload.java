@@ -61,6 +61,7 @@ public final class Workload implements AutoCloseable {
     private final SqlSession adminSession;
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
     private final List<Future<?>> runningClients = new ArrayList<>();
+    private final List<Client> extraClients = new ArrayList<>();
     private volatile boolean isStopping;
 
     /** Loads the month-end tables, and computes the expected answers for {@code analystCount} clients. */
@@ -80,9 +81,21 @@ public final class Workload implements AutoCloseable {
         reads = new ReadClients(history, tickets, AnswerChecker.computeAnswers(tables, trace, ProgressListener.SILENT));
     }
 
+    /** Adds clients that rotate a table, repeat whole transactions and read snapshots. It precedes {@link #startClients}. */
+    public void addTransactionClients() {
+        IntSupplier anyCoordinator = endpoints::drawCoordinatorIndex;
+        TransactionClients transactions = new TransactionClients(history);
+        extraClients.addAll(List.of(
+                new Client("inbox_writer", anyCoordinator, 700, writes::writeBatchToInbox),
+                new Client("inbox_writer", anyCoordinator, 700, writes::writeBatchTwice),
+                new Client("admin", anyCoordinator, 500, transactions::rotateInbox),
+                new Client("reader", anyCoordinator, 100, transactions::compareReports)));
+    }
+
     /** Creates the teams and starts the clients. An analyst waits {@code analystDelayMillis} between queries. */
     public void startClients(int analystDelayMillis) throws SQLException {
         List<Client> clients = defineClients(analystDelayMillis);
+        clients.addAll(extraClients);
         List<String> teams = clients.stream()
                 .map(Client::team)
                 .filter(team -> !team.equals("admin"))

@@ -30,6 +30,7 @@ final class WriteClients {
     static final List<String> SCHEMA = List.of(
             "CREATE TABLE entries (batch_id bigint, row_index int, version int, note text) WITH (shards = 6) DISTRIBUTED BY (row_index)",
             "CREATE TABLE replicated_entries (batch_id bigint, row_index int, version int, note text) DISTRIBUTED REPLICATED",
+            "CREATE TABLE inbox (LIKE entries)",
             "CREATE TABLE counters (id int, total bigint) WITH (shards = 6) DISTRIBUTED BY (id)",
             "INSERT INTO counters SELECT n, 0 FROM generate_series(1, " + ROWS_PER_WRITE + ") n");
 
@@ -100,6 +101,25 @@ final class WriteClients {
         }
     }
 
+    /** Inserts a batch into the table that {@link TransactionClients#rotateInbox} empties. */
+    void writeBatchToInbox(SqlSession session) {
+        long batchId = nextBatchId.getAndIncrement();
+        sendStatement(session, batchId, BatchState.INSERTED, formatInsert("inbox", batchId, 1, ROWS_PER_WRITE));
+    }
+
+    /** Inserts a batch in a transaction with a request id, which it sends on two connections. */
+    void writeBatchTwice(SqlSession session) {
+        long batchId = nextBatchId.getAndIncrement();
+        List<String> statements = List.of(
+                formatInsert("entries", batchId, 1, ROWS_PER_WRITE / 2),
+                "SET gangway.request_id = '%s'".formatted(batchId),
+                formatInsert("replicated_entries", batchId, ROWS_PER_WRITE / 2 + 1, ROWS_PER_WRITE));
+        for (int sendCount = 0; sendCount < 2; sendCount++) {
+            sendStatements(session, batchId, BatchState.INSERTED, "COMMIT", statements);
+            session.close();
+        }
+    }
+
     /** Inserts a batch over HTTP, and submits the request twice. */
     void writeBatchOverHttp(String team) throws InterruptedException {
         long batchId = nextBatchId.getAndIncrement();
@@ -124,7 +144,7 @@ final class WriteClients {
                 """
                 SELECT batch_id, count(*), count(DISTINCT row_index), min(version), max(version),
                        count(*) FILTER (WHERE note IS DISTINCT FROM %s)
-                FROM (SELECT * FROM entries UNION ALL SELECT * FROM replicated_entries) e
+                FROM (SELECT * FROM entries UNION ALL SELECT * FROM replicated_entries UNION ALL SELECT * FROM inbox) e
                 WHERE batch_id >= %s GROUP BY batch_id""".formatted(NOTE_SQL, firstBatchId),
                 row -> new BatchRows(
                         row.getLong(1), row.getInt(2), row.getInt(3), row.getInt(4), row.getInt(5), row.getInt(6)));
