@@ -9,7 +9,7 @@ import java.util.Arrays;
 
 /**
  * Frame-of-reference packing: each value is stored as its unsigned, little-endian distance from a base, in 0, 1, 2, 4
- * or 8 bytes. A distance of width 4 or less is a non-negative {@code int}. It is part of the segment format.
+ * or 8 bytes. A distance of width 4 or less is a non-negative {@code int}.
  */
 public final class PackedIntegers {
     private static final VarHandle CHAR_VIEW = MethodHandles.byteArrayViewVarHandle(char[].class, LITTLE_ENDIAN);
@@ -108,29 +108,6 @@ public final class PackedIntegers {
             default -> {
                 for (int index = 0; index < count; index++) {
                     distances[index] = (int) INT_VIEW.get(source, offset + index * 8);
-                }
-            }
-        }
-    }
-
-    /** Like {@link #unpackDistances}, for the first {@code count} indexes of {@code selection}. */
-    public static void gatherDistances(
-            byte[] source, int offset, int width, int[] selection, int count, int[] distances) {
-        switch (width) {
-            case 0 -> Arrays.fill(distances, 0, count, 0);
-            case 1 -> {
-                for (int index = 0; index < count; index++) {
-                    distances[index] = source[offset + selection[index]] & 0xFF;
-                }
-            }
-            case 2 -> {
-                for (int index = 0; index < count; index++) {
-                    distances[index] = (char) CHAR_VIEW.get(source, offset + selection[index] * 2);
-                }
-            }
-            default -> {
-                for (int index = 0; index < count; index++) {
-                    distances[index] = (int) INT_VIEW.get(source, offset + selection[index] * width);
                 }
             }
         }

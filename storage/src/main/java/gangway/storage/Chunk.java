@@ -1,5 +1,6 @@
 package gangway.storage;
 
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import gangway.columnar.Dictionary;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param payloads one per block if the integers are lengths, otherwise empty
  * @param minimum the least integer of all blocks
+ * @param scales the scale of each row, if the encoding is {@code DECIMAL}
  * @param bytesPerRow the mean size of a decoded row in the block where it is greatest
  */
 record Chunk(
@@ -29,6 +31,7 @@ record Chunk(
         long maximum,
         boolean hasNulls,
         int bytesPerRow,
+        @Nullable Chunk scales,
         @Nullable ValueIndex index) {
 
     /** The meaning of a row's integer. The names are part of the format. */
@@ -37,6 +40,8 @@ record Chunk(
         INTEGER,
         /** {@link FloatKeys#toKey} of a double. */
         FLOAT,
+        /** The unscaled value of a numeric without a fixed scale, at the greatest scale of the chunk. */
+        DECIMAL,
         /** An index into the sorted, distinct entries of the dictionary. */
         DICTIONARY,
         /** The length of a string in the block's payload. */
@@ -66,18 +71,27 @@ record Chunk(
             textBytes = Math.max(textBytes, payloads.get(blockIndex).extent().length() / blockRowCount);
         }
         return new Chunk(
-                encoding, blocks, payloads, dictionary, minimum, maximum, hasNulls, Long.BYTES + textBytes, null);
+                encoding, blocks, payloads, dictionary, minimum, maximum, hasNulls, Long.BYTES + textBytes, null, null);
     }
 
     Chunk withIndex(ValueIndex newIndex) {
-        return new Chunk(encoding, blocks, payloads, dictionary, minimum, maximum, hasNulls, bytesPerRow, newIndex);
+        return new Chunk(encoding, blocks, payloads, dictionary, minimum, maximum, hasNulls, bytesPerRow, scales, newIndex);
+    }
+
+    Chunk withScales(Chunk newScales) {
+        return new Chunk(encoding, blocks, payloads, dictionary, minimum, maximum, hasNulls, bytesPerRow, newScales, index);
+    }
+
+    /** Returns the scale of the integers of a {@code DECIMAL} chunk. */
+    int getCommonScale() {
+        return (int) requireNonNull(scales, "scales").maximum;
     }
 
     static Chunk readFrom(DataInput input, int formatVersion, int rowCount) throws IOException {
         Encoding encoding = Encoding.valueOf(input.readUTF());
         List<IntegerBlock> blocks = new ArrayList<>();
         for (int remainingCount = input.readInt(); remainingCount > 0; remainingCount--) {
-            blocks.add(IntegerBlock.readFrom(input));
+            blocks.add(IntegerBlock.readFrom(input, formatVersion));
         }
         List<Payload> payloads = new ArrayList<>();
         for (int remainingCount = input.readInt(); remainingCount > 0; remainingCount--) {
@@ -85,6 +99,9 @@ record Chunk(
         }
         Dictionary dictionary = encoding == Encoding.DICTIONARY ? DictionaryCodec.readDictionary(input) : null;
         Chunk chunk = create(rowCount, encoding, blocks, payloads, dictionary);
+        if (encoding == Encoding.DECIMAL) {
+            chunk = chunk.withScales(readFrom(input, formatVersion, rowCount));
+        }
         return formatVersion >= 2 && input.readBoolean() ? chunk.withIndex(ValueIndex.readFrom(input)) : chunk;
     }
 
@@ -100,6 +117,9 @@ record Chunk(
         }
         if (dictionary != null) {
             DictionaryCodec.writeDictionary(output, dictionary);
+        }
+        if (scales != null) {
+            scales.writeTo(output);
         }
         output.writeBoolean(index != null);
         if (index != null) {
@@ -117,6 +137,17 @@ record Chunk(
                                         payloads.get(blockIndex - 1).upperBound(),
                                         payloads.get(blockIndex).lowerBound())
                                 <= 0);
+    }
+
+    void visitExtents(Consumer<Extent> visitor) {
+        blocks.forEach(block -> visitor.accept(block.extent()));
+        payloads.forEach(payload -> visitor.accept(payload.extent()));
+        if (scales != null) {
+            scales.visitExtents(visitor);
+        }
+        if (index != null) {
+            visitor.accept(index.extent());
+        }
     }
 
     boolean isText() {

@@ -1,5 +1,6 @@
 package gangway.storage;
 
+import com.google.common.primitives.Longs;
 import static gangway.storage.RowGroup.BLOCK_ROW_COUNT;
 
 import com.google.common.io.ByteArrayDataOutput;
@@ -41,12 +42,11 @@ final class ChunkEncoder {
         int rowCount = column.getRowCount();
         Chunk chunk = switch (column.build()) {
             case LongVector longs ->
-                Chunk.create(rowCount, Encoding.INTEGER, writeBlocks(longs, rowCount), List.of(), null);
+                writeIntegers(Encoding.INTEGER, longs, rowCount);
             case DoubleVector doubles -> writeFloats(doubles, rowCount);
             case TextVector text -> writeText(text, rowCount);
-            case DecimalVector _, IntervalVector _, ObjectVector _ ->
-                writeVariableLength(
-                        Encoding.BOXED, serializeValues(column.getType(), column.build(), rowCount), rowCount);
+            case DecimalVector decimals -> writeDecimals(column.getType(), decimals, rowCount);
+            case IntervalVector _, ObjectVector _ -> writeBoxed(column.getType(), column.build(), rowCount);
             case DictionaryVector _ -> throw new AssertionError("VectorBuilder does not build a DictionaryVector");
         };
         if (needsIndex(chunk, rowCount, isKey)) {
@@ -67,12 +67,23 @@ final class ChunkEncoder {
     private Chunk writeFloats(DoubleVector doubles, int rowCount) {
         long[] keys = new long[rowCount];
         Arrays.setAll(keys, rowIndex -> FloatKeys.toKey(doubles.values()[rowIndex]));
-        return Chunk.create(
-                rowCount,
-                Encoding.FLOAT,
-                writeBlocks(new LongVector(keys, doubles.nulls()), rowCount),
-                List.of(),
-                null);
+        return writeIntegers(Encoding.FLOAT, new LongVector(keys, doubles.nulls()), rowCount);
+    }
+
+    private Chunk writeDecimals(DataType type, DecimalVector decimals, int rowCount) {
+        long[] scales = DecimalCodec.getScales(decimals, rowCount);
+        LongVector values = DecimalCodec.encodeValues(decimals, rowCount, (int) Longs.max(scales));
+        return values == null
+                ? writeBoxed(type, decimals, rowCount)
+                : writeIntegers(Encoding.DECIMAL, values, rowCount).withScales(writeIntegers(Encoding.INTEGER, new LongVector(scales, null), rowCount));
+    }
+
+    private Chunk writeIntegers(Encoding encoding, LongVector integers, int rowCount) {
+        return Chunk.create(rowCount, encoding, writeBlocks(integers, rowCount), List.of(), null);
+    }
+
+    private Chunk writeBoxed(DataType type, Vector values, int rowCount) {
+        return writeVariableLength(Encoding.BOXED, serializeValues(type, values, rowCount), rowCount);
     }
 
     private Chunk writeText(TextVector text, int rowCount) {

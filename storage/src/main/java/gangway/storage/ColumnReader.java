@@ -1,5 +1,7 @@
 package gangway.storage;
 
+import gangway.columnar.DecimalVector;
+import static java.util.Objects.requireNonNull;
 import com.google.common.io.ByteStreams;
 import gangway.columnar.Buffers;
 import gangway.columnar.Dictionary;
@@ -22,6 +24,8 @@ final class ColumnReader {
     private final VectorBuilder builder;
     private @Nullable RowGroup currentRowGroup;
     private @Nullable Chunk currentChunk;
+    private final IntegerBlockReader scales = new IntegerBlockReader();
+    private DecimalVector decimals = DecimalVector.EMPTY;
     private double[] doubles = {};
 
     ColumnReader(StoredColumn column) {
@@ -56,6 +60,7 @@ final class ColumnReader {
         return switch (chunk.encoding()) {
             case INTEGER -> readLongs(range, block, selection);
             case FLOAT -> readDoubles(range, block, selection);
+            case DECIMAL -> readDecimals(range, chunk, selection);
             case DICTIONARY -> readCodes(range, block, chunk.requireDictionary(), selection);
             case TEXT -> payloads.readValues(range, chunk, selection);
             case BOXED -> deserializeValues(payloads.readValues(range, chunk, selection), selection.getCount());
@@ -90,6 +95,14 @@ final class ColumnReader {
             doubles[index] = FloatKeys.toDouble(keys.values()[index]);
         }
         return new DoubleVector(doubles, keys.nulls());
+    }
+
+    private DecimalVector readDecimals(RowRange range, Chunk chunk, RowSelection selection) {
+        LongVector values = readLongs(range, chunk.blocks().get(range.blockIndex()), selection);
+        IntegerBlock scaleBlock = requireNonNull(chunk.scales()).blocks().get(range.blockIndex());
+        decimals = decimals.ensureCapacity(selection.getCount());
+        DecimalCodec.decodeValues(values.values(), scales.readValues(range, scaleBlock, selection), selection.getCount(), chunk.getCommonScale(), decimals);
+        return decimals.withNulls(values.nulls());
     }
 
     private DictionaryVector readCodes(

@@ -1,5 +1,6 @@
 package gangway.storage;
 
+import gangway.columnar.simd.BitStreamLoops;
 import static gangway.storage.Extent.PAGE_BYTES;
 
 import gangway.columnar.Buffers;
@@ -26,7 +27,7 @@ final class ExtentReader {
             if (rowGroup.hasPageChecksums() && end - start + PAGE_BYTES < extent.length()) {
                 loadPages(rowGroup.getFile(), extent, start / PAGE_BYTES, Math.ceilDiv(end, PAGE_BYTES));
             } else {
-                bytes = rowGroup.getFile().readExtent(extent, bytes);
+                bytes = rowGroup.getFile().readExtent(extent, reserveBytes(extent.length()));
                 loadedStart = 0;
                 loadedEnd = extent.length();
             }
@@ -52,10 +53,14 @@ final class ExtentReader {
         }
     }
 
+    private byte[] reserveBytes(int length) {
+        return Buffers.ensureCapacity(bytes, length + BitStreamLoops.PADDING_BYTES);
+    }
+
     private void loadPages(SegmentFile file, Extent extent, int startPage, int endPage) {
         loadedStart = startPage * PAGE_BYTES;
         loadedEnd = (int) Math.min((long) endPage * PAGE_BYTES, extent.length());
-        bytes = Buffers.ensureCapacity(bytes, loadedEnd - loadedStart);
+        bytes = reserveBytes(loadedEnd - loadedStart);
         file.copyUnverified(extent.offset() + loadedStart, bytes, loadedEnd - loadedStart);
         verifyPages(file, extent, startPage, endPage);
     }

@@ -18,7 +18,8 @@ final class FilterEvaluator {
     private final IntegerFilter integerFilter;
     private @Nullable Chunk currentChunk;
     private @Nullable IntegerDomain integerDomain;
-    private @Nullable Dictionary translatedDictionary;
+    /** The dictionary or the scale for which {@link #integerDomain} was computed, if the chunk has one. */
+    private @Nullable Object translationKey;
 
     FilterEvaluator(PreparedFilter filter, ColumnReader reader) {
         this.filter = filter;
@@ -74,7 +75,7 @@ final class FilterEvaluator {
             return block.hasNulls() ? ZoneMatch.UNKNOWN : ZoneMatch.NONE;
         }
         ZoneMatch match = switch (chunk.encoding()) {
-            case INTEGER, FLOAT, DICTIONARY -> translateDomain(chunk).matchZone(block.minimum(), block.maximum());
+            case INTEGER, FLOAT, DECIMAL, DICTIONARY -> translateDomain(chunk).matchZone(block.minimum(), block.maximum());
             case TEXT -> {
                 Payload payload = chunk.payloads().get(blockIndex);
                 yield filter.strings().get().matchZone(payload.lowerBound(), payload.upperBound());
@@ -93,7 +94,7 @@ final class FilterEvaluator {
             return;
         }
         switch (chunk.encoding()) {
-            case INTEGER, FLOAT, DICTIONARY ->
+            case INTEGER, FLOAT, DECIMAL, DICTIONARY ->
                 integerFilter.filterRows(range, block, translateDomain(chunk), selection);
             case TEXT -> {
                 TextVector text = (TextVector) reader.readVector(range, selection);
@@ -110,11 +111,14 @@ final class FilterEvaluator {
 
     private IntegerDomain translateDomain(Chunk chunk) {
         Dictionary dictionary = chunk.dictionary();
-        if (integerDomain == null || !Objects.equals(dictionary, translatedDictionary)) {
-            translatedDictionary = dictionary;
-            integerDomain = dictionary == null
-                    ? filter.numbers().get()
-                    : filter.strings().get().findCodes(dictionary);
+        Object key = chunk.scales() == null ? dictionary : (Object) chunk.getCommonScale();
+        if (integerDomain == null || !Objects.equals(key, translationKey)) {
+            translationKey = key;
+            integerDomain = switch (chunk.encoding()) {
+                case DICTIONARY -> filter.strings().get().findCodes(chunk.requireDictionary());
+                case DECIMAL -> IntegerDomain.fromNumbers(domain, chunk.getCommonScale());
+                default -> filter.numbers().get();
+            };
         }
         return integerDomain;
     }

@@ -7,19 +7,19 @@ import java.io.IOException;
 
 /**
  * The zone map and location of one block of integers. Each row is {@code minimum + step * distance}, and the distances
- * are stored as {@link PackedIntegers} of {@code width} bytes.
+ * are stored as a {@link BitStream}.
  *
  * @param minimum the least non-null value; greater than {@code maximum} if every row is NULL
- * @param nullMarker the value that stands for NULL if {@code hasNulls}. Unless {@code width} is 8 its distance exceeds
+ * @param nullMarker the value that stands for NULL if {@code hasNulls}. Unless the block is wide, its distance exceeds
  *     that of {@code maximum}, so that a range filter rejects NULL without a separate test.
  */
 record IntegerBlock(
-        Extent extent, int width, long minimum, long maximum, long step, boolean hasNulls, long nullMarker) {
+        Extent extent, int bitWidth, long minimum, long maximum, long step, boolean hasNulls, long nullMarker) {
 
-    static IntegerBlock readFrom(DataInput input) throws IOException {
+    static IntegerBlock readFrom(DataInput input, int formatVersion) throws IOException {
         return new IntegerBlock(
                 Extent.readFrom(input),
-                input.readByte(),
+                input.readByte() * (formatVersion == 1 ? Byte.SIZE : 1),
                 input.readLong(),
                 input.readLong(),
                 input.readLong(),
@@ -29,7 +29,7 @@ record IntegerBlock(
 
     void writeTo(DataOutput output) throws IOException {
         extent.writeTo(output);
-        output.writeByte(width);
+        output.writeByte(bitWidth);
         output.writeLong(minimum);
         output.writeLong(maximum);
         output.writeLong(step);
@@ -39,7 +39,7 @@ record IntegerBlock(
 
     /** Returns whether distances exceed an {@code int}. The step of a wide block is 1. */
     boolean isWide() {
-        return width == Long.BYTES;
+        return bitWidth > Integer.SIZE;
     }
 
     /** Returns the greatest distance whose value is at most {@code value}, in a block that is not wide. */

@@ -37,10 +37,10 @@ final class IntegerBlockEncoder {
         long range = maximum - minimum;
         boolean isRangeSafe = range >>> 62 == 0;
         long step = isRangeSafe && range > 0xFF ? findCommonStep(vector, startRow, endRow, minimum) : 1;
-        int width = isRangeSafe ? PackedIntegers.getWidth(range / step + (hasNulls ? 1 : 0)) : Long.BYTES;
-        if (width == Long.BYTES) {
+        if (range / step >= Integer.MAX_VALUE) {
             step = 1;
         }
+        int bitWidth = isRangeSafe ? BitStream.getBitWidth(range / step + (hasNulls ? 1 : 0)) : Long.SIZE;
         long nullMarker = range == -1 ? findUnusedValue(values, startRow, endRow) : maximum + step;
 
         int rowCount = endRow - startRow;
@@ -49,10 +49,9 @@ final class IntegerBlockEncoder {
             long difference = (vector.isNull(startRow + index) ? nullMarker : values[startRow + index]) - minimum;
             distances[index] = step == 1 ? difference : difference / step;
         }
-        packed = Buffers.ensureCapacity(packed, rowCount * width);
-        PackedIntegers.packValues(distances, rowCount, 0, width, packed, 0);
-        Extent extent = writer.writeBytes(packed, 0, rowCount * width);
-        return new IntegerBlock(extent, width, minimum, maximum, step, hasNulls, nullMarker);
+        packed = Buffers.ensureCapacity(packed, (rowCount + 1) * Long.BYTES);
+        Extent extent = writer.writeBytes(packed, 0, BitStream.packValues(distances, rowCount, bitWidth, packed));
+        return new IntegerBlock(extent, bitWidth, minimum, maximum, step, hasNulls, nullMarker);
     }
 
     /** Returns the greatest common divisor of the differences: 1,000,000 for timestamps in whole seconds. */

@@ -1,5 +1,6 @@
 package gangway.storage;
 
+import gangway.columnar.Codes;
 import gangway.columnar.Buffers;
 import gangway.columnar.PackedIntegers;
 import gangway.columnar.RowSelection;
@@ -17,10 +18,8 @@ final class IntegerBlockReader {
     /** Returns the distances, or for a wide block their lower 32 bits. The caller may overwrite them. */
     int[] readDistances(RowRange range, IntegerBlock block, RowSelection selection) {
         if (selection.isSparse()) {
-            int offset = loadRange(range, block);
             distances = Buffers.ensureCapacity(distances, selection.getCount());
-            PackedIntegers.gatherDistances(
-                    packed.getBytes(), offset, block.width(), selection.getRows(), selection.getCount(), distances);
+            loadRange(range, block).gatherInts(selection.getRows(), selection.getCount(), distances);
         } else {
             int[] rangeDistances = readAllDistances(range, block);
             if (!selection.isWholeBatch()) {
@@ -32,16 +31,24 @@ final class IntegerBlockReader {
 
     /** Like {@link #readDistances}, for all rows of the range. */
     int[] readAllDistances(RowRange range, IntegerBlock block) {
-        int offset = loadRange(range, block);
         distances = Buffers.ensureCapacity(distances, range.rowCount());
-        PackedIntegers.unpackDistances(packed.getBytes(), offset, block.width(), range.rowCount(), distances);
+        if (block.isWide()) {
+            values = Buffers.ensureCapacity(values, range.rowCount());
+            loadRange(range, block).unpackLongs(range.rowCount(), 0, values);
+            Codes.narrowCodes(values, range.rowCount(), distances);
+        } else {
+            loadRange(range, block).unpackInts(range.rowCount(), distances);
+        }
         return distances;
     }
 
     /** Returns the values, with the block's marker for NULL. */
     long[] readValues(RowRange range, IntegerBlock block, RowSelection selection) {
         int count = selection.getCount();
-        if (block.isWide() || (selection.isWholeBatch() && block.step() == 1)) {
+        if (selection.isSparse()) {
+            values = Buffers.ensureCapacity(values, count);
+            loadRange(range, block).gatherLongs(selection.getRows(), count, block.minimum(), block.step(), values);
+        } else if (block.isWide() || (selection.isWholeBatch() && block.step() == 1)) {
             long[] rangeValues = readAllValues(range, block);
             if (!selection.isWholeBatch()) {
                 selection.gatherLongs(rangeValues, rangeValues);
@@ -55,10 +62,8 @@ final class IntegerBlockReader {
 
     /** Like {@link #readValues}, for all rows of the range, in a block whose step is 1. */
     long[] readAllValues(RowRange range, IntegerBlock block) {
-        int offset = loadRange(range, block);
         values = Buffers.ensureCapacity(values, range.rowCount());
-        PackedIntegers.unpackValues(
-                packed.getBytes(), offset, block.width(), block.minimum(), range.rowCount(), values);
+        loadRange(range, block).unpackLongs(range.rowCount(), block.minimum(), values);
         return values;
     }
 
@@ -82,9 +87,11 @@ final class IntegerBlockReader {
         return nulls;
     }
 
-    private int loadRange(RowRange range, IntegerBlock block) {
-        return packed.loadRange(
-                range.rowGroup(), block.extent(), range.startRow() * block.width(), range.getEndRow() * block.width());
+    private BitStream loadRange(RowRange range, IntegerBlock block) {
+        int startBit = range.startRow() * block.bitWidth();
+        int endByte = Math.ceilDiv(range.getEndRow() * block.bitWidth(), Byte.SIZE);
+        int offset = packed.loadRange(range.rowGroup(), block.extent(), startBit / Byte.SIZE, endByte);
+        return new BitStream(packed.getBytes(), offset * Byte.SIZE + startBit % Byte.SIZE, block.bitWidth());
     }
 
     private static void scaleDistances(int[] distances, int count, long minimum, long step, long[] values) {

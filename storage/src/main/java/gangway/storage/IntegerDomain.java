@@ -29,9 +29,9 @@ record IntegerDomain(long lower, long upper, long @Nullable [] members) {
         }
     }
 
-    /** Translates {@code domain} for the {@code INTEGER} and {@code FLOAT} encodings. */
-    static IntegerDomain fromNumbers(ValueDomain domain, DataType type) {
-        return translateDomain(domain, value -> findNumberKeys(value, Math.max(0, type.scale())));
+    /** Translates {@code domain} for the encodings of numbers. Numerics are stored at {@code scale}. */
+    static IntegerDomain fromNumbers(ValueDomain domain, int scale) {
+        return translateDomain(domain, value -> findNumberKeys(value, scale));
     }
 
     static IntegerDomain ofRange(long lower, long upper) {

@@ -52,7 +52,7 @@ final class IntegerFilter {
             replaceByFlags(distances, selection.getCount(), flags);
             selection.retainAccepted(distances);
             setFlags(block, members, start, end, (byte) 0);
-            if (block.getDistance(block.nullMarker()) < FLAG_COUNT) {
+            if (block.getDistance(block.maximum()) < FLAG_COUNT - 1) {
                 return; // No two distances share a flag, so the flags were exact.
             }
         }

@@ -29,7 +29,7 @@ record PreparedFilter(
                 filter.column(),
                 domain,
                 Suppliers.memoize(
-                        () -> IntegerDomain.fromNumbers(domain, filter.column().type())),
+                        () -> IntegerDomain.fromNumbers(domain, Math.max(0, filter.column().type().scale()))),
                 Suppliers.memoize(() -> new TextDomain(domain)),
                 Suppliers.memoize(domain::toPredicate),
                 switch (domain) {

@@ -107,13 +107,7 @@ final class RowGroup {
     void verifyChecksums() {
         ExtentReader reader = new ExtentReader();
         for (int columnId : entry.chunksByColumnId().keySet()) {
-            Chunk chunk = requireNonNull(readChunk(columnId));
-            for (IntegerBlock block : chunk.blocks()) {
-                reader.verifyExtent(this, block.extent());
-            }
-            for (Payload payload : chunk.payloads()) {
-                reader.verifyExtent(this, payload.extent());
-            }
+            requireNonNull(readChunk(columnId)).visitExtents(extent -> reader.verifyExtent(this, extent));
         }
     }
 }
