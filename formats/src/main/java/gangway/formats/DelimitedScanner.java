@@ -8,8 +8,8 @@ import gangway.expression.text.Utf8Text;
 import java.util.Arrays;
 
 /**
- * Scans the text and CSV formats. One pass finds the field boundaries; only a record with quotes, backslashes or
- * non-ASCII bytes gets a second pass, which decodes and validates its fields in place.
+ * Scans the text and CSV formats. One pass finds the field boundaries; only a field with quotes, backslashes or
+ * non-ASCII bytes gets a second pass, which decodes and validates it in place.
  */
 final class DelimitedScanner extends RecordScanner {
     static final String ESCAPE_LETTERS = "bfnrtv";
@@ -42,7 +42,12 @@ final class DelimitedScanner extends RecordScanner {
     private int blockEnd;
     private int embeddedLineCount;
     private boolean isInQuotes;
-    private boolean needsDecoding;
+
+    /** Bit {@code i % 64} is set if field {@code i} has an opening quote, a backslash or a byte that needs validation. */
+    private long specialFields;
+
+    /** Likewise, if it has several. */
+    private long complexFields;
 
     DelimitedScanner(CopyOptions options, boolean isSpreadsheet) {
         this.isSpreadsheet = isSpreadsheet;
@@ -70,7 +75,8 @@ final class DelimitedScanner extends RecordScanner {
         lineNumber += 1 + embeddedLineCount;
         embeddedLineCount = 0;
         fieldStart = 0;
-        needsDecoding = false;
+        specialFields = 0;
+        complexFields = 0;
         allowsByteOrderMark = isSpreadsheet;
     }
 
@@ -94,7 +100,8 @@ final class DelimitedScanner extends RecordScanner {
                 endLine(value == '\r' && hasNext && buffer[position + 1] == '\n' ? 2 : 1);
                 return true;
             }
-            needsDecoding = true;
+            complexFields |= specialFields & (1L << getFieldCount());
+            specialFields |= 1L << getFieldCount();
             isInQuotes = isCsv && value == options.quote && honorsQuotes(recordStart + fieldStart, position + 1);
             if (isInQuotes && isSpreadsheet && position > recordStart + fieldStart + 1) {
                 throw createStrayQuoteError();
@@ -130,14 +137,7 @@ final class DelimitedScanner extends RecordScanner {
     /** Adds fields up to the next special byte that is not a delimiter, and returns whether there is one. */
     private boolean skipPlainFields() {
         for (; position < limit; position = blockEnd) {
-            if (position >= blockEnd) {
-                blockStart = position;
-                blockEnd = Math.min(limit, position + Long.SIZE);
-                blockCandidates = findCandidates(position);
-            }
-            for (long candidates = blockCandidates >>> (position - blockStart);
-                    candidates != 0;
-                    candidates &= candidates - 1) {
+            for (long candidates = loadCandidates(); candidates != 0; candidates &= candidates - 1) {
                 int offset = position + Long.numberOfTrailingZeros(candidates);
                 if (buffer[offset] == options.delimiter) {
                     addField(recordStart + fieldStart, offset);
@@ -149,6 +149,16 @@ final class DelimitedScanner extends RecordScanner {
             }
         }
         return false;
+    }
+
+    /** Returns the candidates from {@link #position} up to {@link #blockEnd}. */
+    private long loadCandidates() {
+        if (position >= blockEnd) {
+            blockStart = position;
+            blockEnd = Math.min(limit, position + Long.SIZE);
+            blockCandidates = findCandidates(position);
+        }
+        return blockCandidates >>> (position - blockStart);
     }
 
     /** Returns one bit for each of the next 64 input bytes from {@code start}. It is set for every special byte. */
@@ -171,6 +181,9 @@ final class DelimitedScanner extends RecordScanner {
     /** Advances past the closing quote, and returns false if the input so far has none. */
     private boolean skipQuotedText() {
         for (; position < limit; position++) {
+            if (options.escape == options.quote) {
+                position = Math.min(position + Long.numberOfTrailingZeros(loadCandidates()), blockEnd - 1);
+            }
             byte value = buffer[position];
             if (value == options.quote) {
                 position++;
@@ -200,11 +213,27 @@ final class DelimitedScanner extends RecordScanner {
             int start = getStart(index);
             if (matchesBytes(start, getEnd(index), options.nullText)) {
                 setNull(index);
-            } else if (needsDecoding && !isEndMarker) {
-                setEnd(index, isCsv ? removeQuotes(start, getEnd(index)) : decodeBackslashes(start, getEnd(index)));
+            } else if ((specialFields & (1L << index)) != 0 && !isEndMarker) {
+                setEnd(index, decodeField(start, getEnd(index), (complexFields & (1L << index)) != 0));
                 Utf8Text.validate(buffer, start, getEnd(index));
             }
         }
+    }
+
+    /** Returns the new end of the field. */
+    private int decodeField(int start, int end, boolean isComplex) {
+        if (!isCsv) {
+            return decodeBackslashes(start, end);
+        }
+        if (isComplex
+                || end - start < 2
+                || options.escape != options.quote
+                || buffer[start] != options.quote
+                || buffer[end - 1] != options.quote) {
+            return removeQuotes(start, end);
+        }
+        System.arraycopy(buffer, start + 1, buffer, start, end - start - 2);
+        return end - 2;
     }
 
     /** Returns the new end of the field. */

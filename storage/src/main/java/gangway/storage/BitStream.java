@@ -42,7 +42,9 @@ record BitStream(byte[] bytes, int firstBit, int bitWidth) {
 
     /** Reads the first {@code count} fields, of at most 32 bits. */
     void unpackInts(int count, int[] target) {
-        int index = firstBit % Byte.SIZE == 0 ? BitStreamLoops.unpackInts(bytes, firstBit / Byte.SIZE, bitWidth, count, target) : 0;
+        int index = firstBit % Byte.SIZE == 0
+                ? BitStreamLoops.unpackInts(bytes, firstBit / Byte.SIZE, bitWidth, count, target)
+                : 0;
         for (; index < count; index++) {
             target[index] = (int) readField(index);
         }
@@ -54,7 +56,9 @@ record BitStream(byte[] bytes, int firstBit, int bitWidth) {
             Arrays.fill(target, 0, count, base);
             return;
         }
-        int index = firstBit % Byte.SIZE == 0 ? BitStreamLoops.unpackLongs(bytes, firstBit / Byte.SIZE, bitWidth, count, base, target) : 0;
+        int index = firstBit % Byte.SIZE == 0
+                ? BitStreamLoops.unpackLongs(bytes, firstBit / Byte.SIZE, bitWidth, count, base, target)
+                : 0;
         for (; index < count; index++) {
             target[index] = base + readField(index);
         }

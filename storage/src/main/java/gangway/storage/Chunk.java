@@ -1,6 +1,5 @@
 package gangway.storage;
 
-import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import gangway.columnar.Dictionary;
@@ -11,6 +10,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -75,11 +75,13 @@ record Chunk(
     }
 
     Chunk withIndex(ValueIndex newIndex) {
-        return new Chunk(encoding, blocks, payloads, dictionary, minimum, maximum, hasNulls, bytesPerRow, scales, newIndex);
+        return new Chunk(
+                encoding, blocks, payloads, dictionary, minimum, maximum, hasNulls, bytesPerRow, scales, newIndex);
     }
 
     Chunk withScales(Chunk newScales) {
-        return new Chunk(encoding, blocks, payloads, dictionary, minimum, maximum, hasNulls, bytesPerRow, newScales, index);
+        return new Chunk(
+                encoding, blocks, payloads, dictionary, minimum, maximum, hasNulls, bytesPerRow, newScales, index);
     }
 
     /** Returns the scale of the integers of a {@code DECIMAL} chunk. */

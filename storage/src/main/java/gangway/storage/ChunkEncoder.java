@@ -1,10 +1,10 @@
 package gangway.storage;
 
-import com.google.common.primitives.Longs;
 import static gangway.storage.RowGroup.BLOCK_ROW_COUNT;
 
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
+import com.google.common.primitives.Longs;
 import gangway.columnar.DataType;
 import gangway.columnar.DecimalVector;
 import gangway.columnar.Dictionary;
@@ -41,8 +41,7 @@ final class ChunkEncoder {
     Extent writeChunk(VectorBuilder column, boolean isKey) {
         int rowCount = column.getRowCount();
         Chunk chunk = switch (column.build()) {
-            case LongVector longs ->
-                writeIntegers(Encoding.INTEGER, longs, rowCount);
+            case LongVector longs -> writeIntegers(Encoding.INTEGER, longs, rowCount);
             case DoubleVector doubles -> writeFloats(doubles, rowCount);
             case TextVector text -> writeText(text, rowCount);
             case DecimalVector decimals -> writeDecimals(column.getType(), decimals, rowCount);
@@ -75,7 +74,8 @@ final class ChunkEncoder {
         LongVector values = DecimalCodec.encodeValues(decimals, rowCount, (int) Longs.max(scales));
         return values == null
                 ? writeBoxed(type, decimals, rowCount)
-                : writeIntegers(Encoding.DECIMAL, values, rowCount).withScales(writeIntegers(Encoding.INTEGER, new LongVector(scales, null), rowCount));
+                : writeIntegers(Encoding.DECIMAL, values, rowCount)
+                        .withScales(writeIntegers(Encoding.INTEGER, new LongVector(scales, null), rowCount));
     }
 
     private Chunk writeIntegers(Encoding encoding, LongVector integers, int rowCount) {

@@ -1,9 +1,10 @@
 package gangway.storage;
 
-import gangway.columnar.DecimalVector;
 import static java.util.Objects.requireNonNull;
+
 import com.google.common.io.ByteStreams;
 import gangway.columnar.Buffers;
+import gangway.columnar.DecimalVector;
 import gangway.columnar.Dictionary;
 import gangway.columnar.DictionaryVector;
 import gangway.columnar.DoubleVector;
@@ -101,7 +102,12 @@ final class ColumnReader {
         LongVector values = readLongs(range, chunk.blocks().get(range.blockIndex()), selection);
         IntegerBlock scaleBlock = requireNonNull(chunk.scales()).blocks().get(range.blockIndex());
         decimals = decimals.ensureCapacity(selection.getCount());
-        DecimalCodec.decodeValues(values.values(), scales.readValues(range, scaleBlock, selection), selection.getCount(), chunk.getCommonScale(), decimals);
+        DecimalCodec.decodeValues(
+                values.values(),
+                scales.readValues(range, scaleBlock, selection),
+                selection.getCount(),
+                chunk.getCommonScale(),
+                decimals);
         return decimals.withNulls(values.nulls());
     }
 

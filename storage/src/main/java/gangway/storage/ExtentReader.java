@@ -1,10 +1,10 @@
 package gangway.storage;
 
-import gangway.columnar.simd.BitStreamLoops;
 import static gangway.storage.Extent.PAGE_BYTES;
 
 import gangway.columnar.Buffers;
 import gangway.columnar.ByteWords;
+import gangway.columnar.simd.BitStreamLoops;
 import org.jspecify.annotations.Nullable;
 
 /** Copies and verifies parts of data extents, and keeps the latest one. Not thread-safe. */

@@ -75,7 +75,8 @@ final class FilterEvaluator {
             return block.hasNulls() ? ZoneMatch.UNKNOWN : ZoneMatch.NONE;
         }
         ZoneMatch match = switch (chunk.encoding()) {
-            case INTEGER, FLOAT, DECIMAL, DICTIONARY -> translateDomain(chunk).matchZone(block.minimum(), block.maximum());
+            case INTEGER, FLOAT, DECIMAL, DICTIONARY ->
+                translateDomain(chunk).matchZone(block.minimum(), block.maximum());
             case TEXT -> {
                 Payload payload = chunk.payloads().get(blockIndex);
                 yield filter.strings().get().matchZone(payload.lowerBound(), payload.upperBound());

@@ -1,6 +1,5 @@
 package gangway.storage;
 
-import gangway.columnar.PackedIntegers;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;

@@ -3,7 +3,6 @@ package gangway.storage;
 import com.google.common.math.LongMath;
 import gangway.columnar.Buffers;
 import gangway.columnar.LongVector;
-import gangway.columnar.PackedIntegers;
 import java.util.Arrays;
 
 /** Chooses the narrowest {@link IntegerBlock} for a run of integers, and writes it. */

@@ -1,8 +1,7 @@
 package gangway.storage;
 
-import gangway.columnar.Codes;
 import gangway.columnar.Buffers;
-import gangway.columnar.PackedIntegers;
+import gangway.columnar.Codes;
 import gangway.columnar.RowSelection;
 import gangway.columnar.simd.FlagLoops;
 import gangway.columnar.simd.WidthLoops;

@@ -1,6 +1,5 @@
 package gangway.storage;
 
-import gangway.columnar.DataType;
 import gangway.columnar.FloatKeys;
 import gangway.columnar.ValueDomain;
 import java.math.BigDecimal;

@@ -28,8 +28,8 @@ record PreparedFilter(
         return new PreparedFilter(
                 filter.column(),
                 domain,
-                Suppliers.memoize(
-                        () -> IntegerDomain.fromNumbers(domain, Math.max(0, filter.column().type().scale()))),
+                Suppliers.memoize(() -> IntegerDomain.fromNumbers(
+                        domain, Math.max(0, filter.column().type().scale()))),
                 Suppliers.memoize(() -> new TextDomain(domain)),
                 Suppliers.memoize(domain::toPredicate),
                 switch (domain) {

@@ -50,22 +50,27 @@ final class ScanBenchmark {
                 Arrays.setAll(leastNanos, index -> Math.min(leastNanos[index], timeScan(store, scans.get(index))));
             }
             for (int index = 0; index < scans.size(); index++) {
-                System.out.printf("%s=%.3f%n", scans.get(index).name(), (double) leastNanos[index] / (SEGMENT_COUNT * ROWS_PER_SEGMENT));
+                System.out.printf(
+                        "%s=%.3f%n",
+                        scans.get(index).name(), (double) leastNanos[index] / (SEGMENT_COUNT * ROWS_PER_SEGMENT));
             }
         }
     }
 
     private static long timeScan(SegmentStore store, Scan scan) {
         long startNanos = System.nanoTime();
-        ShardVersion shard = new ShardVersion(0, LongStream.range(0, SEGMENT_COUNT).toArray());
-        ScanCursor cursor = store.openScan(1, List.of(shard), scan.columns(), scan.filters()).openCursor();
+        ShardVersion shard =
+                new ShardVersion(0, LongStream.range(0, SEGMENT_COUNT).toArray());
+        ScanCursor cursor = store.openScan(1, List.of(shard), scan.columns(), scan.filters())
+                .openCursor();
         while (cursor.readBatch(() -> {}) != null) {}
         return System.nanoTime() - startNanos;
     }
 
     private static void writeSegment(SegmentStore store, SegmentId id) throws IOException {
         SplittableRandom random = new SplittableRandom(id.writeId());
-        BatchBuilder rows = new BatchBuilder(COLUMNS.stream().map(StoredColumn::type).toList());
+        BatchBuilder rows =
+                new BatchBuilder(COLUMNS.stream().map(StoredColumn::type).toList());
         for (int rowIndex = 0; rowIndex < ROWS_PER_SEGMENT; rowIndex++) {
             rows.appendRow(Arrays.asList(
                     random.nextLong(1L << 38),

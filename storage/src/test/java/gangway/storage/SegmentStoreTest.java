@@ -184,24 +184,30 @@ class SegmentStoreTest {
     @Test
     void filtersByManyMembersInABlockThatSpansAllNonNegativeIntegers() throws IOException {
         writeSegment(1, List.of(KEY), List.of(List.of(0L), List.of(4097L), List.of((long) Integer.MAX_VALUE)));
-        ValueDomain members = new ValueDomain.AnyOf(LongStream.range(0, 20).<Object>mapToObj(value -> value * value).toList());
+        ValueDomain members = new ValueDomain.AnyOf(
+                LongStream.range(0, 20).<Object>mapToObj(value -> value * value).toList());
 
-        assertThat(scanRows(List.of(KEY), List.of(new ColumnFilter(KEY, members)), 1)).containsExactly(List.of(0L));
+        assertThat(scanRows(List.of(KEY), List.of(new ColumnFilter(KEY, members)), 1))
+                .containsExactly(List.of(0L));
     }
 
     /** The long text makes batches start at rows whose fields are not aligned to a byte. */
     @Test
     void readsIntegersOfEveryBitWidth() throws IOException {
         Random random = new Random(1);
-        List<StoredColumn> columns = IntStream.rangeClosed(1, 65).mapToObj(id -> id == 1 ? NAME : new StoredColumn(id, DataType.BIGINT)).toList();
+        List<StoredColumn> columns = IntStream.rangeClosed(1, 65)
+                .mapToObj(id -> id == 1 ? NAME : new StoredColumn(id, DataType.BIGINT))
+                .toList();
         List<List<Object>> rows = Stream.generate(() -> IntStream.rangeClosed(0, 64)
-                        .<Object>mapToObj(bitCount -> bitCount == 0 ? "x".repeat(1003) : random.nextLong() >>> -bitCount)
+                        .<Object>mapToObj(
+                                bitCount -> bitCount == 0 ? "x".repeat(1003) : random.nextLong() >>> -bitCount)
                         .toList())
                 .limit(2500)
                 .toList();
         writeSegment(1, columns, rows);
 
-        assertThat(openCursor(columns, List.of(), 1).readBatch(() -> {}).rowCount()).isOdd();
+        assertThat(openCursor(columns, List.of(), 1).readBatch(() -> {}).rowCount())
+                .isOdd();
         assertThat(scanRows(columns, List.of(), 1)).isEqualTo(rows);
     }
 

@@ -7,7 +7,7 @@ import gangway.expression.value.Numerics;
 
 /** Parses the form {@code [-]digits[.digits]} without allocation. */
 final class PlainDecimals {
-    /** The result for text in any other form, or with more than 18 digits. */
+    /** The result for text in any other form, or with more than 18 digits unless it is an integer of 63 bits. */
     static final long INVALID = Long.MIN_VALUE;
 
     private PlainDecimals() {}
@@ -18,7 +18,9 @@ final class PlainDecimals {
         int firstDigit = isNegative ? start + 1 : start;
         int fractionLength = scale == 0 ? 0 : getFractionLength(bytes, firstDigit, end);
         int integerLength = end - firstDigit - (fractionLength == 0 ? 0 : fractionLength + 1);
-        if (integerLength == 0 || fractionLength > scale || integerLength + scale > Numerics.MAX_LONG_EXPONENT) {
+        if (integerLength == 0
+                || fractionLength > scale
+                || integerLength + scale > Numerics.MAX_LONG_EXPONENT + (scale == 0 ? 1 : 0)) {
             return INVALID;
         }
         long integer = parseDigits(bytes, firstDigit, integerLength);
@@ -41,7 +43,7 @@ final class PlainDecimals {
         return 0;
     }
 
-    /** Returns the value of {@code length} digits, from 1 to 18, or -1 if one of the bytes is not a digit. */
+    /** Returns the value of {@code length} digits, from 1 to 19, or a negative number if it overflows or a byte is not a digit. */
     static long parseDigits(byte[] bytes, int start, int length) {
         int headLength = (length - 1) % Long.BYTES + 1;
         long value = parseDigitWord(bytes, start, headLength);

@@ -3,6 +3,7 @@ package gangway.expression.text;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Utf8;
+import gangway.columnar.ByteWords;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import java.lang.invoke.MethodHandles;
@@ -30,6 +31,12 @@ public final class Utf8Text {
     public static void validate(byte[] bytes, int start, int end) {
         int offset = start;
         while (offset < end) {
+            // Subtracting one sets the high bit of a zero byte.
+            long word = offset <= end - Long.BYTES ? ByteWords.readWord(bytes, offset) : 0;
+            if (((word | (word - ByteWords.LANE_ONES)) & HIGH_BITS) == 0) {
+                offset += Long.BYTES;
+                continue;
+            }
             if (bytes[offset] > 0) {
                 offset++;
                 continue;
