@@ -283,6 +283,29 @@ final class TicketLifeCycleTest {
     }
 
     @Test
+    void keepsDetachedTicketQueuedUntilTheWorkersStart() {
+        long holder = first.submitRead("a", 4, 4);
+        long ticketId = first.submitTicket(createRequest("a", null, false, true), 4, 4);
+        cluster.workers.clear();
+        cluster.advanceTime(Timeouts.WORKER_TIMEOUT_MILLIS + 200);
+        first.releaseTicket(holder);
+
+        cluster.advanceTime(4 * Timeouts.PLAN_TIMEOUT_MILLIS);
+
+        assertThat(cluster.getState(ticketId)).isEqualTo(QUEUED);
+    }
+
+    @Test
+    void managerThatWasPausedBlamesNoWorkerForLostConnections() {
+        cluster.advanceTime(1_000);
+        cluster.manager.onConnectionLost(cluster.workers.getFirst().address(), cluster.getNowMillis() + 12_000);
+        assertThat(cluster.manager.pollEntry(cluster.getNowMillis(), 1)).isNull();
+
+        cluster.manager.onConnectionLost(cluster.workers.getFirst().address(), cluster.getNowMillis());
+        assertThat(cluster.manager.pollEntry(cluster.getNowMillis(), 1)).isNotNull();
+    }
+
+    @Test
     void failsHeadWithoutReplicaByDeadline() {
         long holder = first.submitRead("a", 4, 4);
         long head = first.submitRead("a", 0, 4);

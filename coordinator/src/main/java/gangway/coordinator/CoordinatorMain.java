@@ -2,8 +2,10 @@ package gangway.coordinator;
 
 import gangway.rpc.node.NodeCommand;
 import gangway.rpc.node.NodeConfig;
+import gangway.rpc.node.PlannedStop;
 import java.io.IOException;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The {@code gangway coordinator} command. */
@@ -23,6 +25,9 @@ public final class CoordinatorMain extends NodeCommand {
             description = "The port for the HTTP API and the console.")
     private int httpPort;
 
+    @Mixin
+    private final PlannedStop plannedStop = new PlannedStop();
+
     private CoordinatorMain() {
         super("coordinator", 5436);
     }
@@ -33,6 +38,6 @@ public final class CoordinatorMain extends NodeCommand {
 
     @Override
     protected AutoCloseable startNode(NodeConfig config) throws IOException {
-        return CoordinatorNode.start(config, sqlPort, httpPort);
+        return CoordinatorNode.start(config, sqlPort, httpPort, plannedStop.getTimeout());
     }
 }

@@ -22,6 +22,7 @@ import gangway.rpc.node.Credentials;
 import gangway.rpc.node.NodeConfig;
 import gangway.rpc.node.RegistrationMonitor;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /** A running coordinator. */
@@ -31,10 +32,11 @@ public final class CoordinatorNode implements AutoCloseable {
     private CoordinatorNode() {}
 
     /** Binds the ports and returns. Clients wait until the managers have registered the coordinator. */
-    public static CoordinatorNode start(NodeConfig config, int sqlPort, int httpPort) throws IOException {
+    public static CoordinatorNode start(NodeConfig config, int sqlPort, int httpPort, Duration stopTimeout)
+            throws IOException {
         CoordinatorNode node = new CoordinatorNode();
         try {
-            node.startServices(config, sqlPort, httpPort);
+            node.startServices(config, sqlPort, httpPort, stopTimeout);
             return node;
         } catch (IOException | RuntimeException exception) {
             node.close();
@@ -42,7 +44,7 @@ public final class CoordinatorNode implements AutoCloseable {
         }
     }
 
-    private void startServices(NodeConfig config, int sqlPort, int httpPort) throws IOException {
+    private void startServices(NodeConfig config, int sqlPort, int httpPort, Duration stopTimeout) throws IOException {
         Planner planner = new Planner();
         resources.register(planner::close);
         CompletableFuture<Void> warmUp = CompletableFuture.runAsync(() -> PlannerWarmUp.planStatements(planner));
@@ -78,6 +80,9 @@ public final class CoordinatorNode implements AutoCloseable {
         QueueHistory history = new QueueHistory();
         resources.register(Thread.startVirtualThread(() -> history.runSampler(queries.getControlPlane()))::interrupt);
         resources.register(HttpApiServer.start(config, httpPort, queries, history, authenticator)::close);
+        CoordinatorDrain drain = new CoordinatorDrain(config.name(), queries, directory, sqlServer);
+        var _ = queries.getDrainStart().thenRunAsync(drain::drainSessions, Thread::startVirtualThread);
+        resources.register(() -> drain.prepareStop(stopTimeout));
     }
 
     @Override

@@ -38,6 +38,6 @@ public record Stage(
 
     /** Returns whether the stage stores its rows on its own workers instead of sending them. */
     public boolean isMaterialized() {
-        return streamGroups.getFirst().consumers().length == 0;
+        return !streamGroups.isEmpty() && streamGroups.getFirst().consumers().length == 0;
     }
 }

@@ -158,6 +158,12 @@ public final class CoordinatorController {
         return drainEffects();
     }
 
+    /** Sends a command that has no reply and concerns no query of this coordinator. */
+    public List<CoordinatorEffect> sendCommand(Command command) {
+        channel.sendCommand(command);
+        return drainEffects();
+    }
+
     /** Rolls back succeeded writes. Their tickets end with {@code error}. */
     public List<CoordinatorEffect> abortWrites(List<Long> writeIds, SqlError error) {
         channel.sendCommand(new Command.AbortWrites(List.copyOf(writeIds), error));
@@ -281,6 +287,7 @@ public final class CoordinatorController {
                 recentGrants.add(grant);
                 queries.onGranted(grant, catalog);
             }
+            case Event.DrainStarted() -> effects.add(new CoordinatorEffect.DrainStarted());
             case Event.PlanRequired(long ticketId) -> queries.onPlanRequired(ticketId);
             case Event.TicketAdopted(long ticketId, QueryRequest request) ->
                 queries.onAdopted(allocateId(), ticketId, request);

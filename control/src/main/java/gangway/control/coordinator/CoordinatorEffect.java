@@ -27,6 +27,8 @@ public sealed interface CoordinatorEffect {
     /** The worker has died or restarted, so attempts that still wait for it will not complete. */
     record WorkerLost(int workerIndex) implements CoordinatorEffect {}
 
+    record DrainStarted() implements CoordinatorEffect {}
+
     record HealthUpdated(ClusterHealth health) implements CoordinatorEffect {}
 
     /** The ticket is committed, and its id may be given to the client. */

@@ -54,4 +54,10 @@ public sealed interface Command {
 
     /** Starts a new lease after an expiry, and takes back the queued tickets of the coordinator's connections. */
     record ResumeLease() implements Command {}
+
+    /** Lets a repeat of {@code request} run again, because the result of its succeeded read, {@code ticketId}, is lost. */
+    record ForgetResult(QueryRequest request, long ticketId) implements Command {}
+
+    /** Moves the queued detached tickets of the current boot of a coordinator to others, and gives it no further ones. */
+    record DrainCoordinator(String name) implements Command {}
 }

@@ -46,4 +46,7 @@ public sealed interface Event {
      */
     record RequestCompleted(
             long requestId, long stateIndex, @Nullable SqlError error) implements Event {}
+
+    /** The coordinator should end its sessions as they become idle, and accept no new ones. */
+    record DrainStarted() implements Event {}
 }

@@ -67,5 +67,5 @@ public sealed interface ReadResult {
         }
     }
 
-    record CoordinatorStatus(int coordinatorId, CoordinatorIdentity identity, boolean hasLease) {}
+    record CoordinatorStatus(int coordinatorId, CoordinatorIdentity identity, boolean hasLease, boolean isDraining) {}
 }

@@ -102,7 +102,7 @@ public final class ClusterStateMachine {
             applyRecord(logRecord);
         }
         context.stateIndex++;
-        tickets.enforceDeadlines();
+        tickets.enforceDeadlines(catalog);
         sendDeferredReplies();
         tickets.admitTickets(catalog);
         return coordinators.drainNotifiedCoordinators();
@@ -241,6 +241,8 @@ public final class ClusterStateMachine {
             case Command.Barrier(long requestId) -> sendReply(coordinatorId, requestId, null);
             case Command.PinSnapshot(long requestId) -> pinSnapshot(coordinator, requestId);
             case Command.ReleaseSnapshot(long requestId) -> pins.removePin(coordinatorId, requestId);
+            case Command.ForgetResult forget -> tickets.requests.forgetResult(forget.request(), forget.ticketId());
+            case Command.DrainCoordinator(String name) -> drainCoordinator(name);
             case Command.ResumeLease() -> startLease(coordinator);
         }
     }
@@ -261,6 +263,16 @@ public final class ClusterStateMachine {
     private void startLease(CoordinatorRecord coordinator) {
         coordinator.startLease(context.stateIndex);
         tickets.startLease(coordinator, catalog);
+    }
+
+    private void drainCoordinator(String name) {
+        for (CoordinatorRecord holder : coordinators.listLeaseHolders()) {
+            if (holder.getIdentity().name().equals(name)) {
+                holder.startDrain();
+                coordinators.sendEvent(holder.getCoordinatorId(), new Event.DrainStarted());
+                tickets.handOverTickets(holder.getCoordinatorId());
+            }
+        }
     }
 
     private void expireLease(CoordinatorRecord coordinator) {
@@ -292,6 +304,9 @@ public final class ClusterStateMachine {
                 previous == null ? Worker.Membership.ACTIVE : getMembershipAfterRestart(previous));
         // The fence keeps a superseded boot, which gets no more lists, from starting any later grant.
         addToLedger(worker, context.stateIndex);
+        if (previous != null) {
+            tickets.restartPlanTimeouts(previous.registrationIndex());
+        }
         List<CatalogChange> changes = List.of(new CatalogChange.RegisterWorker(worker));
         publishCatalog(catalog.applyChanges(changes), changes);
     }

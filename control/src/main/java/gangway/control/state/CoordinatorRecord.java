@@ -17,7 +17,8 @@ public final class CoordinatorRecord {
             long expiredAtMillis,
             long appliedCommandNumber,
             long acknowledgedEventNumber,
-            List<Event> outbox) {}
+            List<Event> outbox,
+            boolean isDraining) {}
 
     private final int coordinatorId;
     private final CoordinatorIdentity identity;
@@ -28,11 +29,13 @@ public final class CoordinatorRecord {
     private long appliedCommandNumber;
     private long leaseIndex;
     private long expiredAtMillis;
+    private boolean isDraining;
 
     CoordinatorRecord(Snapshot snapshot) {
         coordinatorId = snapshot.coordinatorId();
         identity = snapshot.identity();
         leaseIndex = snapshot.leaseIndex();
+        isDraining = snapshot.isDraining();
         expiredAtMillis = snapshot.expiredAtMillis();
         appliedCommandNumber = snapshot.appliedCommandNumber();
         acknowledgedEventNumber = snapshot.acknowledgedEventNumber();
@@ -72,6 +75,14 @@ public final class CoordinatorRecord {
     public List<Event> listEvents(long firstEventNumber, int maxCount) {
         int startIndex = (int) (firstEventNumber - acknowledgedEventNumber - 1);
         return List.copyOf(outbox.subList(startIndex, Math.min(outbox.size(), startIndex + maxCount)));
+    }
+
+    boolean isDraining() {
+        return isDraining;
+    }
+
+    void startDrain() {
+        isDraining = true;
     }
 
     long getExpiredAtMillis() {
@@ -120,6 +131,7 @@ public final class CoordinatorRecord {
                 expiredAtMillis,
                 appliedCommandNumber,
                 acknowledgedEventNumber,
-                List.copyOf(outbox));
+                List.copyOf(outbox),
+                isDraining);
     }
 }

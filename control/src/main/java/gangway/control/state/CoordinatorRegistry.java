@@ -46,7 +46,8 @@ public final class CoordinatorRegistry {
 
     /** Adds a coordinator without a lease. */
     CoordinatorRecord registerCoordinator(CoordinatorIdentity identity) {
-        return addCoordinator(new CoordinatorRecord.Snapshot(++lastCoordinatorId, identity, 0, 0, 0, 0, List.of()));
+        return addCoordinator(
+                new CoordinatorRecord.Snapshot(++lastCoordinatorId, identity, 0, 0, 0, 0, List.of(), false));
     }
 
     /** Appends {@code event} to the coordinator's outbox, if the coordinator is registered. */
@@ -62,6 +63,14 @@ public final class CoordinatorRegistry {
         return coordinatorsById.values().stream()
                 .filter(CoordinatorRecord::hasLease)
                 .toList();
+    }
+
+    /** Returns the lease holders that are not draining or, if there are none, all of them. */
+    List<CoordinatorRecord> listAdopters() {
+        List<CoordinatorRecord> adopters = listLeaseHolders().stream()
+                .filter(holder -> !holder.isDraining())
+                .toList();
+        return adopters.isEmpty() ? listLeaseHolders() : adopters;
     }
 
     /** Returns the coordinators that got events since the previous call. */

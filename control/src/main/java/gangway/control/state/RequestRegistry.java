@@ -132,6 +132,20 @@ public final class RequestRegistry {
         return ticket != null && ticket.state() == TicketState.SUCCEEDED ? ticket.ticketId() : null;
     }
 
+    void forgetResult(QueryRequest request, long ticketId) {
+        Submission finished = finishedSubmissionsByKey.get(request.findRequestKey());
+        Ticket ticket = findFinishedTicket(ticketId);
+        boolean isSucceededRead =
+                ticket != null && ticket.state() == TicketState.SUCCEEDED && ticket.writtenRowCount() == null;
+        if (isSucceededRead
+                && finished != null
+                && finished.ticketId() == ticketId
+                && finished.statementHash() == request.hashStatement()) {
+            finishedSubmissionsByKey.remove(finished.key());
+            getTeam(finished.team()).submissions.remove(finished);
+        }
+    }
+
     /** Returns the ticket of the detached statement with {@code key}, if it can be looked up. */
     @Nullable
     Long findTicketId(RequestKey key) {

@@ -116,7 +116,8 @@ record StateReader(
         for (CoordinatorRecord boot : coordinators.listCoordinators()) {
             latestBoots.merge(
                     boot.getIdentity().name(),
-                    new ReadResult.CoordinatorStatus(boot.getCoordinatorId(), boot.getIdentity(), boot.hasLease()),
+                    new ReadResult.CoordinatorStatus(
+                            boot.getCoordinatorId(), boot.getIdentity(), boot.hasLease(), boot.isDraining()),
                     (older, newer) -> older.hasLease() && !newer.hasLease() ? older : newer);
         }
         return new ReadResult.Coordinators(List.copyOf(latestBoots.values()));

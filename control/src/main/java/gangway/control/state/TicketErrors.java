@@ -11,6 +11,8 @@ final class TicketErrors {
             new SqlError(SqlState.SERIALIZATION_FAILURE, "the lease of the query's coordinator expired");
     static final SqlError TICKET_RETURNED =
             new SqlError(SqlState.SERIALIZATION_FAILURE, "the ticket returned to the coordinator of its client");
+    static final SqlError TICKET_HANDED_OVER =
+            new SqlError(SqlState.SERIALIZATION_FAILURE, "the ticket moved to a coordinator that is not draining");
     static final SqlError INTENT_CLOSED = new SqlError(
             SqlState.SERIALIZATION_FAILURE,
             "could not commit because a write's ticket was cancelled or its coordinator's lease expired");

@@ -127,6 +127,24 @@ public final class TicketRegistry {
         }
         coordinators.sendEvent(coordinatorId, new Event.TicketAccepted(submit.queryId(), ticket.getTicketId()));
         setPlan(ticket, submit.vector());
+        if (coordinator.isDraining() && request.isDetached()) {
+            handOverTickets(coordinatorId);
+        }
+    }
+
+    /** Gives the queued tickets that need no connection of a draining coordinator to others, if any is not draining. */
+    void handOverTickets(int coordinatorId) {
+        if (coordinators.listAdopters().getFirst().isDraining()) {
+            return;
+        }
+        for (LiveTicket ticket : listTickets(candidate -> candidate.ownerId == coordinatorId)) {
+            if (ticket.admission.isQueued() && ticket.clientCoordinatorId != coordinatorId) {
+                coordinators.sendEvent(
+                        coordinatorId, new Event.TicketRevoked(ticket.getTicketId(), TicketErrors.TICKET_HANDED_OVER));
+                ticket.ownerId = 0;
+            }
+        }
+        assignOrphans();
     }
 
     void updatePlan(int coordinatorId, Command.UpdatePlan update) {
@@ -261,10 +279,28 @@ public final class TicketRegistry {
         }
     }
 
-    void enforceDeadlines() {
+    void enforceDeadlines(Catalog catalog) {
         while (getNextDeadlineMillis() <= context.clusterTimeMillis) {
             LiveTicket ticket = ticketsByDeadline.first();
-            revokeTicket(ticket, TicketState.FAILED, explainTimeout(ticket));
+            if (ticket.admission.isQueued() && ticket.request.isDetached() && isClusterStarting(catalog)) {
+                startPlanTimeout(ticket);
+            } else {
+                revokeTicket(ticket, TicketState.FAILED, explainTimeout(ticket));
+            }
+        }
+    }
+
+    /**
+     * Restarts the plan timeouts of detached tickets when a worker starts after their coordinator, since others may follow.
+     * {@code lastRegistrationIndex} is that of its previous boot, so a worker that keeps restarting counts once.
+     */
+    void restartPlanTimeouts(long lastRegistrationIndex) {
+        for (LiveTicket ticket : List.copyOf(ticketsByDeadline)) {
+            if (ticket.admission.isQueued()
+                    && ticket.request.isDetached()
+                    && requireNonNull(coordinators.findById(ticket.ownerId)).getLeaseIndex() > lastRegistrationIndex) {
+                startPlanTimeout(ticket);
+            }
         }
     }
 
@@ -419,7 +455,7 @@ public final class TicketRegistry {
     }
 
     private void assignOrphans() {
-        List<CoordinatorRecord> adopters = coordinators.listLeaseHolders();
+        List<CoordinatorRecord> adopters = coordinators.listAdopters();
         if (adopters.isEmpty()) {
             return;
         }
@@ -494,6 +530,12 @@ public final class TicketRegistry {
 
     private void raiseFence(int workerIndex) {
         scheduler.getLedger().raiseFence(workerIndex, context.stateIndex);
+    }
+
+    /** While most workers are down, a missing replica says nothing about the statement, and no other ticket could run. */
+    private static boolean isClusterStarting(Catalog catalog) {
+        return 2L * catalog.getLiveWorkers().length
+                < catalog.workers().stream().filter(Worker::isActive).count();
     }
 
     private void startPlanTimeout(LiveTicket ticket) {

@@ -5,8 +5,6 @@ import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.protocol.CoordinatorIdentity;
-import gangway.control.protocol.ReadRequest;
-import gangway.control.protocol.ReadResult;
 import gangway.control.protocol.ReadResult.CoordinatorStatus;
 import gangway.coordinator.activity.SessionRequest.Reply;
 import gangway.coordinator.execution.Blocking;
@@ -23,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
@@ -35,6 +34,7 @@ public final class SessionDirectory {
     private static final int RESERVED_SESSION_COUNT = 2_000;
     private static final int GUARANTEED_SESSION_COUNT = 100;
     private static final int SLOT_BITS = 16;
+    private static final long MIN_SESSION_MILLIS = 500;
     private static final Duration PEER_TIMEOUT = Duration.ofSeconds(5);
     private static final SqlError TERMINATED =
             new SqlError(SqlState.ADMIN_SHUTDOWN, "terminating connection due to administrator command");
@@ -69,6 +69,16 @@ public final class SessionDirectory {
 
     public void removeSession(int processId) {
         registrations.remove(processId);
+    }
+
+    /** Has each session end outside its statements and transactions. A new one first gets the time to send a statement. */
+    public void drainLocalSessions() {
+        long maxConnectedAtMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis() - MIN_SESSION_MILLIS);
+        for (Registration registration : registrations.values()) {
+            if (registration.connectedAtMicros() <= maxConnectedAtMicros) {
+                registration.session().terminateWhenIdle(TERMINATED);
+            }
+        }
     }
 
     public void terminateLocalSessions() {
@@ -135,11 +145,8 @@ public final class SessionDirectory {
     }
 
     private List<SessionActivity> sendRequest(SessionRequest request, Predicate<CoordinatorStatus> isRecipient) {
-        List<CompletableFuture<Reply>> replies = Blocking.awaitFuture(
-                        controlPlane.readState(new ReadRequest.ListCoordinators(), ReadResult.Coordinators.class))
-                .coordinators()
-                .stream()
-                .filter(isRecipient.and(CoordinatorStatus::hasLease))
+        List<CompletableFuture<Reply>> replies = Blocking.awaitFuture(controlPlane.listLiveCoordinators()).stream()
+                .filter(isRecipient)
                 .map(coordinator -> requestFromPeer(coordinator.identity(), request))
                 .toList();
         return replies.stream()

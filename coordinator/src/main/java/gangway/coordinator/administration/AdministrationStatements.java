@@ -8,13 +8,16 @@ import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
+import gangway.control.protocol.Command;
 import gangway.control.protocol.ReadRequest;
 import gangway.control.protocol.ReadResult;
 import gangway.control.ticket.Ticket;
+import gangway.coordinator.execution.ControlPlane;
 import gangway.coordinator.query.QueryRunner;
 import gangway.coordinator.security.Identity;
 import gangway.coordinator.state.CatalogView;
 import gangway.coordinator.state.SessionState;
+import gangway.coordinator.state.TransactionStatus;
 import gangway.planner.syntax.AdministrationStatement;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -65,8 +68,7 @@ public final class AdministrationStatements {
                 applyChanges(change.isGrant() ? "GRANT" : "REVOKE", PrivilegeChanges.planChanges(view, change));
             case AdministrationStatement.AlterDefaultPrivileges alter ->
                 applyChanges("ALTER DEFAULT PRIVILEGES", PrivilegeChanges.planDefaultChanges(view, alter));
-            case AdministrationStatement.DrainNode drain ->
-                applyAsAdministrator("ALTER NODE", new CatalogChange.DrainWorker(drain.name()));
+            case AdministrationStatement.DrainNode drain -> drainNode(drain.name());
             case AdministrationStatement.DropNode drop ->
                 applyAsAdministrator("DROP NODE", new CatalogChange.DropWorker(drop.name()));
             case AdministrationStatement.CancelTicket cancel ->
@@ -74,6 +76,22 @@ public final class AdministrationStatements {
             case AdministrationStatement.CancelTickets cancel ->
                 cancelMatchingTickets(view.getAccess().identity(), cancel.conditionText());
         };
+    }
+
+    private String drainNode(String name) {
+        session.getCatalogView().getAccess().requireAdministrator("run ALTER NODE");
+        ControlPlane controlPlane = session.getServices().getControlPlane();
+        if (session.getCancellation().awaitFuture(controlPlane.listLiveCoordinators()).stream()
+                .noneMatch(coordinator -> coordinator.identity().name().equals(name))) {
+            return applyChanges("ALTER NODE", List.of(new CatalogChange.DrainWorker(name)));
+        }
+        if (session.getTransaction().getStatus() != TransactionStatus.IDLE) {
+            throw new SqlException(
+                    SqlState.ACTIVE_SQL_TRANSACTION, "a coordinator cannot be drained inside a transaction block");
+        }
+        controlPlane.sendCommand(new Command.DrainCoordinator(name));
+        session.getCancellation().awaitFuture(controlPlane.synchronizeCatalog());
+        return "ALTER NODE";
     }
 
     private String applyAsAdministrator(String command, CatalogChange change) {

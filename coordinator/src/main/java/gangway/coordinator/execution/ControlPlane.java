@@ -9,6 +9,7 @@ import gangway.control.catalog.CatalogChange;
 import gangway.control.coordinator.CoordinatorController;
 import gangway.control.coordinator.CoordinatorEffect;
 import gangway.control.coordinator.ManagerStatus;
+import gangway.control.protocol.Command;
 import gangway.control.protocol.CoordinatorIdentity;
 import gangway.control.protocol.CoordinatorMessage;
 import gangway.control.protocol.ReadRequest;
@@ -128,6 +129,19 @@ public final class ControlPlane {
         if (!writeIds.isEmpty()) {
             enqueueStep(_ -> controller.abortWrites(writeIds, error));
         }
+    }
+
+    /** Sends a command that has no reply. It is applied before any later request of this coordinator. */
+    public void sendCommand(Command command) {
+        enqueueStep(_ -> controller.sendCommand(command));
+    }
+
+    /** Completes with the coordinators that hold a lease. */
+    public CompletableFuture<List<ReadResult.CoordinatorStatus>> listLiveCoordinators() {
+        return readState(new ReadRequest.ListCoordinators(), ReadResult.Coordinators.class)
+                .thenApply(result -> result.coordinators().stream()
+                        .filter(ReadResult.CoordinatorStatus::hasLease)
+                        .toList());
     }
 
     /** Ends a ticket of any coordinator with {@code error}, unless it has finished. */

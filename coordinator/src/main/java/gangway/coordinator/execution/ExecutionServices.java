@@ -19,6 +19,7 @@ record ExecutionServices(
         ControlPlane controlPlane,
         WorkerDirectory workers,
         RetainedResults retainedResults,
+        ResultTransfer resultTransfer,
         QueryProfiles profiles,
         SpoolSpace spoolSpace,
         NodeTimer timer,

@@ -3,8 +3,6 @@ package gangway.coordinator.execution;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
-import gangway.columnar.Batch;
-import gangway.columnar.BatchEncoder;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -34,12 +32,11 @@ final class JoinedTicket {
                                     "This is the outcome of ticket %s, which had the same request id. Repeat the statement to run it again."
                                             .formatted(ticketId)));
         }
-        TicketResult result = services.retainedResults().openResult(ticket);
+        TicketResult result = services.resultTransfer().openResult(ticket);
         if (result == null) {
             throw new SqlException(
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                    "ticket %s succeeded, but its result has expired or was lost".formatted(ticketId),
-                    "Repeat the statement with a new request id.");
+                    "ticket %s succeeded, but its result has expired or was lost".formatted(ticketId));
         }
         if (!Lists.transform(result.getColumns(), OutputColumn::type)
                 .equals(Lists.transform(specification.columns(), OutputColumn::type))) {
@@ -50,10 +47,7 @@ final class JoinedTicket {
         ResultSpool spool = new ResultSpool(services.spoolSpace(), specification, /* hasPriority= */ false);
 
         try {
-            BatchEncoder encoder = new BatchEncoder();
-            for (Batch batch = result.readBatch(); batch != null; batch = result.readBatch()) {
-                Blocking.awaitFuture(spool.appendPages(List.of(encoder.encodeBatch(batch)), batch.rowCount()));
-            }
+            result.copyTo(spool);
             return spool;
         } catch (RuntimeException exception) {
             spool.close();

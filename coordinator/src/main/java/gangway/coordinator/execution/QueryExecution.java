@@ -9,6 +9,7 @@ import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
+import gangway.control.protocol.Command;
 import gangway.control.protocol.Outcome;
 import gangway.control.query.FailureCause;
 import gangway.control.query.RetryPolicy;
@@ -59,6 +60,7 @@ final class QueryExecution implements Attempt.Listener {
     /** Null for local work. */
     private @Nullable PlanSelector plans;
 
+    private volatile boolean holdsGrant;
     private @Nullable Attempt attempt;
 
     /** Set once a long attempt has been lost. */
@@ -97,6 +99,10 @@ final class QueryExecution implements Attempt.Listener {
 
     QueryHandle getHandle() {
         return handle;
+    }
+
+    boolean isRunning() {
+        return holdsGrant;
     }
 
     long getTicketId() {
@@ -202,6 +208,7 @@ final class QueryExecution implements Attempt.Listener {
     }
 
     void onGranted(Grant grant, Catalog committedCatalog) {
+        holdsGrant = true;
         retries.onGranted(grant);
         attemptStartNanos = System.nanoTime();
         try {
@@ -267,16 +274,21 @@ final class QueryExecution implements Attempt.Listener {
                     }
                 });
             } catch (RuntimeException | Error exception) {
-                enqueueEvent(() -> onJoinFailed(SqlError.fromThrowable(exception)));
+                enqueueEvent(() -> onJoinFailed(ticketId, SqlError.fromThrowable(exception)));
             }
         });
     }
 
-    /** Without a request id, the joined ticket is the statement's own, and a lost result is like a lost ticket. */
-    private void onJoinFailed(SqlError error) {
-        boolean isOwnResultLost =
-                error.state() == SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE && !specification.retainsResult();
-        onTicketEnded(isOwnResultLost ? new SqlError(SqlState.SERIALIZATION_FAILURE, error.message()) : error);
+    /** A read whose result is lost runs again. Without a request id, the joined ticket was the statement's own. */
+    private void onJoinFailed(long ticketId, SqlError error) {
+        if (error.state() != SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE) {
+            onTicketEnded(error);
+        } else if (specification.retainsResult()) {
+            controlPlane.sendCommand(new Command.ForgetResult(specification.request(), ticketId));
+            requestTicket(planVector());
+        } else {
+            onTicketEnded(new SqlError(SqlState.SERIALIZATION_FAILURE, error.message()));
+        }
     }
 
     void onTicketEnded(SqlError error) {
@@ -367,7 +379,9 @@ final class QueryExecution implements Attempt.Listener {
                 splits == null
                         ? wholePlan
                         : splits.createNextRun(
-                                wholePlan, () -> ResultSpool.createShared(services.spoolSpace(), target.getGrant())));
+                                wholePlan,
+                                () -> ResultSpool.createShared(
+                                        services.spoolSpace(), target.getGrant().team())));
     }
 
     private void publishSuccess(
@@ -478,6 +492,7 @@ final class QueryExecution implements Attempt.Listener {
     private void releaseGrant(Grant grant, List<Integer> unconfirmedWorkers, long cpuMillis, Outcome outcome) {
         controlPlane.enqueueStep(controller ->
                 controller.releaseGrant(queryId, grant.grantIndex(), unconfirmedWorkers, cpuMillis, outcome));
+        holdsGrant = false;
         if (outcome instanceof Outcome.Failed(SqlError error)) {
             failQuery(error);
         }

@@ -9,6 +9,7 @@ import gangway.control.catalog.Catalog;
 import gangway.control.catalog.Worker;
 import gangway.control.coordinator.CoordinatorEffect;
 import gangway.control.protocol.ClusterHealth;
+import gangway.control.protocol.Command;
 import gangway.control.protocol.CoordinatorMessage;
 import gangway.control.query.SilenceDetector;
 import gangway.control.ticket.Grant;
@@ -25,6 +26,7 @@ import gangway.rpc.query.SpoolSpace;
 import gangway.rpc.query.StreamMessage;
 import gangway.rpc.query.WorkerStatus;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -45,6 +47,7 @@ public final class QueryService implements AutoCloseable {
 
     private final ExecutionServices services;
     private final Compactor compactor;
+    private final CompletableFuture<@Nullable Void> drainStart = new CompletableFuture<>();
     private final Map<Long, Mailbox> mailboxesByQueryId = new ConcurrentHashMap<>();
     private final Map<Long, Attempt> attempts = new ConcurrentHashMap<>();
     private final NodeTimer timer = new NodeTimer("coordinator-timer");
@@ -56,7 +59,7 @@ public final class QueryService implements AutoCloseable {
                 config.dataDirectory().resolve("spool"), Runtime.getRuntime().maxMemory() / 8);
         ControlPlane controlPlane = new ControlPlane(config, endpoint, this::routeEffect);
         compactor = new Compactor(config.name(), controlPlane, this::submitQuery);
-        RetainedResults retainedResults = new RetainedResults(endpoint, spoolSpace);
+        RetainedResults retainedResults = new RetainedResults(spoolSpace);
         WorkerDirectory workers = new WorkerDirectory(endpoint, config.managers(), controlPlane::getCatalog);
         QueryProfiles profiles = new QueryProfiles(
                 endpoint,
@@ -66,6 +69,7 @@ public final class QueryService implements AutoCloseable {
                 controlPlane,
                 workers,
                 retainedResults,
+                new ResultTransfer(endpoint, controlPlane, retainedResults, spoolSpace),
                 profiles,
                 spoolSpace,
                 timer,
@@ -86,7 +90,7 @@ public final class QueryService implements AutoCloseable {
                 routeToAttempt(grantIndex, attempt -> attempt.onKeepAlive(keepAlive));
             }
         });
-        endpoint.onBlockingRequest(RetainedResults.ReadChunk.class, (_, request) -> retainedResults.readChunk(request));
+
         endpoint.onConnectionLost(address -> notifyAttempts(attempt -> attempt.onConnectionLost(address)));
     }
 
@@ -133,9 +137,33 @@ public final class QueryService implements AutoCloseable {
         return submitQuery(requireNonNull(detachedAnalyzer).apply(request)).getTicketId();
     }
 
+    /** Like {@link #submitDetached}, but runs the read again if it would join {@code ticketId}, whose result is lost. */
+    public CompletableFuture<Long> repeatDetached(QueryRequest request, long ticketId) {
+        QuerySpecification specification = requireNonNull(detachedAnalyzer).apply(request);
+        services.controlPlane().sendCommand(new Command.ForgetResult(specification.request(), ticketId));
+        return submitQuery(specification).getTicketId();
+    }
+
+    /** Completes when the coordinator starts to drain. */
+    public CompletableFuture<@Nullable Void> getDrainStart() {
+        return drainStart;
+    }
+
+    /** Returns whether a statement holds a grant. */
+    public boolean hasRunningQueries() {
+        return mailboxesByQueryId.values().stream()
+                .flatMap(mailbox -> Stream.ofNullable(mailbox.execution))
+                .anyMatch(QueryExecution::isRunning);
+    }
+
+    /** Copies the retained results to other coordinators, for at most {@code timeout}. Blocks. */
+    public void handOverResults(Duration timeout) {
+        services.resultTransfer().handOverResults(timeout);
+    }
+
     /** Opens the retained result of a succeeded ticket of any coordinator. Blocks; returns null if it is gone. */
     public @Nullable TicketResult openResult(Ticket ticket) {
-        return services.retainedResults().openResult(ticket);
+        return services.resultTransfer().openResult(ticket);
     }
 
     /** Asks a worker for its own counters. The future fails if the worker does not answer within 2 s. */
@@ -191,6 +219,7 @@ public final class QueryService implements AutoCloseable {
                 adoptTicket(adopted.queryId(), adopted.ticketId(), adopted.request());
             case CoordinatorEffect.CatalogUpdated(Catalog catalog) ->
                 services.workers().getHealth().updateWorkers(catalog.workers(), NodeTimer.readClockMillis());
+            case CoordinatorEffect.DrainStarted() -> drainStart.complete(null);
             case CoordinatorEffect.HealthUpdated(ClusterHealth health) ->
                 services.workers().getHealth().setClusterHealth(health);
             case CoordinatorEffect.WorkerLost(int workerIndex) ->

@@ -2,7 +2,6 @@ package gangway.coordinator.execution;
 
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
-import gangway.control.ticket.Grant;
 import gangway.rpc.query.PageStore;
 import gangway.rpc.query.SpoolSpace;
 import gangway.rpc.quota.ResourceOwner;
@@ -37,8 +36,8 @@ final class ResultSpool implements AutoCloseable {
     }
 
     /** Returns a spool that can be read more than once. */
-    static ResultSpool createShared(SpoolSpace space, Grant grant) {
-        return new ResultSpool(space, grant.team(), grant.hasSpacePriority(), true);
+    static ResultSpool createShared(SpoolSpace space, String team) {
+        return new ResultSpool(space, team, /* hasPriority= */ false, /* isShared= */ true);
     }
 
     String getTeam() {

@@ -1,33 +1,31 @@
 package gangway.coordinator.execution;
 
 import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
-import gangway.control.ticket.Ticket;
 import gangway.planner.OutputColumn;
-import gangway.rpc.RpcEndpoint;
 import gangway.rpc.query.NodeTimer;
 import gangway.rpc.query.SpoolSpace;
 import gangway.rpc.quota.ResourceOwner;
 import gangway.rpc.quota.SharedResource;
-import gangway.transport.NodeAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
-import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The results of detached statements and of statements with a request id, which any coordinator can read. Teams share half of
+ * The results of detached statements and of statements with a request id. Teams share half of
  * the spool's disk quota for them, and the team that holds most loses its results first. Thread-safe.
  */
 final class RetainedResults {
     private static final Duration RETENTION = Duration.ofHours(1);
-    private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
+
     private static final long CHUNK_BYTES = 1 << 20;
     private static final int MAX_RESULT_COUNT = 100_000;
 
@@ -44,7 +42,6 @@ final class RetainedResults {
             ResultSpool spool,
             SharedResource.Account account) {}
 
-    private final RpcEndpoint endpoint;
     private final SharedResource quota;
 
     /** Oldest first. */
@@ -52,8 +49,7 @@ final class RetainedResults {
 
     private final SetMultimap<String, Long> ticketIdsByTeam = LinkedHashMultimap.create();
 
-    RetainedResults(RpcEndpoint endpoint, SpoolSpace space) {
-        this.endpoint = endpoint;
+    RetainedResults(SpoolSpace space) {
         SharedResource.Limits disk = space.disk().getLimits();
         quota = new SharedResource(new SharedResource.Limits(
                 "retained results", disk.state(), disk.maxAccountBytes(), disk.maxAccountBytes(), disk.hint()));
@@ -88,6 +84,12 @@ final class RetainedResults {
                 .forEach(entry -> dropResult(entry.ticketId()));
     }
 
+    /** Returns the team of each result by ticket id, newest first. */
+    synchronized Map<Long, String> listResults() {
+        return new LinkedHashMap<>(Maps.transformValues(
+                entriesByTicketId.reversed(), entry -> entry.spool().getTeam()));
+    }
+
     private synchronized void dropResult(long ticketId) {
         Entry entry = entriesByTicketId.remove(ticketId);
         if (entry != null) {
@@ -99,25 +101,6 @@ final class RetainedResults {
 
     private synchronized @Nullable Entry findEntry(long ticketId) {
         return entriesByTicketId.get(ticketId);
-    }
-
-    /** Opens the result of a succeeded ticket of any coordinator; returns null if it has expired or is unreachable. */
-    @Nullable
-    TicketResult openResult(Ticket ticket) {
-        Long writtenRowCount = ticket.writtenRowCount();
-        if (writtenRowCount != null) {
-            return new TicketResult(_ -> new Chunk(List.of(), writtenRowCount, List.of(), true));
-        }
-        String owner = ticket.coordinatorAddress();
-        if (owner == null) {
-            return null;
-        }
-        try {
-            return new TicketResult(
-                    pageIndex -> fetchChunk(NodeAddress.parse(owner), new ReadChunk(ticket.ticketId(), pageIndex)));
-        } catch (SqlException _) {
-            return null;
-        }
     }
 
     Chunk readChunk(ReadChunk request) {
@@ -136,17 +119,5 @@ final class RetainedResults {
             byteCount += page.length;
         }
         return new Chunk(entry.columns(), entry.spool().getRowCount(), pages, false);
-    }
-
-    private Chunk fetchChunk(NodeAddress owner, ReadChunk request) {
-        try {
-            return endpoint.request(owner, request, Chunk.class, READ_TIMEOUT).join();
-        } catch (CompletionException exception) {
-            throw new SqlException(
-                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                    "could not read the result of ticket %s from %s: %s"
-                            .formatted(request.ticketId(), owner, exception.getMessage()),
-                    exception);
-        }
     }
 }

@@ -2,6 +2,7 @@ package gangway.coordinator.execution;
 
 import gangway.columnar.Batch;
 import gangway.columnar.BatchDecoder;
+import gangway.columnar.BatchEncoder;
 import gangway.planner.OutputColumn;
 import java.util.Iterator;
 import java.util.List;
@@ -42,5 +43,12 @@ public final class TicketResult {
         }
         nextPageIndex++;
         return decoder.decodeBatch(pages.next());
+    }
+
+    void copyTo(ResultSpool spool) {
+        BatchEncoder encoder = new BatchEncoder();
+        for (Batch batch = readBatch(); batch != null; batch = readBatch()) {
+            Blocking.awaitFuture(spool.appendPages(List.of(encoder.encodeBatch(batch)), batch.rowCount()));
+        }
     }
 }

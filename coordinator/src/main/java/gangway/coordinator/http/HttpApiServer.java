@@ -42,6 +42,7 @@ public final class HttpApiServer implements AutoCloseable {
     private static final Pattern TICKET_PATH =
             Pattern.compile("/v1/queries/(?<ticketId>[0-9]{1,18})(?<result>/result)?");
     private static final Duration HEALTH_TIMEOUT = Duration.ofSeconds(3);
+    private static final int STOP_TIMEOUT_SECONDS = 10;
     private static final int ACCEPT_BACKLOG = 4096;
     private static final int HTTP_TOO_MANY_REQUESTS = 429;
 
@@ -90,9 +91,10 @@ public final class HttpApiServer implements AutoCloseable {
         return server.getAddress().getPort();
     }
 
+    /** Lets the responses in progress finish first. */
     @Override
     public void close() {
-        server.stop(0);
+        server.stop(STOP_TIMEOUT_SECONDS);
     }
 
     private static HttpServer createTlsServer(Credentials credentials) throws IOException {
@@ -167,6 +169,9 @@ public final class HttpApiServer implements AutoCloseable {
 
     /** The coordinator is ready if it can commit a command and the cluster has a worker. */
     private void sendHealth(HttpExchange exchange) throws IOException {
+        if (queries.getDrainStart().isDone()) {
+            throw new SqlException(SqlState.CANNOT_CONNECT_NOW, "the coordinator is draining");
+        }
         if (ClusterReader.awaitReply(queries.getControlPlane().synchronizeCatalog(), HEALTH_TIMEOUT)
                         .getLiveWorkers()
                         .length

@@ -49,6 +49,12 @@ final class TicketResource {
         Ticket ticket;
         try {
             ticket = requireTicket(ClusterReader.awaitReply(queries.submitDetached(request)), identity);
+            if (ticket.state() == TicketState.SUCCEEDED
+                    && request.requestId() != null
+                    && queries.openResult(ticket) == null) {
+                ticket = requireTicket(
+                        ClusterReader.awaitReply(queries.repeatDetached(request, ticket.ticketId())), identity);
+            }
         } catch (SqlException exception) {
             // A repeated statement may no longer be valid, such as a CREATE TABLE AS whose first run has succeeded.
             ticket = request.requestId() == null || exception.getState() == SqlState.CANNOT_CONNECT_NOW

@@ -58,6 +58,10 @@ public final class PostgresServer implements AutoCloseable {
         Thread.ofPlatform().daemon().name("sql-monitor").start(this::monitorConnections);
     }
 
+    public boolean hasConnections() {
+        return !connections.isEmpty();
+    }
+
     int getPort() {
         return serverSocket.getLocalPort();
     }
@@ -97,13 +101,14 @@ public final class PostgresServer implements AutoCloseable {
     }
 
     private void monitorConnections() {
-        while (!serverSocket.isClosed()) {
+        while (!serverSocket.isClosed() || hasConnections()) {
             Uninterruptibles.sleepUninterruptibly(MONITOR_INTERVAL);
             long nowNanos = System.nanoTime();
             connections.forEach(connection -> connection.checkLiveness(nowNanos));
         }
     }
 
+    /** Stops accepting. The existing connections continue. */
     @Override
     public void close() throws IOException {
         serverSocket.close();

@@ -5,6 +5,7 @@ import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.coordinator.execution.Blocking;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +56,14 @@ public final class Cancellation {
     /** Cancels the current request and every later one. */
     void terminate(SqlError cause) {
         signalError(cause, true);
+    }
+
+    /** Like {@link #terminate} if no request is active and {@code isAllowed}. Returns whether the session is terminated. */
+    synchronized boolean terminateIfIdle(SqlError cause, BooleanSupplier isAllowed) {
+        if (!isActive && isAllowed.getAsBoolean()) {
+            terminate(cause);
+        }
+        return isTerminated;
     }
 
     private void signalError(SqlError cause, boolean isFinal) {

@@ -40,6 +40,7 @@ public final class SessionState {
     private final Transaction transaction;
     private final SessionMemory memory;
     private final RequestIds requestIds;
+    private volatile @Nullable SqlError drainCause;
     private volatile Identity latestIdentity;
     private volatile StatementStart statement = new StatementStart("", readClockMicros(), 0);
 
@@ -168,6 +169,9 @@ public final class SessionState {
                 Ascii.truncate(displayedSql, MAX_DISPLAYED_SQL_LENGTH, "..."),
                 nowMicros,
                 transaction.getStartTimeMicros());
+        if (drainCause != null) {
+            terminateWhenIdle(drainCause);
+        }
         cancellation.startRequest();
         startTimeout();
         cancellation.throwIfCanceled();
@@ -201,6 +205,14 @@ public final class SessionState {
     public void terminate(SqlError cause) {
         cancellation.terminate(cause);
         client.disconnect(cause);
+    }
+
+    /** Terminates the session now if it has no request or transaction, and otherwise before its next transaction. */
+    public void terminateWhenIdle(SqlError cause) {
+        drainCause = cause;
+        if (cancellation.terminateIfIdle(cause, () -> transaction.getStatus() == TransactionStatus.IDLE)) {
+            client.disconnect(cause);
+        }
     }
 
     private void restartTimer(long delayMillis, Runnable action) {

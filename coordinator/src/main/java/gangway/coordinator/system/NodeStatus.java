@@ -25,7 +25,9 @@ public record NodeStatus(String name, String role, String state, boolean isLeade
             nodes.add(new NodeStatus(
                     coordinator.identity().name(),
                     "coordinator",
-                    formatLiveness(coordinator.hasLease()),
+                    coordinator.hasLease() && coordinator.isDraining()
+                            ? "draining"
+                            : formatLiveness(coordinator.hasLease()),
                     false,
                     coordinator.identity().address()));
         }

@@ -7,6 +7,7 @@ import gangway.columnar.SqlState;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.coordinator.CoordinatorController;
 import gangway.control.coordinator.CoordinatorEffect;
+import gangway.control.protocol.Command;
 import gangway.control.protocol.CoordinatorIdentity;
 import gangway.control.protocol.CoordinatorMessage;
 import gangway.control.protocol.Outcome;
@@ -78,6 +79,10 @@ final class SimulatedCoordinator extends SimulatedNode {
 
     void cancelTicket(long ticketId) {
         performEffects(getController().cancelTicket(allocateRequestId(), ticketId, CANCELLED));
+    }
+
+    void drainCoordinator() {
+        performEffects(getController().sendCommand(new Command.DrainCoordinator(name)));
     }
 
     void readTicket(long ticketId) {
@@ -152,6 +157,7 @@ final class SimulatedCoordinator extends SimulatedNode {
             case CoordinatorEffect.SnapshotsLost() -> {}
             case CoordinatorEffect.CatalogUpdated _,
                     CoordinatorEffect.HealthUpdated _,
+                    CoordinatorEffect.DrainStarted _,
                     CoordinatorEffect.TicketQueued _ -> {}
             case CoordinatorEffect.WorkerLost(int workerIndex) ->
                 notifyAttempts(tracker -> tracker.onWorkersLost(index -> index == workerIndex, "%s was lost"));

@@ -75,6 +75,8 @@ final class Workload {
             hasDrainedWorker = true;
             coordinator.commitChanges(
                     List.of(new CatalogChange.DrainWorker(loop.drawElement(simulation.workers).name)));
+        } else if (percentile < 94) {
+            coordinator.drainCoordinator();
         } else if (percentile < 96 && earlierTicketId != null) {
             simulation.ticketChecker.onCancelRequested(earlier);
             coordinator.cancelTicket(earlierTicketId);

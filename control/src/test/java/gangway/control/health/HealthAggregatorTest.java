@@ -1,0 +1,76 @@
+package gangway.control.health;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Maps;
+import gangway.control.catalog.Worker;
+import gangway.control.catalog.WorkerIdentity;
+import gangway.control.protocol.ManagerMessage.HealthReport;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+final class HealthAggregatorTest {
+    /** Eight hosts with four workers each. */
+    private final List<Worker> workers = IntStream.range(0, 32)
+            .mapToObj(index -> new Worker(
+                    index,
+                    new WorkerIdentity("worker-" + index, 1, "address-" + index, "host-" + index / 4, 256, 1),
+                    1,
+                    true,
+                    Worker.Membership.ACTIVE))
+            .toList();
+
+    private final HealthAggregator aggregator = new HealthAggregator();
+
+    @Test
+    void blamesTheWorkerThatAllBrokenLinksShareUntilTheReportsEnd() {
+        reportLinks(0, 5, 10, 20);
+
+        assertThat(findUnreachableWorkers(0)).containsExactly(5);
+        assertThat(findUnreachableWorkers(HealthAggregator.RETENTION_MILLIS + 1))
+                .isEmpty();
+    }
+
+    @Test
+    void avoidsTheWholeHostOfSeveralUnreachableWorkers() {
+        reportLinks(0, 10, 4, 5);
+        reportLinks(0, 20, 4, 5);
+
+        assertThat(findUnreachableWorkers(0)).containsExactlyInAnyOrder(4, 5, 6, 7);
+    }
+
+    @Test
+    void ignoresASingleBrokenLinkUntilItPersists() {
+        reportLinks(0, 1, 9);
+        assertThat(findUnreachableWorkers(0)).isEmpty();
+
+        reportLinks(HealthAggregator.PERSISTENCE_MILLIS, 1, 9);
+        assertThat(findUnreachableWorkers(HealthAggregator.PERSISTENCE_MILLIS)).containsExactly(9);
+    }
+
+    @Test
+    void blamesNoWorkerForTheLinksOfOneCoordinator() {
+        reportLinks(0, HealthReport.COORDINATOR, 3, 12, 30);
+
+        assertThat(findUnreachableWorkers(0)).isEmpty();
+    }
+
+    @Test
+    void blamesNoWorkerDuringGeneralCongestion() {
+        IntStream.range(0, 30).forEach(index -> reportLinks(0, index, index + 1, index + 2));
+
+        assertThat(findUnreachableWorkers(0)).isEmpty();
+    }
+
+    private void reportLinks(long nowMillis, int reporter, Integer... peers) {
+        Map<Integer, String> addresses = Maps.toMap(List.of(peers), peer -> "address-" + peer);
+        aggregator.addReport("sender", new HealthReport(reporter, addresses, Set.of(), false), workers, nowMillis);
+    }
+
+    private Set<Integer> findUnreachableWorkers(long nowMillis) {
+        return aggregator.computeHealth(workers, nowMillis).unreachableWorkers();
+    }
+}
