@@ -83,7 +83,7 @@ public final class RowSelection {
         }
     }
 
-    void gatherFlags(boolean[] source, boolean[] target) {
+    public void gatherFlags(boolean[] source, boolean[] target) {
         BitmapLoops.compactFlags(source, batchRowCount, bitmap, target);
     }
 

@@ -1,5 +1,6 @@
 package gangway.storage;
 
+import gangway.columnar.simd.CopyLoops;
 import static gangway.storage.Extent.PAGE_BYTES;
 
 import gangway.columnar.Buffers;
@@ -54,7 +55,7 @@ final class ExtentReader {
     }
 
     private byte[] reserveBytes(int length) {
-        return Buffers.ensureCapacity(bytes, length + BitStreamLoops.PADDING_BYTES);
+        return Buffers.ensureCapacity(bytes, length + Math.max(BitStreamLoops.PADDING_BYTES, CopyLoops.PADDING_BYTES));
     }
 
     private void loadPages(SegmentFile file, Extent extent, int startPage, int endPage) {

@@ -1,5 +1,6 @@
 package gangway.storage;
 
+import gangway.columnar.simd.CopyLoops;
 import gangway.columnar.Buffers;
 import gangway.columnar.DataType;
 import gangway.columnar.RowSelection;
@@ -13,10 +14,12 @@ final class PayloadReader {
 
     private final IntegerBlockReader lengths;
     private final ExtentReader payload = new ExtentReader();
-    private final VectorBuilder selectedValues = new VectorBuilder(DataType.TEXT);
 
     /** Of each row of the range, relative to its first row. */
     private int[] offsets = {};
+
+    private byte[] selectedBytes = {};
+    private int[] selectedOffsets = {};
 
     PayloadReader(IntegerBlockReader lengths) {
         this.lengths = lengths;
@@ -33,28 +36,39 @@ final class PayloadReader {
         convertToLengths(distances, range.rowCount(), block);
         int byteCount = accumulateLengths(distances, range.rowCount(), offsets);
 
-        selectedValues.clear();
-        int[] rows = selection.getRows();
-        if ((long) selection.getCount() * SINGLE_READ_COST_BYTES < byteCount) {
-            for (int index = 0; index < selection.getCount(); index++) {
-                int row = rows[index];
-                if (nulls != null && nulls[row]) {
-                    selectedValues.appendNull();
-                } else {
-                    int offset =
-                            payload.loadRange(range.rowGroup(), extent, start + offsets[row], start + offsets[row + 1]);
-                    selectedValues.appendText(payload.getBytes(), offset, offsets[row + 1] - offsets[row]);
-                }
-            }
-            return (TextVector) selectedValues.build();
-        }
-        payload.loadRangeAtZero(range.rowGroup(), extent, start, start + byteCount);
-        TextVector values = new TextVector(payload.getBytes(), offsets, nulls);
         if (selection.isWholeBatch()) {
-            return values;
+            payload.loadRangeAtZero(range.rowGroup(), extent, start, start + byteCount);
+            return new TextVector(payload.getBytes(), offsets, nulls);
         }
-        selectedValues.appendSelected(values, rows, 0, selection.getCount());
-        return (TextVector) selectedValues.build();
+        int count = selection.getCount();
+        selectedOffsets = Buffers.ensureCapacity(selectedOffsets, count + 1);
+        if ((long) count * SINGLE_READ_COST_BYTES < byteCount) {
+            readSingleValues(range.rowGroup(), extent, start, selection);
+        } else {
+            payload.loadRangeAtZero(range.rowGroup(), extent, start, start + byteCount);
+            selectedBytes = Buffers.ensureCapacity(selectedBytes, byteCount + CopyLoops.PADDING_BYTES);
+            CopyLoops.gatherRanges(payload.getBytes(), offsets, selection.getRows(), count, (int) block.maximum(), selectedBytes, selectedOffsets);
+        }
+        if (nulls != null) {
+            selection.gatherFlags(nulls, nulls);
+        }
+        return new TextVector(selectedBytes, selectedOffsets, nulls);
+    }
+
+    private void readSingleValues(RowGroup rowGroup, Extent extent, int start, RowSelection selection) {
+        int[] rows = selection.getRows();
+        for (int index = 0; index < selection.getCount(); index++) {
+            selectedOffsets[index + 1] = selectedOffsets[index] + offsets[rows[index] + 1] - offsets[rows[index]];
+        }
+        selectedBytes = Buffers.ensureCapacity(selectedBytes, selectedOffsets[selection.getCount()]);
+        for (int index = 0; index < selection.getCount(); index++) {
+            int valueStart = start + offsets[rows[index]];
+            int length = selectedOffsets[index + 1] - selectedOffsets[index];
+            if (length > 0) {
+                int offset = payload.loadRange(rowGroup, extent, valueStart, valueStart + length);
+                System.arraycopy(payload.getBytes(), offset, selectedBytes, selectedOffsets[index], length);
+            }
+        }
     }
 
     private int findStartOffset(RowRange range, IntegerBlock block) {
