@@ -1,20 +1,31 @@
 package gangway.storage;
 
-import gangway.columnar.simd.CopyLoops;
 import static gangway.storage.Extent.PAGE_BYTES;
 
 import gangway.columnar.Buffers;
 import gangway.columnar.ByteWords;
 import gangway.columnar.simd.BitStreamLoops;
+import gangway.columnar.simd.CopyLoops;
 import org.jspecify.annotations.Nullable;
 
 /** Copies and verifies parts of data extents, and keeps the latest one. Not thread-safe. */
 final class ExtentReader {
+    /** A copy waits for memory before it reaches its full rate, so consecutive blocks are copied together. */
+    private static final int MAX_READ_AHEAD_BYTES = 32_000;
+
+    private static final int MAX_READ_AHEAD_BLOCK_COUNT = 16;
+
     private byte[] bytes = {};
     private byte[] pageChecksums = {};
     private @Nullable Extent loadedExtent;
     private int loadedStart;
     private int loadedEnd;
+
+    /** Null unless {@link #bytes} holds this file's unverified bytes from {@link #windowStart} up to {@link #windowEnd}. */
+    private @Nullable SegmentFile windowFile;
+
+    private long windowStart;
+    private long windowEnd;
 
     byte[] getBytes() {
         return bytes;
@@ -25,6 +36,7 @@ final class ExtentReader {
     int loadRange(RowGroup rowGroup, Extent extent, int start, int end) {
         if (extent != loadedExtent || start < loadedStart || end > loadedEnd) {
             loadedExtent = null;
+            windowFile = null;
             if (rowGroup.hasPageChecksums() && end - start + PAGE_BYTES < extent.length()) {
                 loadPages(rowGroup.getFile(), extent, start / PAGE_BYTES, Math.ceilDiv(end, PAGE_BYTES));
             } else {
@@ -35,6 +47,37 @@ final class ExtentReader {
             loadedExtent = extent;
         }
         return start - loadedStart;
+    }
+
+    /** Like {@link #loadRange} for all of {@code extent}. It reads ahead if the previous call read the preceding block. */
+    @SuppressWarnings("ReferenceEquality")
+    int loadBlock(SegmentFile file, Extent extent) {
+        if (extent.length() == 0) {
+            bytes = reserveBytes(0);
+            return 0;
+        }
+        if (file != windowFile || extent.offset() < windowStart || extent.offset() + extent.length() > windowEnd) {
+            long length = extent.length();
+            if (file == windowFile && extent.offset() > windowStart && extent.offset() < windowEnd + PAGE_BYTES) {
+                long readAheadBytes = Math.min(MAX_READ_AHEAD_BYTES, length * MAX_READ_AHEAD_BLOCK_COUNT);
+                length = Math.max(length, Math.min(readAheadBytes, file.getByteCount() - extent.offset()));
+            }
+            windowFile = null;
+            loadedExtent = null;
+            bytes = reserveBytes((int) length);
+            file.copyUnverified(extent.offset(), bytes, (int) length);
+            windowFile = file;
+            windowStart = extent.offset();
+            windowEnd = windowStart + length;
+        }
+        int offset = (int) (extent.offset() - windowStart);
+        if (extent != loadedExtent) {
+            file.verifyExtent(extent, bytes, offset);
+            loadedExtent = extent;
+            loadedStart = -offset;
+            loadedEnd = extent.length();
+        }
+        return offset;
     }
 
     /** Like {@link #loadRange}, but moves the bytes to offset 0. */

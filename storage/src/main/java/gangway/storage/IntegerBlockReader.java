@@ -89,7 +89,9 @@ final class IntegerBlockReader {
     private BitStream loadRange(RowRange range, IntegerBlock block) {
         int startBit = range.startRow() * block.bitWidth();
         int endByte = Math.ceilDiv(range.getEndRow() * block.bitWidth(), Byte.SIZE);
-        int offset = packed.loadRange(range.rowGroup(), block.extent(), startBit / Byte.SIZE, endByte);
+        int offset = startBit == 0 && endByte == block.extent().length()
+                ? packed.loadBlock(range.rowGroup().getFile(), block.extent())
+                : packed.loadRange(range.rowGroup(), block.extent(), startBit / Byte.SIZE, endByte);
         return new BitStream(packed.getBytes(), offset * Byte.SIZE + startBit % Byte.SIZE, block.bitWidth());
     }
 

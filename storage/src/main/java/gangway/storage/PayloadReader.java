@@ -1,11 +1,9 @@
 package gangway.storage;
 
-import gangway.columnar.simd.CopyLoops;
 import gangway.columnar.Buffers;
-import gangway.columnar.DataType;
 import gangway.columnar.RowSelection;
 import gangway.columnar.TextVector;
-import gangway.columnar.VectorBuilder;
+import gangway.columnar.simd.CopyLoops;
 
 /** Reads the selected variable-length values of a range. Each result is valid until the next call. Not thread-safe. */
 final class PayloadReader {
@@ -47,7 +45,14 @@ final class PayloadReader {
         } else {
             payload.loadRangeAtZero(range.rowGroup(), extent, start, start + byteCount);
             selectedBytes = Buffers.ensureCapacity(selectedBytes, byteCount + CopyLoops.PADDING_BYTES);
-            CopyLoops.gatherRanges(payload.getBytes(), offsets, selection.getRows(), count, (int) block.maximum(), selectedBytes, selectedOffsets);
+            CopyLoops.gatherRanges(
+                    payload.getBytes(),
+                    offsets,
+                    selection.getRows(),
+                    count,
+                    (int) block.maximum(),
+                    selectedBytes,
+                    selectedOffsets);
         }
         if (nulls != null) {
             selection.gatherFlags(nulls, nulls);

@@ -48,10 +48,15 @@ final class SegmentFile implements AutoCloseable {
         checkBounds(extent.offset(), extent.length());
         byte[] target = Buffers.ensureCapacity(buffer, extent.length());
         copyBytes(extent.offset(), target, extent.length());
-        if (Extent.computeChecksum(target, 0, extent.length()) != extent.checksum()) {
+        verifyExtent(extent, target, 0);
+        return target;
+    }
+
+    /** Checks a copy of {@code extent} that starts at {@code offset} of {@code bytes}. */
+    void verifyExtent(Extent extent, byte[] bytes, int offset) {
+        if (Extent.computeChecksum(bytes, offset, extent.length()) != extent.checksum()) {
             throw createException("checksum mismatch at offset " + extent.offset(), null);
         }
-        return target;
     }
 
     <T> T readMetadata(Extent extent, MetadataParser<T> parser) {

@@ -16,7 +16,13 @@ public final class CopyLoops {
      * {@code maxLength} bytes and the next overwrites the surplus, so that no branch depends on a length.
      */
     public static void gatherRanges(
-            byte[] source, int[] sourceOffsets, int[] rows, int count, int maxLength, byte[] target, int[] targetOffsets) {
+            byte[] source,
+            int[] sourceOffsets,
+            int[] rows,
+            int count,
+            int maxLength,
+            byte[] target,
+            int[] targetOffsets) {
         int bound = maxLength > PADDING_BYTES ? 0 : Lanes.getLoopBound(count);
         int end = 0;
         for (int index = 0; index < count; index++) {
