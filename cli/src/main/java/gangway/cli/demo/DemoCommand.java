@@ -1,5 +1,7 @@
 package gangway.cli.demo;
 
+import org.jspecify.annotations.Nullable;
+import gangway.rpc.node.ByteSizeConverter;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import gangway.benchmark.monthend.MonthEndClose;
@@ -42,7 +44,10 @@ public final class DemoCommand implements Callable<Integer> {
     @Option(names = "--base-port", description = "The lowest port of the cluster.")
     int basePort = ClusterSettings.DEFAULT.basePort();
 
-    @Override
+    @Option(names = "--worker-memory", paramLabel = "SIZE", converter = ByteSizeConverter.class, description = "Each worker's memory for queries, such as 512MB. By default it follows the machine's memory.")
+@Nullable Long workerMemoryBytes;
+
+@Override
     public Integer call() throws Exception {
         if (scale <= 0 || clientCount <= 0) {
             throw new StartupException(
@@ -59,8 +64,7 @@ public final class DemoCommand implements Callable<Integer> {
                 WORKER_COUNT,
                 basePort,
                 defaults.workerThreads(),
-                null,
-                false);
+                workerMemoryBytes, false);
         System.out.printf(
                 "Starting %s managers, %s coordinators and %s workers in %s%n",
                 settings.managerCount(), settings.coordinatorCount(), WORKER_COUNT, directory);
