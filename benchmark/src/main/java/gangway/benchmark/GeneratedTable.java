@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * A table whose rows are generated in independent parts.
@@ -14,6 +16,8 @@ import java.nio.file.Path;
 public record GeneratedTable(
         String name, String columnDefinitions, String distributionClause, int partCount, PartGenerator generator) {
 
+    private static final Pattern DISTRIBUTION_COLUMN = Pattern.compile("DISTRIBUTED BY \\((\\w+)\\)");
+
     public interface PartGenerator {
         /** Writes one part as CSV without a header. An empty unquoted field is NULL. */
         void writePart(int partIndex, Writer output) throws IOException;
@@ -23,5 +27,11 @@ public record GeneratedTable(
         try (Writer writer = Files.newBufferedWriter(file)) {
             generator.writePart(partIndex, writer);
         }
+    }
+
+    /** Returns the distribution column, or else the first column. */
+    public String getKeyColumn() {
+        Matcher matcher = DISTRIBUTION_COLUMN.matcher(distributionClause);
+        return matcher.find() ? matcher.group(1) : columnDefinitions.substring(0, columnDefinitions.indexOf(' '));
     }
 }

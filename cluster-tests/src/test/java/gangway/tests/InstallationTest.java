@@ -65,15 +65,27 @@ class InstallationTest {
     }
 
     @Test
- void runsTheDemoWithTheSeparateBenchmarkArchive() throws IOException {
-   assertThat(runCommand("bin/gangway", "demo", "--exit").output()).contains("needs the benchmark libraries");
+    void runsTheDemoWithTheSeparateBenchmarkArchive() throws IOException {
+        assertThat(runCommand("bin/gangway", "demo", "--exit").output()).contains("needs the benchmark libraries");
 
-   runCommand("tar", "-xzf", archive.replace(".tar.gz", "-benchmarks.tar.gz"), "--strip-components", 1).requireSuccess();
-   try (PortRange ports = PortRange.reserve()) {
-     assertThat(runCommand("bin/gangway", "demo", "--exit", "--scale=0.002", "--clients=25", "--worker-memory=128MB", "--base-port=" + ports.getBasePort()).requireSuccess()).contains("50 correct");
-   } }
+        runCommand("tar", "-xzf", archive.replace(".tar.gz", "-benchmarks.tar.gz"), "--strip-components", 1)
+                .requireSuccess();
+        try (PortRange ports = PortRange.reserve()) {
+            assertThat(runCommand(
+                                    "bin/gangway",
+                                    "demo",
+                                    "--exit",
+                                    "--scale=0.002",
+                                    "--clients=25",
+                                    "--worker-memory=128MB",
+                                    "--base-port=" + ports.getBasePort())
+                            .requireSuccess())
+                    .contains("50 correct");
+        }
+    }
 
- @Test void namesTheOptionOfAnUnwritableDataDirectory() {
+    @Test
+    void namesTheOptionOfAnUnwritableDataDirectory() {
         GangwayCommand.Result result =
                 runCommand("bin/gangway", "manager", "--managers=127.0.0.1:5435", "--data-directory=LICENSE/data");
 

@@ -15,9 +15,11 @@ import picocli.CommandLine.Parameters;
         name = "benchmark",
         mixinStandardHelpOptions = true,
         showDefaultValues = true,
-        description = "Compare Gangway with DuckDB, Trino and PostgreSQL on this process's CPUs, and draw the chart.")
+        description =
+                "Compare Gangway with DuckDB, ClickHouse, Trino and PostgreSQL on this process's CPUs, and draw the chart.")
 public final class BenchmarkCommand implements Callable<Integer> {
     private enum Measurement {
+        FULL_CLOSE,
         MONTH_END,
         LOOKUP,
         FLOOD,
@@ -28,7 +30,7 @@ public final class BenchmarkCommand implements Callable<Integer> {
     }
 
     @Parameters(paramLabel = "MEASUREMENT", description = "Any of: ${COMPLETION-CANDIDATES}.")
-    private List<Measurement> measurements = List.of(Measurement.MONTH_END);
+    private List<Measurement> measurements = List.of(Measurement.FULL_CLOSE, Measurement.MONTH_END);
 
     @Option(names = "--chart-only", description = "Draw the chart from the stored results.")
     private boolean isChartOnly;
@@ -52,6 +54,7 @@ public final class BenchmarkCommand implements Callable<Integer> {
             for (Measurement measurement : measurements) {
                 System.err.println("Measuring " + measurement);
                 switch (measurement) {
+                    case FULL_CLOSE -> ScriptedClose.measureClose("Full close", "full_close", options, results);
                     case MONTH_END -> getMonthEnd(results).measureClose();
                     case LOOKUP -> getMonthEnd(results).measureLookup();
                     case FLOOD -> getMonthEnd(results).measureFlood();

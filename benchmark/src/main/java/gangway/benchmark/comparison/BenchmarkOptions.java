@@ -17,21 +17,26 @@ final class BenchmarkOptions {
             names = "--systems",
             split = ",",
             description = "Each measurement uses those that apply to it, of: ${COMPLETION-CANDIDATES}.")
-    Set<SystemName> systems = EnumSet.complementOf(EnumSet.of(SystemName.BASELINE));
+    Set<SystemName> systems = EnumSet.complementOf(EnumSet.of(SystemName.BASELINE, SystemName.CLICKHOUSE));
 
     @Option(
             names = "--output-directory",
             description = "Receives results.tsv and chart.svg. Other measurements' results are kept.")
     Path outputDirectory = Path.of("target/benchmark");
 
-    @Option(names = "--scale", description = "The size of the month-end data; 1 is 21 million rows.")
+    @Option(names = "--scale", description = "The size of a close's data; 1 is about 20 million rows.")
     double scale = 1;
 
-    @Option(names = "--clients", description = "The number of month-end clients, each of which runs two queries.")
+    @Option(names = "--clients", description = "The number of a close's clients, each of which runs two queries.")
     int clientCount = 3000;
 
-    @Option(names = "--warm-up-clients", description = "The most clients of the month-end warm-up.")
+    @Option(names = "--warm-up-clients", description = "The most clients of a close's warm-up.")
     int warmUpClientCount = 3000;
+
+    @Option(
+            names = "--templates",
+            description = "A regular expression for the names of the templates that a close runs.")
+    Pattern templateNames = Pattern.compile(".*");
 
     @Option(names = "--feature-rows", split = ",", description = "The row counts of the features' largest table.")
     List<Long> featureRowCounts = List.of(10_000L, 4_000_000L);
@@ -96,5 +101,11 @@ final class BenchmarkOptions {
 
     String formatMonthEndTitle(String subject) {
         return "%s, scale %s, %s clients".formatted(subject, Results.formatNumber(scale), clientCount);
+    }
+
+    List<TraceQuery> selectTemplates(List<TraceQuery> trace) {
+        return trace.stream()
+                .filter(query -> templateNames.matcher(query.templateName()).matches())
+                .toList();
     }
 }

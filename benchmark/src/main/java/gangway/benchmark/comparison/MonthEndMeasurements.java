@@ -4,10 +4,7 @@ import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import gangway.benchmark.GeneratedTable;
-import gangway.benchmark.ProgressListener;
 import gangway.benchmark.QueryResult;
-import gangway.benchmark.monthend.AnswerChecker;
-import gangway.benchmark.monthend.QueryOutcome;
 import gangway.benchmark.monthend.QueryTemplate;
 import gangway.benchmark.monthend.ReplayReport;
 import gangway.benchmark.monthend.TraceQuery;
@@ -19,13 +16,8 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
-import java.util.Set;
-import java.util.concurrent.ExecutionException;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** The measurements on the month-end data. Each draws its queries from one trace, whose answers DuckDB computes once. */
 final class MonthEndMeasurements {
@@ -42,49 +34,30 @@ final class MonthEndMeasurements {
     private final Results results;
     private final Dataset dataset;
     private final List<TraceQuery> trace;
-    private @Nullable AnswerChecker answers;
+    private final CloseMeasurement close;
 
     MonthEndMeasurements(BenchmarkOptions options, Results results) {
         this.options = options;
         this.results = results;
         dataset = options.createMonthEndDataset();
         trace = options.generateMonthEnd().trace();
+        close = new CloseMeasurement(options, results, dataset, trace, options.generateWarmUpTrace());
     }
 
     void measureClose() throws Exception {
-        runWarmRounds(EnumSet.complementOf(EnumSet.of(SystemName.POSTGRESQL)), (system, database) -> {
-            Results.Recorder recorder = results.createRecorder(options.formatMonthEndTitle("Month-end"), system);
-            try (UtilizationMonitor monitor = new UtilizationMonitor()) {
-                List<QueryOutcome> outcomes = database.replayTrace(trace);
-                if (system == SystemName.DUCKDB && answers == null) {
-                    answers = AnswerChecker.collectAnswers(outcomes);
-                } else if (database instanceof GangwayCluster cluster) {
-                    monitor.recordUtilization(cluster, recorder);
-                }
-                ReplayReport report = checkOutcomes(outcomes, recorder);
-                recorder.recordValue("time to finish (s)", report.getElapsedSeconds());
-                recorder.recordValue("p50 (ms)", report.getLatencyMillis(50, _ -> true));
-                recorder.recordValue("p99 (ms)", report.getLatencyMillis(99, _ -> true));
-                for (WidthClass widthClass : WidthClass.values()) {
-                    recorder.recordValue(
-                            widthClass.name().toLowerCase(Locale.ROOT) + " p99 (ms)",
-                            report.getLatencyMillis(
-                                    99, query -> query.template().getWidthClass() == widthClass));
-                }
-            }
-        });
+        close.measureClose("Month-end", EnumSet.complementOf(EnumSet.of(SystemName.POSTGRESQL)));
     }
 
     /** One client sends four-key lookups, paced so that the cluster is idle between them. */
     void measureLookup() throws Exception {
         List<TraceQuery> lookups = new ArrayList<>();
-        for (TraceQuery query : selectQueries(template -> template == QueryTemplate.SHIPMENT_LOOKUP, LOOKUP_COUNT)) {
-            lookups.add(new TraceQuery(
-                    0, "team_00", lookups.size() * LOOKUP_INTERVAL_MILLIS, query.template(), query.sql()));
+        for (TraceQuery query : selectQueries(
+                candidate -> candidate.templateName().equals(QueryTemplate.SHIPMENT_LOOKUP.name()), LOOKUP_COUNT)) {
+            lookups.add(query.withSender(0, "team_00", lookups.size() * LOOKUP_INTERVAL_MILLIS));
         }
-        runWarmRounds(GANGWAY_VERSIONS, (system, database) -> {
+        close.runWarmRounds(GANGWAY_VERSIONS, (system, database) -> {
             Results.Recorder recorder = results.createRecorder("Idle cluster", system);
-            ReplayReport report = checkOutcomes(database.replayTrace(lookups), recorder);
+            ReplayReport report = close.checkOutcomes(database.replayTrace(lookups), recorder);
             recorder.recordValue("median lookup (ms)", report.getLatencyMillis(50, _ -> true));
             recorder.recordValue("p99 lookup (ms)", report.getLatencyMillis(99, _ -> true));
         });
@@ -94,20 +67,16 @@ final class MonthEndMeasurements {
     void measureFlood() throws Exception {
         List<TraceQuery> background = new ArrayList<>();
         for (TraceQuery query :
-                selectQueries(template -> template.getWidthClass() != WidthClass.GIANT, BACKGROUND_QUERY_COUNT)) {
-            background.add(new TraceQuery(
-                    background.size(),
-                    query.team(),
-                    background.size() * BACKGROUND_INTERVAL_MILLIS,
-                    query.template(),
-                    query.sql()));
+                selectQueries(candidate -> candidate.widthClass() != WidthClass.GIANT, BACKGROUND_QUERY_COUNT)) {
+            background.add(
+                    query.withSender(background.size(), query.team(), background.size() * BACKGROUND_INTERVAL_MILLIS));
         }
         List<TraceQuery> combined = new ArrayList<>(background);
         for (TraceQuery query :
-                selectQueries(template -> template.getWidthClass() == WidthClass.GIANT, FLOOD_QUERY_COUNT)) {
-            combined.add(new TraceQuery(combined.size(), FLOOD_TEAM, 0, query.template(), query.sql()));
+                selectQueries(candidate -> candidate.widthClass() == WidthClass.GIANT, FLOOD_QUERY_COUNT)) {
+            combined.add(query.withSender(combined.size(), FLOOD_TEAM, 0));
         }
-        runWarmRounds(GANGWAY_VERSIONS, (system, database) -> {
+        close.runWarmRounds(GANGWAY_VERSIONS, (system, database) -> {
             replayBackground(database, background, results.createRecorder("Without flood", system));
             replayBackground(database, combined, results.createRecorder("With flood", system));
         });
@@ -115,7 +84,7 @@ final class MonthEndMeasurements {
 
     private void replayBackground(Database database, List<TraceQuery> queries, Results.Recorder recorder)
             throws Exception {
-        ReplayReport report = checkOutcomes(database.replayTrace(queries), recorder);
+        ReplayReport report = close.checkOutcomes(database.replayTrace(queries), recorder);
         Predicate<TraceQuery> isBackground = query -> !query.team().equals(FLOOD_TEAM);
         recorder.recordValue("other teams' p50 (ms)", report.getLatencyMillis(50, isBackground));
         recorder.recordValue("other teams' p99 (ms)", report.getLatencyMillis(99, isBackground));
@@ -138,7 +107,7 @@ final class MonthEndMeasurements {
                     cluster.loadDataset(csvFiles);
                     recordLoadRate("cold CSV", csvStart, cluster, recorder);
 
-                    ReplayReport report = checkOutcomes(cluster.replayTrace(trace), recorder);
+                    ReplayReport report = close.checkOutcomes(cluster.replayTrace(trace), recorder);
                     recorder.recordValue("first month-end (s)", report.getElapsedSeconds());
 
                     dropTables(cluster);
@@ -181,30 +150,8 @@ final class MonthEndMeasurements {
         }
     }
 
-    private void runWarmRounds(Set<SystemName> systems, Testbed.SystemTask task) throws Exception {
-        List<TraceQuery> warmUpTrace = options.generateWarmUpTrace();
-        try (Testbed testbed = new Testbed(options, dataset, TrinoTuning.CONCURRENT)) {
-            testbed.prepareSystems(systems, (_, database) -> database.replayTrace(warmUpTrace));
-            testbed.runRounds(task);
-        }
-    }
-
     /** Returns {@code queryCount} matching queries of the trace, which repeat if it has fewer. */
-    private Iterable<TraceQuery> selectQueries(Predicate<QueryTemplate> filter, int queryCount) {
-        return Iterables.limit(
-                Iterables.cycle(Iterables.filter(trace, query -> filter.test(query.template()))), queryCount);
-    }
-
-    private ReplayReport checkOutcomes(List<QueryOutcome> outcomes, Results.Recorder recorder)
-            throws IOException, SQLException, ExecutionException, InterruptedException {
-        if (answers == null) {
-            answers = AnswerChecker.computeAnswers(dataset.getTables(), trace, ProgressListener.SILENT);
-        }
-        ReplayReport report = ReplayReport.checkOutcomes(outcomes, answers);
-        List<String> failures = Stream.concat(report.wrongAnswers().stream(), report.errors().stream())
-                .toList();
-        recorder.recordValue(Results.FAILURE_METRIC, failures.size());
-        failures.stream().findFirst().ifPresent(System.err::println);
-        return report;
+    private Iterable<TraceQuery> selectQueries(Predicate<TraceQuery> filter, int queryCount) {
+        return Iterables.limit(Iterables.cycle(Iterables.filter(trace, filter::test)), queryCount);
     }
 }

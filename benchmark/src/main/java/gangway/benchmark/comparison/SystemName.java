@@ -6,6 +6,7 @@ enum SystemName {
     GANGWAY("Gangway"),
     BASELINE("Gangway baseline"),
 
+    CLICKHOUSE("ClickHouse"),
     POSTGRESQL("PostgreSQL"),
     TRINO("Trino");
 

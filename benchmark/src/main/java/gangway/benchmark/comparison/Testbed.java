@@ -76,6 +76,7 @@ final class Testbed implements Closeable {
             case BASELINE ->
                 new GangwayCluster(options.baselineCheckout, createStateDirectory(), options.workerCount, port);
             case DUCKDB -> new DuckDbPool();
+            case CLICKHOUSE -> new ClickHouseServer(options.checkout, createStateDirectory(), port);
             case POSTGRESQL -> new PostgresServer(port);
             case TRINO ->
                 new TrinoCluster(new TrinoCluster.Settings(

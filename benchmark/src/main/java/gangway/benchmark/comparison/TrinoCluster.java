@@ -19,8 +19,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Properties;
 import java.util.concurrent.ExecutionException;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** A Trino coordinator and its workers on loopback, with uncompressed ORC tables in the dataset's directory. */
@@ -31,8 +29,6 @@ final class TrinoCluster implements Database {
 
     /** The connections of one driver share a lock and an HTTP client, which would throttle thousands of clients. */
     private static final int DRIVER_COUNT = 64;
-
-    private static final Pattern DISTRIBUTION_COLUMN = Pattern.compile("DISTRIBUTED BY \\((\\w+)\\)");
 
     /**
      * How to start the cluster.
@@ -91,14 +87,13 @@ final class TrinoCluster implements Database {
                 statement.execute("""
                         CREATE TABLE IF NOT EXISTS parquet.%1$s (%2$s)
                         WITH (format = 'PARQUET', external_location = 'local:///parquet/%1$s')""".formatted(table.name(), columns));
-                Matcher matcher = DISTRIBUTION_COLUMN.matcher(table.distributionClause());
-                String keyColumn = matcher.find() ? matcher.group(1) : columns.substring(0, columns.indexOf(' '));
+
                 int bucketCount =
                         table.partCount() == 1 ? 1 : settings.workerCount * settings.tuning.getBucketsPerWorker();
                 statement.execute("""
                         CREATE TABLE IF NOT EXISTS orc.%1$s
                         WITH (format = 'ORC', bucket_count = %2$s, bucketed_by = ARRAY['%3$s'], sorted_by = ARRAY['%3$s'])
-                        AS SELECT * FROM parquet.%1$s""".formatted(table.name(), bucketCount, keyColumn));
+                        AS SELECT * FROM parquet.%1$s""".formatted(table.name(), bucketCount, table.getKeyColumn()));
             }
         }
     }

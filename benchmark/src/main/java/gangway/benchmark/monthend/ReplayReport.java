@@ -18,7 +18,7 @@ public record ReplayReport(List<QueryOutcome> outcomes, List<String> wrongAnswer
         List<String> wrongAnswers = new ArrayList<>();
         List<String> errors = new ArrayList<>();
         for (QueryOutcome outcome : outcomes) {
-            String sql = outcome.query().sql();
+            String sql = outcome.query().templateName() + ": " + outcome.query().sql();
             if (outcome.result() == null) {
                 errors.add(outcome.error() + "\n" + sql);
             } else {
@@ -52,8 +52,7 @@ public record ReplayReport(List<QueryOutcome> outcomes, List<String> wrongAnswer
         lines.add("%-8s %8s %10s %10s %10s".formatted("class", "queries", "p50 ms", "p99 ms", "max ms"));
         for (WidthClass widthClass : WidthClass.values()) {
             lines.add(formatLatencies(
-                    widthClass.name().toLowerCase(Locale.ROOT),
-                    query -> query.template().getWidthClass() == widthClass));
+                    widthClass.name().toLowerCase(Locale.ROOT), query -> query.widthClass() == widthClass));
         }
         lines.add(formatLatencies("all", _ -> true));
         int correctCount = outcomes.size() - wrongAnswers.size() - errors.size();

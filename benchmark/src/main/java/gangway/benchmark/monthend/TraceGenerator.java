@@ -44,7 +44,12 @@ public final class TraceGenerator {
                 startMillis += random.nextInt(START_INTERVAL_MILLIS);
                 QueryTemplate template = drawTemplate(random, classes[trace.size()]);
                 trace.add(new TraceQuery(
-                        client, teams.get(client), startMillis, template, template.generateSql(literals)));
+                        client,
+                        teams.get(client),
+                        startMillis,
+                        template.getWidthClass(),
+                        template.name(),
+                        template.generateSql(literals)));
             }
         }
         return trace;

@@ -18,8 +18,7 @@ class AnswerCheckerTest {
 
     @Test
     void generatesExactClassCounts() {
-        assertThat(workload.trace().stream()
-                        .collect(groupingBy(query -> query.template().getWidthClass(), counting())))
+        assertThat(workload.trace().stream().collect(groupingBy(query -> query.widthClass(), counting())))
                 .isEqualTo(Map.of(
                         WidthClass.NARROW, 140L, WidthClass.MEDIUM, 36L, WidthClass.WIDE, 20L, WidthClass.GIANT, 4L));
     }

@@ -1,7 +1,5 @@
 package gangway.cli.demo;
 
-import org.jspecify.annotations.Nullable;
-import gangway.rpc.node.ByteSizeConverter;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import gangway.benchmark.monthend.MonthEndClose;
@@ -11,6 +9,7 @@ import gangway.cli.cluster.ClusterSettings;
 import gangway.cli.cluster.LocalCluster;
 import gangway.cli.cluster.LocalNode;
 import gangway.cli.cluster.NodeRole;
+import gangway.rpc.node.ByteSizeConverter;
 import gangway.rpc.node.StartupException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,6 +17,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -44,10 +44,16 @@ public final class DemoCommand implements Callable<Integer> {
     @Option(names = "--base-port", description = "The lowest port of the cluster.")
     int basePort = ClusterSettings.DEFAULT.basePort();
 
-    @Option(names = "--worker-memory", paramLabel = "SIZE", converter = ByteSizeConverter.class, description = "Each worker's memory for queries, such as 512MB. By default it follows the machine's memory.")
-@Nullable Long workerMemoryBytes;
+    @Option(
+            names = "--worker-memory",
+            paramLabel = "SIZE",
+            converter = ByteSizeConverter.class,
+            description =
+                    "Each worker's memory for queries, such as 512MB. By default it follows the machine's memory.")
+    @Nullable
+    Long workerMemoryBytes;
 
-@Override
+    @Override
     public Integer call() throws Exception {
         if (scale <= 0 || clientCount <= 0) {
             throw new StartupException(
@@ -64,7 +70,8 @@ public final class DemoCommand implements Callable<Integer> {
                 WORKER_COUNT,
                 basePort,
                 defaults.workerThreads(),
-                workerMemoryBytes, false);
+                workerMemoryBytes,
+                false);
         System.out.printf(
                 "Starting %s managers, %s coordinators and %s workers in %s%n",
                 settings.managerCount(), settings.coordinatorCount(), WORKER_COUNT, directory);

@@ -35,7 +35,7 @@ record ReadClients(HistoryFile history, TicketClient tickets, AnswerChecker answ
                         .map(text -> text + " for " + query.sql())
                         .orElse("")
                 : "";
-        history.appendEvent(new Query(reply.call(), query.template().name(), difference));
+        history.appendEvent(new Query(reply.call(), query.templateName(), difference));
     }
 
     /** Reads a large result, whose last rows are delayed so that faults interrupt it. */

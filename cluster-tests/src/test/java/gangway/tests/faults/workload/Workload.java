@@ -138,7 +138,7 @@ public final class Workload implements AutoCloseable {
         reads.readWorkerCounters(adminSession);
         administration.verifyCompaction(adminSession);
         trace.stream()
-                .collect(groupingBy(TraceQuery::template))
+                .collect(groupingBy(TraceQuery::templateName))
                 .values()
                 .forEach(queries -> reads.runTraceQuery(adminSession, queries.getFirst()));
     }
