@@ -1,5 +1,7 @@
 package gangway.tests.client;
 
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Timeout;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Closer;
@@ -28,6 +30,7 @@ class InterleavedTransactionTest extends ClientTestBase {
     private static final int CONCURRENT_SEED_COUNT = 12;
 
     @Test
+@Timeout(value = 1, unit = TimeUnit.HOURS)
     void everyOutcomeIsThatOfTheModelOrAConflictThatChangedNothing() throws Exception {
         long firstSeed = Long.getLong("gangway.transactions.seed", 0);
         List<Callable<String>> runs = LongStream.range(
