@@ -1,7 +1,5 @@
 package gangway.tests.client;
 
-import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.Timeout;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Closer;
@@ -15,9 +13,11 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /**
  * Interleaves the transactions of two to four connections, with writes, schema changes, request ids, lost replies and
@@ -30,7 +30,7 @@ class InterleavedTransactionTest extends ClientTestBase {
     private static final int CONCURRENT_SEED_COUNT = 12;
 
     @Test
-@Timeout(value = 1, unit = TimeUnit.HOURS)
+    @Timeout(value = 1, unit = TimeUnit.HOURS)
     void everyOutcomeIsThatOfTheModelOrAConflictThatChangedNothing() throws Exception {
         long firstSeed = Long.getLong("gangway.transactions.seed", 0);
         List<Callable<String>> runs = LongStream.range(

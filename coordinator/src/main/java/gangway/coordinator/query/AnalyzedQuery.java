@@ -10,8 +10,16 @@ import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** A query or write whose names were resolved with {@code searchPath}. */
-public record AnalyzedQuery(String sql, PreparedQuery prepared, List<String> searchPath) {
+/**
+ * A query or write whose names were resolved with {@code searchPath}.
+ *
+ * @param literalRows if not null, the rows of an {@code INSERT} of which {@code prepared} has only the first
+ */
+public record AnalyzedQuery(
+        String sql,
+        PreparedQuery prepared,
+        List<String> searchPath,
+        @Nullable LiteralRows literalRows) {
     /** Returns null for a write. */
     public @Nullable List<ResultColumn> findColumns() {
         return prepared.findWriteTarget() == null ? getColumns() : null;

@@ -1,18 +1,13 @@
 package gangway.coordinator.query;
 
 import gangway.columnar.Batch;
-import gangway.columnar.Vector;
 import gangway.expression.EvaluationContext;
-import gangway.expression.Expression;
-import gangway.expression.evaluation.Evaluator;
 import gangway.formats.CopyColumn;
 import gangway.formats.CopyOptions;
 import gangway.formats.CopyReader;
 import gangway.formats.ParallelCopyReader;
 import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.catalog.TableDefinition;
-import gangway.planner.analysis.Analyzer;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -24,8 +19,7 @@ final class CopyInput implements CopyTarget {
     private final Consumer<String> noticeSender;
     private final CopyReader reader;
     private final ParallelCopyReader parallelReader;
-    /** One for each column of the table, over a batch of the input columns. */
-    private final List<Evaluator> columnEvaluators = new ArrayList<>();
+    private final ColumnDefaults defaults;
 
     CopyInput(
             TableDefinition table,
@@ -38,13 +32,7 @@ final class CopyInput implements CopyTarget {
         this.table = table;
         this.context = context;
         this.buffer = buffer;
-        for (ColumnDefinition column : table.columns()) {
-            int inputIndex = inputColumns.indexOf(column);
-            Expression value = inputIndex >= 0
-                    ? new Expression.ColumnReference(inputIndex, column.type())
-                    : Analyzer.analyzeDefault(column);
-            columnEvaluators.add(Evaluator.compile(value, context));
-        }
+        defaults = new ColumnDefaults(table, inputColumns, context);
         List<CopyColumn> copyColumns = inputColumns.stream()
                 .map(column -> new CopyColumn(column.name(), column.type(), column.isNullable()))
                 .toList();
@@ -61,11 +49,7 @@ final class CopyInput implements CopyTarget {
     @SuppressWarnings(
             "ThreadPriorityCheck") // Virtual threads are not preempted, and other connections need the carrier.
     private void loadBatch(Batch input) {
-        Batch rows = new Batch(
-                input.rowCount(),
-                columnEvaluators.stream()
-                        .map(evaluator -> evaluator.evaluate(input))
-                        .toArray(Vector[]::new));
+        Batch rows = defaults.completeRows(input);
         table.checkNotNullConstraints(rows);
         buffer.appendBatch(rows);
         Thread.yield();

@@ -1,5 +1,7 @@
 package gangway.coordinator.query;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import gangway.columnar.Batch;
 import gangway.coordinator.execution.QuerySpecification;
 import gangway.coordinator.execution.StatementPlanner;
@@ -35,11 +37,14 @@ public record QueryInvocation(
     }
 
     QuerySpecification.Work createDistributedWork(Settings settings) {
+        checkState(query.literalRows() == null, "the first row of an INSERT of literals has no local plan");
         return new QuerySpecification.DistributedWork(
                 new StatementPlanner(bound), settings.getMaxThreadsPerWorker(), null);
     }
 
     Batch runLocalPlan(LocalPlan plan) {
-        return LocalExecution.runPlan(plan, view.createScanRequest(), context, memory);
+        return query.literalRows() != null
+                ? query.literalRows().completeRows(context, memory)
+                : LocalExecution.runPlan(plan, view.createScanRequest(), context, memory);
     }
 }

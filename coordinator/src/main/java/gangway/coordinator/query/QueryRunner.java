@@ -22,7 +22,9 @@ import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.VirtualTableDefinition;
 import gangway.plan.node.PlanNode;
 import gangway.planner.BoundQuery;
+import gangway.planner.Planner;
 import gangway.planner.PreparedQuery;
+import gangway.planner.syntax.LiteralInsert;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -65,12 +67,20 @@ public final class QueryRunner {
 
     private AnalyzedQuery analyzeQuery(String sql, List<DataType> parameterTypes, CatalogView view) {
         List<String> searchPath = view.getSearchPath();
+        Planner planner = session.getServices().planner();
+        EvaluationContext context = createContext(view);
+        LiteralInsert insert = LiteralInsert.scanStatement(sql);
+        if (insert != null) {
+            PreparedQuery firstRow =
+                    planner.prepareQuery(insert.firstRowSql(), parameterTypes, view, searchPath, context);
+            LiteralRows rows = LiteralRows.convertValues(
+                    insert, requireNonNull(firstRow.findWriteTarget()).table(), context);
+            if (rows != null) {
+                return new AnalyzedQuery(sql, firstRow, searchPath, rows);
+            }
+        }
         return new AnalyzedQuery(
-                sql,
-                session.getServices()
-                        .planner()
-                        .prepareQuery(sql, parameterTypes, view, searchPath, createContext(view)),
-                searchPath);
+                sql, planner.prepareQuery(sql, parameterTypes, view, searchPath, context), searchPath, null);
     }
 
     /** Authorizes and binds {@code query}, after analyzing it again if the catalog has changed under it. */
