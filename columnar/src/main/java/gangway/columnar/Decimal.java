@@ -15,7 +15,7 @@ import java.nio.ByteBuffer;
 public final class Decimal {
     public static final int MAX_SCALE = 63;
 
-    private static final int MAX_BIT_LENGTH = 126;
+    public static final int MAX_BIT_LENGTH = 126;
     private static final int MAX_LONG_EXPONENT = 18;
 
     /** A bound on an estimated magnitude that leaves room for the error of the estimate. */
@@ -39,6 +39,21 @@ public final class Decimal {
     private long high;
     private long low;
     private int scale;
+
+    /** Returns the low word of a power of ten. {@code exponent} is at most twice {@link #MAX_SCALE}. */
+    public static long getPowerLow(int exponent) {
+        return POWER_LOWS[exponent];
+    }
+
+    /** Returns the double that is nearest to a power of ten, which is exact up to 10^22. */
+    public static double estimatePower(int exponent) {
+        return POWER_ESTIMATES[exponent];
+    }
+
+    /** Returns the exponent of the greatest power of ten that is at most 2^{@code binaryExponent}. */
+    public static int estimateExponent(int binaryExponent) {
+        return (binaryExponent * 1233) >> 12; // 1233 / 4096 approximates log10(2).
+    }
 
     public long getHigh() {
         return high;
@@ -195,7 +210,7 @@ public final class Decimal {
         int bitLength = magnitudeHigh == 0
                 ? Long.SIZE - Long.numberOfLeadingZeros(magnitudeLow)
                 : 2 * Long.SIZE - Long.numberOfLeadingZeros(magnitudeHigh);
-        int exponent = (bitLength * 1233) >> 12; // 1233 / 4096 approximates log10(2).
+        int exponent = estimateExponent(bitLength);
         return exponent + (isAtLeast(magnitudeHigh, magnitudeLow, POWER_HIGHS[exponent], POWER_LOWS[exponent]) ? 1 : 0);
     }
 
@@ -277,7 +292,7 @@ public final class Decimal {
     }
 
     /** Returns the high word of a product modulo 2^128. */
-    private static long multiplyHigh(long leftHigh, long leftLow, long rightHigh, long rightLow) {
+    public static long multiplyHigh(long leftHigh, long leftLow, long rightHigh, long rightLow) {
         return Math.unsignedMultiplyHigh(leftLow, rightLow) + leftHigh * rightLow + leftLow * rightHigh;
     }
 
@@ -287,12 +302,12 @@ public final class Decimal {
     }
 
     /** Returns 1 if {@code minuend < subtrahend} as unsigned values, and otherwise 0. */
-    private static long getBorrow(long minuend, long subtrahend) {
+    public static long getBorrow(long minuend, long subtrahend) {
         return ((~minuend & subtrahend) | (~(minuend ^ subtrahend) & (minuend - subtrahend))) >>> 63;
     }
 
     /** Takes the low word as signed, so that the two terms of a small negative value do not cancel. */
-    private static double estimateValue(long highWord, long lowWord) {
+    public static double estimateValue(long highWord, long lowWord) {
         return (double) (highWord + (lowWord >>> 63)) * 0x1p64 + (double) lowWord;
     }
 }

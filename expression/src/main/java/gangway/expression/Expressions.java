@@ -128,6 +128,11 @@ public final class Expressions {
         return false;
     }
 
+    /** Returns whether {@code expression} itself may leave an operand unevaluated. */
+    public static boolean isConditional(Expression expression) {
+        return expression instanceof Case || expression instanceof Coalesce || expression instanceof And || expression instanceof Or;
+    }
+
     public static BitSet getColumnIndexes(Expression expression) {
         BitSet indexes = new BitSet();
         visitNodes(expression, node -> {

@@ -1,5 +1,6 @@
 package gangway.engine.operator;
 
+import gangway.expression.evaluation.Evaluator;
 import gangway.columnar.Batch;
 import gangway.engine.pipeline.Driver;
 import gangway.engine.pipeline.Operator;
@@ -10,19 +11,19 @@ import java.util.List;
 
 /** Emits each batch once for each list of expressions. More than one list expands rows for grouping sets. */
 public final class ProjectOperator extends StreamingOperator {
-    private final List<Projection> projections = new ArrayList<>();
+    private final List<Evaluator> projections = new ArrayList<>();
 
     public ProjectOperator(List<List<Expression>> expressionLists, Driver driver, Operator downstream) {
         super(downstream);
         for (List<Expression> expressions : expressionLists) {
-            projections.add(new Projection(expressions, driver.context()));
+            projections.add(Evaluator.compileAll(expressions, driver.context()));
         }
     }
 
     @Override
     public void processBatch(Batch batch) {
-        for (Projection projection : projections) {
-            downstream.processBatch(projection.evaluate(batch));
+        for (Evaluator projection : projections) {
+            downstream.processBatch(projection.evaluateAll(batch));
         }
     }
 }

@@ -1,5 +1,6 @@
 package gangway.expression.evaluation;
 
+import gangway.expression.EvaluationContext;
 import static java.util.Objects.requireNonNull;
 
 import gangway.columnar.Batch;
@@ -23,14 +24,14 @@ final class ArrayComparisonKernel implements Kernel {
     private final VectorBuilder elements;
     private final VectorBuilder results = new VectorBuilder(DataType.BOOLEAN);
 
-    ArrayComparisonKernel(ArrayComparison comparison, NodeCompiler compiler) {
+    ArrayComparisonKernel(ArrayComparison comparison, EvaluationContext context) {
         isAll = comparison.isAll();
         operands = new VectorBuilder(comparison.operand().type());
         elements = new VectorBuilder(comparison.array().type().requireElementType());
-        predicate = compiler.compileValue(FunctionRegistry.resolveOperator(
+        predicate = NodeCompiler.compileFunction(FunctionRegistry.resolveOperator(
                 comparison.operator(),
                 new ColumnReference(0, operands.getType()),
-                new ColumnReference(1, elements.getType())));
+                new ColumnReference(1, elements.getType())), false, context);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package gangway.expression.evaluation;
 
+import gangway.expression.kernel.BranchSelector;
 import gangway.columnar.Batch;
 import gangway.columnar.DataType;
 import gangway.columnar.LongVector;

@@ -1,5 +1,6 @@
 package gangway.expression.evaluation;
 
+import gangway.expression.function.FunctionRegistry;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.expression.ComparisonOperator;
@@ -27,7 +28,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Prepares an expression of a cached plan for one execution. */
 public final class ConstantFolder {
-    private final List<? extends @Nullable Object> parameterValues;
+    private static final int MAX_EXPANDED_ELEMENT_COUNT = 100;
+
+private final List<? extends @Nullable Object> parameterValues;
     private final EvaluationContext context;
 
     private ConstantFolder(List<? extends @Nullable Object> parameterValues, EvaluationContext context) {
@@ -56,10 +59,7 @@ public final class ConstantFolder {
             return new Constant(parameterValues.get(index), type);
         }
         boolean areChildrenConditional = isConditional
-                || expression instanceof Case
-                || expression instanceof Coalesce
-                || expression instanceof And
-                || expression instanceof Or;
+                || Expressions.isConditional(expression);
         Expression folded = Expressions.mapChildren(expression, child -> foldNode(child, areChildrenConditional));
         if (hasNullOperand(folded) && isStrict(folded)) {
             return new Constant(null, folded.type());
@@ -118,10 +118,25 @@ public final class ConstantFolder {
                 new Comparison(operator.negate(), left, right);
             case Comparison comparison -> PredicateNormalizer.normalizeComparison(comparison, context.getSession());
             case InList inList -> PredicateNormalizer.normalizeInList(inList, context.getSession());
-            case ArrayComparison comparison ->
-                PredicateNormalizer.normalizeArrayComparison(comparison, context.getSession());
+            case ArrayComparison comparison -> expandArrayComparison(PredicateNormalizer.normalizeArrayComparison(comparison, context.getSession()));
             default -> expression;
         };
+    }
+
+    /** Applies the operator to each element of a short constant array, so that each pattern of {@code LIKE ANY} is compiled once. */
+    private Expression expandArrayComparison(Expression expression) {
+        if (!(expression instanceof ArrayComparison(String operator, Expression operand, Constant(List<?> elements, DataType type), boolean isAll))
+                || elements.isEmpty()
+                || elements.size() > MAX_EXPANDED_ELEMENT_COUNT
+                || FunctionRegistry.isVolatile(operand)
+                || Expressions.containsNode(operand, node -> node instanceof And || node instanceof Or)) {
+            return expression;
+        }
+        List<Expression> tests = new ArrayList<>();
+        for (Object element : elements) {
+            tests.add(FunctionRegistry.resolveOperator(operator, operand, new Constant(element, type.requireElementType())));
+        }
+        return foldNode(isAll ? new And(tests) : new Or(tests), true);
     }
 
     private static Expression simplifyLogical(Expression logical, boolean decidingValue) {

@@ -14,18 +14,23 @@ import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Computes one expression for each row of a batch. Confined to one driver. */
+/** Computes expressions for each row of a batch. Confined to one driver. */
 public final class Evaluator {
     private static final Batch SINGLE_ROW = new Batch(1);
 
-    private final Node root;
+    private final List<Node> roots;
 
-    private Evaluator(Node root) {
-        this.root = root;
+    private Evaluator(List<Node> roots) {
+        this.roots = roots;
     }
 
     public static Evaluator compile(Expression expression, EvaluationContext context) {
-        return new Evaluator(new NodeCompiler(context).compileValue(expression));
+        return compileAll(List.of(expression), context);
+    }
+
+    /** Compiles expressions for {@link #evaluateAll}, which computes their common subexpressions once. */
+    public static Evaluator compileAll(List<Expression> expressions, EvaluationContext context) {
+        return new Evaluator(NodeCompiler.compileNodes(expressions, false, context));
     }
 
     /** Returns the boxed value of an expression that has no column references. */
@@ -49,6 +54,16 @@ public final class Evaluator {
 
     /** Returns a borrowed vector that may share arrays with {@code batch} and is valid until the next call. */
     public Vector evaluate(Batch batch) {
-        return root.evaluate(batch, null);
+        return evaluateAll(batch).getColumn(0);
+    }
+
+    /** Like {@link #evaluate}, with one column for each expression. */
+    public Batch evaluateAll(Batch batch) {
+        Batch input = new Batch(batch.rowCount(), batch.columns()); // The caller may reuse its object for other rows.
+        Vector[] columns = new Vector[roots.size()];
+        for (int index = 0; index < columns.length; index++) {
+            columns[index] = roots.get(index).evaluate(input, null);
+        }
+        return new Batch(batch.rowCount(), columns);
     }
 }

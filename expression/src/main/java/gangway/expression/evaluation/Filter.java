@@ -1,5 +1,6 @@
 package gangway.expression.evaluation;
 
+import java.util.List;
 import gangway.columnar.Batch;
 import gangway.columnar.LongVector;
 import gangway.columnar.RowSelection;
@@ -16,12 +17,13 @@ public final class Filter {
     }
 
     public static Filter compile(Expression predicate, EvaluationContext context) {
-        return new Filter(new NodeCompiler(context).compileCondition(predicate));
+        return new Filter(NodeCompiler.compileNodes(List.of(predicate), true, context).getFirst());
     }
 
     /** Returns the accepted rows, valid until the next call. */
     public RowSelection selectRows(Batch batch) {
-        selection.selectAll(batch.rowCount()).retainTrue((LongVector) root.evaluate(batch, null));
+        Batch input = new Batch(batch.rowCount(), batch.columns()); // The caller may reuse its object for other rows.
+selection.selectAll(batch.rowCount()).retainTrue((LongVector) root.evaluate(input, null));
         return selection;
     }
 }

@@ -1,5 +1,6 @@
 package gangway.expression.evaluation;
 
+import gangway.expression.kernel.BranchSelector;
 import gangway.columnar.Batch;
 import gangway.columnar.LongVector;
 import gangway.columnar.Vector;
@@ -11,15 +12,15 @@ import org.jspecify.annotations.Nullable;
 /** {@code AND} or {@code OR} in three-valued logic. A row is decided by the first false or true operand respectively. */
 final class LogicalNode implements Node {
     private final boolean isConjunction;
-    private final Operand[] operands;
+    private final OperandOrder order;
     private final boolean isNullFalse;
     private final Buffers resultBuffers = new Buffers();
     private final Buffers operandBuffers = new Buffers();
 
     /** {@code isNullFalse} allows false in place of NULL, for a consumer that only tests for true. */
-    LogicalNode(boolean isConjunction, Operand[] operands, boolean isNullFalse) {
+    LogicalNode(boolean isConjunction, OperandOrder order, boolean isNullFalse) {
         this.isConjunction = isConjunction;
-        this.operands = operands;
+        this.order = order;
         this.isNullFalse = isNullFalse;
     }
 
@@ -29,11 +30,15 @@ final class LogicalNode implements Node {
         long[] undecided = resultBuffers.getLongs(rowCount);
         Arrays.fill(undecided, 0, rowCount, 1);
         boolean[] resultNulls = null;
-        for (int index = 0; index < operands.length; index++) {
-            boolean[] skipped = index == 0 || operands[index].isEager()
+        for (Operand next : order.getOperands(batch)) {
+            long evaluatedCount = next.isEager() ? rowCount : sumValues(undecided, rowCount);
+            if (evaluatedCount == 0) {
+                break;
+            }
+            boolean[] skipped = evaluatedCount == rowCount
                     ? excluded
                     : BranchSelector.excludeOthers(undecided, 1, excluded, rowCount, operandBuffers);
-            LongVector operand = (LongVector) operands[index].node().evaluate(batch, skipped);
+            LongVector operand = (LongVector) next.node().evaluate(batch, skipped);
             boolean[] nulls = Buffers.isSameArray(operand.nulls(), skipped) ? null : operand.nulls();
             long[] values = operandBuffers.replaceNulls(
                     operand.withNulls(nulls), isConjunction && !isNullFalse ? 1 : 0, rowCount);
@@ -47,6 +52,14 @@ final class LogicalNode implements Node {
             BooleanKernels.invertValues(undecided, undecided, rowCount);
         }
         return new LongVector(undecided, resultNulls);
+    }
+
+    private static long sumValues(long[] values, int rowCount) {
+        long sum = 0;
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            sum += values[rowIndex];
+        }
+        return sum;
     }
 
     private static void decideRows(long[] values, long decidingValue, long[] undecided, int rowCount) {

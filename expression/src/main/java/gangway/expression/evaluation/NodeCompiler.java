@@ -1,5 +1,6 @@
 package gangway.expression.evaluation;
 
+import java.util.Map;
 import com.google.common.collect.Lists;
 import com.google.common.collect.ObjectArrays;
 import gangway.columnar.DataType;
@@ -42,36 +43,50 @@ import java.util.List;
 
 /** Translates an expression to a tree of nodes. Buffers are allocated on first use, so this takes microseconds. */
 final class NodeCompiler {
-    private static final int NO_COLUMN = -1;
-    private static final int INELIGIBLE = -2;
-
     private final EvaluationContext context;
-    /** False inside a {@link DictionaryNode}, which already covers its subexpressions. */
-    private final boolean usesDictionaries;
+    private final Map<Expression, SharedNode.Result> sharedResults;
 
-    NodeCompiler(EvaluationContext context) {
-        this(context, true);
-    }
+    /** False inside a {@link MemoizingNode}, which already covers its subexpressions. */
+    private final boolean memoizes;
 
-    private NodeCompiler(EvaluationContext context, boolean usesDictionaries) {
+    private NodeCompiler(List<Expression> expressions, EvaluationContext context, boolean memoizes) {
         this.context = context;
-        this.usesDictionaries = usesDictionaries;
+        this.memoizes = memoizes;
+        sharedResults = SharedNode.findRepetitions(expressions);
     }
 
-    Node compileValue(Expression expression) {
+    /**
+     * Returns one node for each expression. They share results for as long as they get the same {@link Batch} object.
+     *
+     * @param isNullFalse whether the expressions are predicates whose consumer does not distinguish NULL from false
+     */
+    static List<Node> compileNodes(List<Expression> expressions, boolean isNullFalse, EvaluationContext context) {
+        List<Expression> prepared = expressions.stream().map(expression -> Expressions.rewriteBottomUp(expression, MemoKeys::exposeDate)).toList();
+        NodeCompiler compiler = new NodeCompiler(prepared, context, true);
+        return prepared.stream().map(expression -> compiler.compileNode(expression, isNullFalse)).toList();
+    }
+
+    /** Compiles an expression that another node evaluates on batches of its own. */
+    static Node compileFunction(Expression expression, boolean isNullFalse, EvaluationContext context) {
+        return new NodeCompiler(List.of(expression), context, false).compileNode(expression, isNullFalse);
+    }
+
+    private Node compileValue(Expression expression) {
         return compileNode(expression, false);
     }
 
-    /** Compiles a predicate whose consumer does not distinguish NULL from false. */
-    Node compileCondition(Expression expression) {
-        return compileNode(expression, true);
-    }
+
 
     private Node compileNode(Expression expression, boolean isNullFalse) {
-        int textColumnIndex = usesDictionaries ? findSoleTextColumn(expression) : NO_COLUMN;
-        if (textColumnIndex >= 0 && !isEager(expression)) {
-            Node node = new NodeCompiler(context, false).compileValue(Expressions.remapColumns(expression, _ -> 0));
-            return new DictionaryNode(textColumnIndex, node, expression.type());
+        SharedNode.Result result = sharedResults.isEmpty() ? null : sharedResults.get(expression);
+        return result == null ? compileUnshared(expression, isNullFalse) : new SharedNode(compileUnshared(expression, false), result);
+    }
+
+    private Node compileUnshared(Expression expression, boolean isNullFalse) {
+        Expression key = memoizes ? MemoKeys.findKey(expression) : null;
+        if (key != null) {
+            Node function = compileFunction(MemoKeys.replaceKey(expression, key), isNullFalse, context);
+            return new MemoizingNode(compileValue(key), key.type(), function, expression.type(), context);
         }
         return switch (expression) {
             case ColumnReference(int index, DataType _) -> (batch, _) -> batch.getColumn(index);
@@ -94,14 +109,14 @@ final class NodeCompiler {
                         ? compileValue(cast.operand())
                         : new KernelNode(CastKernels.createKernel(cast, context), true, compileValue(cast.operand()));
             case Comparison comparison -> compileComparison(comparison);
-            case And and -> new LogicalNode(true, compileOperands(and.operands(), isNullFalse), isNullFalse);
-            case Or or -> new LogicalNode(false, compileOperands(or.operands(), isNullFalse), isNullFalse);
+            case And and -> compileLogical(true, and.operands(), isNullFalse);
+            case Or or -> compileLogical(false, or.operands(), isNullFalse);
             case Not not -> new KernelNode(BooleanKernels.createNot(), true, compileValue(not.operand()));
             case IsNull isNull -> new KernelNode(BooleanKernels.createIsNull(), false, compileValue(isNull.operand()));
             case InList inList -> compileInList(inList, isNullFalse);
             case ArrayComparison comparison ->
                 compileKernel(
-                        new ArrayComparisonKernel(comparison, new NodeCompiler(context, false)),
+                        new ArrayComparisonKernel(comparison, context),
                         false,
                         Expressions.getChildren(comparison));
             case Case choice -> compileCase(choice);
@@ -121,9 +136,13 @@ final class NodeCompiler {
         Operand[] operands = new Operand[expressions.size()];
         for (int index = 0; index < operands.length; index++) {
             operands[index] =
-                    new Operand(compileNode(expressions.get(index), isNullFalse), isEager(expressions.get(index)));
+                    new Operand(compileNode(expressions.get(index), isNullFalse), Operand.isEager(expressions.get(index)));
         }
         return operands;
+    }
+
+    private Node compileLogical(boolean isConjunction, List<Expression> operands, boolean isNullFalse) {
+        return new LogicalNode(isConjunction, new OperandOrder(operands, compileOperands(operands, isNullFalse), isConjunction), isNullFalse);
     }
 
     private Node compileComparison(Comparison comparison) {
@@ -156,24 +175,22 @@ final class NodeCompiler {
 
     /** Tests the non-null constants as one set, and each other member with its own comparison. */
     private Node compileInList(InList inList, boolean isNullFalse) {
-        List<Object> constants = new ArrayList<>();
-        List<Expression> comparisons = new ArrayList<>();
+        List<Object> values = new ArrayList<>();
+        List<Expression> constants = new ArrayList<>();
+        List<Expression> tests = new ArrayList<>();
         for (Expression member : inList.members()) {
             if (member instanceof Constant(Object value, DataType _) && value != null) {
-                constants.add(value);
+                values.add(value);
+                constants.add(member);
             } else {
-                comparisons.add(new Comparison(ComparisonOperator.EQUAL, inList.operand(), member));
+                tests.add(new Comparison(ComparisonOperator.EQUAL, inList.operand(), member));
             }
         }
-        Node inSet = new KernelNode(
-                new InSetKernel(inList.operand().type(), constants), true, compileValue(inList.operand()));
-        if (comparisons.isEmpty()) {
-            return inSet;
+        if (tests.isEmpty()) {
+            return new KernelNode(new InSetKernel(inList.operand().type(), values), true, compileValue(inList.operand()));
         }
-        return new LogicalNode(
-                false,
-                ObjectArrays.concat(new Operand(inSet, false), compileOperands(comparisons, isNullFalse)),
-                isNullFalse);
+        tests.addFirst(new InList(inList.operand(), constants));
+        return compileLogical(false, tests, isNullFalse);
     }
 
     private Node compileCase(Case choice) {
@@ -203,40 +220,7 @@ final class NodeCompiler {
                 lookup, true, new CaseNode(conditions, compileOperands(indexes, false), DataType.INTEGER));
     }
 
-    /** See {@link Operand#isEager}. */
-    private static boolean isEager(Expression expression) {
-        boolean isCheap = switch (expression) {
-            case ColumnReference _, Constant _, And _, Or _, Not _, IsNull _ -> true;
-            case Comparison comparison ->
-                comparison.left().type().getRepresentation() == Representation.LONG
-                        || comparison.left().type().hasFixedScale();
-            case Cast cast -> CastKernels.isIdentity(cast.operand().type(), cast.type());
-            default -> false;
-        };
-        for (Expression child : Expressions.getChildren(expression)) {
-            isCheap = isCheap && isEager(child);
-        }
-        return isCheap;
-    }
 
-    /** Returns the index of the only column of a non-volatile expression if that column is text, else a negative. */
-    private static int findSoleTextColumn(Expression expression) {
-        if (expression instanceof ColumnReference column) {
-            // A dictionary may hold the empty string in place of NULL, which is not a valid json or bytea value.
-            return Casts.isString(column.type().kind()) ? column.index() : INELIGIBLE;
-        }
-        if (expression instanceof Call call
-                && FunctionCatalog.getDefinition(call.signature()).getVolatility() == Volatility.VOLATILE) {
-            return INELIGIBLE;
-        }
-        int columnIndex = NO_COLUMN;
-        for (Expression child : Expressions.getChildren(expression)) {
-            int childIndex = findSoleTextColumn(child);
-            if (childIndex == INELIGIBLE || (childIndex >= 0 && columnIndex >= 0 && childIndex != columnIndex)) {
-                return INELIGIBLE;
-            }
-            columnIndex = Math.max(columnIndex, childIndex);
-        }
-        return columnIndex;
-    }
+
+
 }

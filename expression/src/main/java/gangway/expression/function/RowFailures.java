@@ -1,5 +1,6 @@
 package gangway.expression.function;
 
+import gangway.columnar.SqlException;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Maps;
@@ -58,7 +59,7 @@ public final class RowFailures {
     /** Functions that have a result for every value of one argument, with the index of that argument. */
     private static final ImmutableMap<String, Integer> TOTAL_ARGUMENT_INDEXES = ImmutableMap.<String, Integer>builder()
             .putAll(Maps.toMap(
-                    List.of("~~", "!~~", "~~*", "!~~*", "~", "!~", "~*", "!~*", "substr", "split_part"), _ -> 0))
+                    List.of("~~", "!~~", "~~*", "!~~*", "~", "!~", "~*", "!~*", "split_part"), _ -> 0))
             .putAll(Maps.toMap(List.of("date_trunc", "date_part", "extract"), _ -> 1))
             .buildOrThrow();
 
@@ -68,6 +69,14 @@ public final class RowFailures {
     public static boolean canFail(Expression expression) {
         return FunctionRegistry.isVolatile(expression)
                 || Expressions.containsNode(expression, node -> !isTotal(node) && hasColumns(node));
+    }
+
+    /** Throws {@code exception} if it concerns the whole query, as a lack of memory or a cancellation does. */
+    public static void requireRowFailure(SqlException exception) {
+        String code = exception.getState().getCode();
+        if (code.startsWith("53") || code.startsWith("57")) {
+            throw exception;
+        }
     }
 
     private static boolean isTotal(Expression node) {

@@ -42,12 +42,12 @@ public final class ArithmeticKernels {
     /** Creates a kernel that computes each batch with the first of 64 bits, 128 bits and {@code boxed} that suffices. */
     public static Kernel createNumericKernel(ArithmeticOperator operator, Call call, Kernel boxed) {
         Kernel wide = switch (operator) {
-            case ADD -> new DecimalKernel(call, Decimal::add, boxed).setBatchFunction(createAlignedSum(operator));
+            case ADD -> new DecimalKernel(call, Decimal::add, boxed).setBatchFunction(DecimalLoops.createSum(operator));
             case SUBTRACT ->
-                new DecimalKernel(call, Decimal::subtract, boxed).setBatchFunction(createAlignedSum(operator));
+                new DecimalKernel(call, Decimal::subtract, boxed).setBatchFunction(DecimalLoops.createSum(operator));
             case MULTIPLY ->
-                new DecimalKernel(call, Decimal::multiply, boxed).setBatchFunction(ArithmeticKernels::multiplyRows);
-            case DIVIDE -> new DecimalKernel(call, Numerics::divide, boxed);
+                new DecimalKernel(call, Decimal::multiply, boxed).setBatchFunction(DecimalLoops::multiplyRows);
+            case DIVIDE -> new DecimalKernel(call, Numerics::divide, boxed).setBatchFunction(DecimalLoops::divideRows);
         };
         return call.type().hasFixedScale() ? createLongKernel(operator, TypeKind.NUMERIC, wide) : wide;
     }
@@ -71,34 +71,9 @@ public final class ArithmeticKernels {
         };
     }
 
-    private static DecimalKernel.BatchFunction createAlignedSum(ArithmeticOperator operator) {
-        ScaleAligner aligner = new ScaleAligner();
-        return (first, second, rowCount, results) -> {
-            long[] left = aligner.getFirstValues(rowCount);
-            long[] right = aligner.getSecondValues(rowCount);
-            boolean isExact = aligner.alignRows(first, second, rowCount, results.scales())
-                    && (operator == ArithmeticOperator.ADD
-                            ? LongLoops.add(left, right, results.lows(), rowCount)
-                            : LongLoops.subtract(left, right, results.lows(), rowCount));
-            DecimalVector.extendSigns(results.lows(), rowCount, results.highs());
-            return isExact;
-        };
-    }
 
-    private static boolean multiplyRows(
-            DecimalVector first, DecimalVector second, int rowCount, DecimalVector results) {
-        int scaleBits = 0;
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            long left = first.lows()[rowIndex];
-            long right = second.lows()[rowIndex];
-            int scale = first.scales()[rowIndex] + second.scales()[rowIndex];
-            scaleBits |= scale;
-            results.highs()[rowIndex] = Math.multiplyHigh(left, right);
-            results.lows()[rowIndex] = left * right;
-            results.scales()[rowIndex] = (byte) (scale & Decimal.MAX_SCALE);
-        }
-        return scaleBits <= Decimal.MAX_SCALE;
-    }
+
+
 
     public static Kernel createFloatKernel(ArithmeticOperator operator, TypeKind kind) {
         Buffers buffers = new Buffers();

@@ -1,5 +1,7 @@
 package gangway.expression.kernel;
 
+import java.time.ZoneOffset;
+import gangway.expression.value.TimeZones;
 import static java.util.Objects.requireNonNull;
 
 import gangway.columnar.DataType;
@@ -49,12 +51,12 @@ public final class CastKernels {
         if (isDateTime(source) && isDateTime(target)) {
             LongUnaryOperator converter = Casts.createDateTimeConverter(source.kind(), target, context.getSession());
             Kernel general = LongKernels.createUnary(0, converter);
-            if (source.kind() == TypeKind.DATE) {
-                return LongKernels.guardInfinity(
-                        new int[] {0}, new DateFunctionKernel(TypeKind.DATE, converter), general);
+            if (source.kind() == TypeKind.DATE && target.kind() == TypeKind.TIMESTAMP) {
+                return DateTimeKernels.createDateToTimestamp(general);
             }
-            return source.kind() == TypeKind.TIMESTAMP && target.kind() == TypeKind.DATE
-                    ? LongKernels.guardInfinity(new int[] {0}, createTimestampToDate(), general)
+            boolean isLocal = source.kind() == TypeKind.TIMESTAMP
+                    || (source.kind() == TypeKind.TIMESTAMPTZ && TimeZones.parseSetting(context.getSession().timeZone()).equals(ZoneOffset.UTC));
+            return isLocal && target.kind() == TypeKind.DATE ? LongKernels.guardInfinity(new int[] {0}, DateTimeKernels.createTimestampToDate(), general)
                     : general;
         }
         Kernel unboxed = createUnboxedKernel(cast, context);
@@ -103,17 +105,7 @@ public final class CastKernels {
         };
     }
 
-    private static Kernel createTimestampToDate() {
-        Buffers buffers = new Buffers();
-        return (arguments, rowCount, nulls) -> {
-            long[] timestamps = ((LongVector) arguments[0]).values();
-            long[] dates = buffers.getLongs(rowCount);
-            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-                dates[rowIndex] = DateTimes.getDate(timestamps[rowIndex]);
-            }
-            return new LongVector(dates, nulls);
-        };
-    }
+
 
     private static boolean isDateTime(DataType type) {
         return switch (type.kind()) {

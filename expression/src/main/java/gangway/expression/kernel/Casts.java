@@ -1,5 +1,6 @@
 package gangway.expression.kernel;
 
+import gangway.expression.value.ZoneConverter;
 import gangway.columnar.DataType;
 import gangway.columnar.Interval;
 import gangway.columnar.SqlException;
@@ -93,7 +94,8 @@ public final class Casts {
         ZoneId zone = from == TypeKind.TIMESTAMPTZ || to == TypeKind.TIMESTAMPTZ
                 ? TimeZones.parseSetting(session.timeZone())
                 : ZoneOffset.UTC;
-        return value -> {
+ZoneConverter converter = new ZoneConverter(zone);
+return value -> {
             if (DateTimes.hasInfinity(from) && DateTimes.isInfinite(value)) {
                 if (to == TypeKind.TIME) {
                     throw SqlException.createUnsupported("the time of an infinite timestamp");
@@ -102,13 +104,13 @@ public final class Casts {
             }
             long local = switch (from) {
                 case DATE -> DateTimes.createTimestamp(value, 0);
-                case TIMESTAMPTZ -> TimeZones.convertToLocal(value, zone);
+                case TIMESTAMPTZ -> converter.convertToLocal(value);
                 default -> value;
             };
             long result = switch (to) {
                 case DATE -> DateTimes.getDate(local);
                 case TIME -> DateTimes.getTimeOfDay(local);
-                case TIMESTAMPTZ -> TimeZones.convertToUtc(local, zone);
+                case TIMESTAMPTZ -> converter.convertToUtc(local);
                 default -> local;
             };
             return DateTimes.applyPrecision(result, target);

@@ -105,8 +105,7 @@ public final class ComparisonKernel implements Kernel {
                                 aligner.getSecondValues(rowCount),
                                 results.lows(),
                                 rowCount);
-                        return isAligned;
-                    });
+                        return isAligned ? DecimalKernel.Coverage.ALL : DecimalKernel.Coverage.NONE; });
         }
         return decimalKernel;
     }

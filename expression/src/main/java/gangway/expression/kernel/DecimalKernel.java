@@ -24,18 +24,28 @@ public final class DecimalKernel implements Kernel {
         boolean apply(Decimal first, Decimal second);
     }
 
-    /** Computes a whole batch, or returns false. Only a numeric result needs high words and scales. */
+    /** Computes a batch in loops without calls, which is several times as fast. Only a numeric result needs high words and scales. */
     @FunctionalInterface
     interface BatchFunction {
-        boolean apply(DecimalVector first, DecimalVector second, int rowCount, DecimalVector results);
+        Coverage apply(DecimalVector first, DecimalVector second, int rowCount, DecimalVector results);
     }
+
+    /** The rows that a {@link BatchFunction} has computed. */
+    enum Coverage {
+        ALL,
+        /** Those whose scale is not {@link DecimalKernel#DEFERRED}. */
+        SOME,
+        NONE
+    }
+
+    static final byte DEFERRED = Decimal.MAX_SCALE;
 
     private final List<DataType> argumentTypes;
     private final DataType resultType;
     private final DecimalFunction function;
     private final Kernel fallback;
     private final DecimalVector.Widener[] wideners = {new DecimalVector.Widener(), new DecimalVector.Widener()};
-    private BatchFunction batchFunction = (_, _, _, _) -> false;
+    private BatchFunction batchFunction = (_, _, _, _) -> Coverage.NONE;
     private DecimalVector results = DecimalVector.EMPTY;
 
     public DecimalKernel(Call call, DecimalFunction function, Kernel fallback) {
@@ -50,12 +60,9 @@ public final class DecimalKernel implements Kernel {
         this.fallback = fallback;
     }
 
-    /** Sets a faster way for the batches whose arguments all fit in longs. */
     @CanIgnoreReturnValue
-    DecimalKernel setBatchFunction(BatchFunction newFunction) {
-        batchFunction = (first, second, rowCount, target) -> first.fitsInLongs(rowCount)
-                && second.fitsInLongs(rowCount)
-                && newFunction.apply(first, second, rowCount, target);
+DecimalKernel setBatchFunction(BatchFunction newFunction) {
+batchFunction = newFunction;
         return this;
     }
 
@@ -67,7 +74,8 @@ public final class DecimalKernel implements Kernel {
             return fallback.apply(arguments, rowCount, nulls);
         }
         results = results.ensureCapacity(rowCount);
-        if (!batchFunction.apply(first, second, rowCount, results) && !applyToRows(first, second, rowCount, nulls)) {
+        Coverage coverage = batchFunction.apply(first, second, rowCount, results);
+if (coverage != Coverage.ALL && !applyToRows(first, second, rowCount, nulls, coverage)) {
             return fallback.apply(arguments, rowCount, nulls);
         }
         DecimalVector decimals = results.withNulls(nulls);
@@ -84,12 +92,12 @@ public final class DecimalKernel implements Kernel {
         return arguments[index] instanceof DecimalVector decimals ? decimals : null;
     }
 
-    private boolean applyToRows(DecimalVector firsts, DecimalVector seconds, int rowCount, boolean @Nullable [] nulls) {
+    private boolean applyToRows(DecimalVector firsts, DecimalVector seconds, int rowCount, boolean @Nullable [] nulls, Coverage coverage) {
         Decimal first = new Decimal();
         Decimal second = new Decimal();
         DecimalVector target = results;
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            if (nulls == null || !nulls[rowIndex]) {
+            if ((coverage == Coverage.NONE || target.scales()[rowIndex] == DEFERRED) && (nulls == null || !nulls[rowIndex])) {
                 if (!function.apply(first.loadRow(firsts, rowIndex), second.loadRow(seconds, rowIndex))) {
                     return false;
                 }

@@ -59,7 +59,8 @@ final class NumberCastKernels {
                 : (value, _) -> value.roundToScale(0, RoundingMode.HALF_UP)
                         && value.fitsInLong()
                         && (value.getLow() ^ value.getHigh()) <= max;
-        return new DecimalKernel(List.of(source), target, function, boxed);
+        long maxLong = target.kind() == TypeKind.NUMERIC ? Numerics.getMaxUnscaledValue(target) : max;
+        return scale >= Decimal.MAX_SCALE ? boxed : new DecimalKernel(List.of(source), target, function, boxed).setBatchFunction((values, _, rowCount, results) -> DecimalLoops.roundRows(values, scale, maxLong, rowCount, results));
     }
 
     private static Kernel createDecimalToDouble(Kernel fallback) {

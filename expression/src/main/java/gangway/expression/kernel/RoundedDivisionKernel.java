@@ -20,8 +20,7 @@ import org.jspecify.annotations.Nullable;
  * result unless the quotient is very large or near a tie, and such a row is computed exactly.
  */
 public final class RoundedDivisionKernel implements Kernel {
-    /** Exceeds the relative error of the floating-point quotient together with that of the first rounding. */
-    private static final double MAX_RELATIVE_ERROR = 2e-15;
+    
 
     private final int dividendScale;
     private final int divisorScale;
@@ -72,8 +71,7 @@ public final class RoundedDivisionKernel implements Kernel {
             double quotient = (double) dividends[rowIndex] * factor / (double) divisors[rowIndex];
             double rounded = Math.rint(quotient);
             results[rowIndex] = (long) rounded;
-            boolean isCertain = 0.5 - Math.abs(quotient - rounded) > Math.abs(quotient) * MAX_RELATIVE_ERROR;
-            if (!isCertain && (nulls == null || !nulls[rowIndex])) {
+            if (!DecimalLoops.isCertain(quotient, rounded) && (nulls == null || !nulls[rowIndex])) {
                 if (!divideExactly(dividends[rowIndex], divisors[rowIndex])) {
                     return false;
                 }

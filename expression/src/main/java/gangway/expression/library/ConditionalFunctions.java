@@ -1,5 +1,7 @@
 package gangway.expression.library;
 
+import gangway.expression.ComparisonOperator;
+import gangway.expression.kernel.ChoiceKernels;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.expression.Volatility;
@@ -17,16 +19,16 @@ final class ConditionalFunctions {
     static void defineFunctions(FunctionLibrary library) {
         library.define("greatest(anyelement...) anyelement", row -> findExtreme(row, 1))
                 .acceptNulls()
-                .setKernel((call, _, boxed) -> LongKernels.guardLongs(call, LongKernels.createExtreme(true), boxed));
+                .setKernel((call, _, boxed) -> ChoiceKernels.createExtreme(call, ComparisonOperator.GREATER, boxed));
         library.define("least(anyelement...) anyelement", row -> findExtreme(row, -1))
                 .acceptNulls()
-                .setKernel((call, _, boxed) -> LongKernels.guardLongs(call, LongKernels.createExtreme(false), boxed));
+                .setKernel((call, _, boxed) -> ChoiceKernels.createExtreme(call, ComparisonOperator.LESS, boxed));
         // SpecialForms coerces the operands and gives the call the type of the first.
         library.define(
                         "nullif(any,any) any",
                         row -> row.compareValues(row.getValue(0), row.getValue(1)) == 0 ? null : row.getValue(0))
                 .acceptNulls()
-                .setKernel((call, _, boxed) -> LongKernels.guardLongs(call, LongKernels.createNullIf(), boxed));
+                .setKernel((call, _, boxed) -> ChoiceKernels.createNullIf(call, boxed));
         library.define("num_nulls(any...) int4", ConditionalFunctions::countNulls)
                 .acceptNulls();
         library.define("num_nonnulls(any...) int4", row -> row.getCount() - countNulls(row))

@@ -1,5 +1,13 @@
 package gangway.expression.library;
 
+import gangway.expression.kernel.CastKernels;
+import gangway.expression.kernel.BoxedKernel;
+import gangway.expression.Expression.Cast;
+import gangway.expression.kernel.DateTimeKernels;
+import gangway.expression.kernel.UnboxedKernels;
+import java.util.function.LongUnaryOperator;
+import gangway.columnar.DataType;
+import gangway.expression.value.ZoneConverter;
 import static gangway.expression.value.DateTimes.MICROS_PER_DAY;
 
 import gangway.columnar.Interval;
@@ -10,7 +18,6 @@ import gangway.columnar.Vector;
 import gangway.expression.EvaluationContext;
 import gangway.expression.Expression.Call;
 import gangway.expression.Volatility;
-import gangway.expression.kernel.DateFunctionKernel;
 import gangway.expression.kernel.Kernel;
 import gangway.expression.kernel.LongKernels;
 import gangway.expression.kernel.Row;
@@ -32,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 
 /** {@code extract}, {@code date_part}, {@code date_trunc} and {@code date_bin}. */
 final class DateTimeFieldFunctions {
-    private static final Set<DateTimeField> CALENDAR_FIELDS = EnumSet.range(DateTimeField.DAY, DateTimeField.ISOYEAR);
+    
 
     private DateTimeFieldFunctions() {}
 
@@ -52,7 +59,7 @@ final class DateTimeFieldFunctions {
                                     call, FieldExtraction.getResultScale(field, kind)))
                             .orElse(call))
                     .setKernel((call, context, boxed) ->
-                            createExtractionKernel(call, context, kind).orElse(boxed));
+                            createExtractionKernel(call, context, kind, boxed).orElse(boxed));
             // Unlike extract, date_part treats a date as a timestamp at midnight.
             library.define(
                             ArithmeticFunctions.declareFor(kind, "date_part(text,T) float8"),
@@ -63,21 +70,19 @@ final class DateTimeFieldFunctions {
                                     : extractField(row, kind).doubleValue())
                     .setInfinityRule(DateTimeFieldFunctions::extractFromInfinity)
                     .setVolatility(getVolatility(kind))
-                    .setKernel((call, context, boxed) -> createExtractionKernel(call, context, kind)
-                            .map(LongKernels::convertToDoubles)
-                            .orElse(boxed));
+                    .setKernel((call, context, boxed) -> createDatePartKernel(call, context, kind).orElse(boxed));
         }
         for (TypeKind kind : List.of(TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ)) {
-            library.define(
+            library.defineUnboxedLong(
                             ArithmeticFunctions.declareFor(kind, "date_trunc(text,T) T"),
                             row -> FieldTruncation.truncateTimestamp(getField(row), row.getLong(1), getZone(row, kind)))
                     .setVolatility(getVolatility(kind))
                     .setKernel(DateTimeFieldFunctions::createTruncationKernel);
-            library.define(
+            library.defineUnboxedLong(
                     ArithmeticFunctions.declareFor(kind, "date_bin(interval,T,T) T"),
-                    row -> findBin(row.getInterval(0), row.getLong(1), row.getLong(2)));
+                    row -> findBin(row.getCompiled(row.getInterval(0), DateTimeFieldFunctions::getStrideMicros), row.getLong(1), row.getLong(2)));
         }
-        library.define(
+        library.defineUnboxedLong(
                 "date_trunc(text,timestamptz,text) timestamptz",
                 row -> FieldTruncation.truncateTimestamp(
                         getField(row),
@@ -118,48 +123,61 @@ final class DateTimeFieldFunctions {
         };
     }
 
-    /** Returns a kernel if the field is a constant that gives integers. */
-    private static Optional<Kernel> createExtractionKernel(Call call, EvaluationContext context, TypeKind kind) {
-        if (kind == TypeKind.TIMESTAMPTZ) {
-            ZoneId zone = TimeZones.parseSetting(context.getSession().timeZone());
-            Kernel toLocal = LongKernels.createUnary(1, timestamp -> TimeZones.convertToLocal(timestamp, zone));
-            return createExtractionKernel(call, context, TypeKind.TIMESTAMP)
-                    .map(local -> (arguments, rowCount, nulls) -> local.apply(
-                            new Vector[] {arguments[0], toLocal.apply(arguments, rowCount, nulls)}, rowCount, nulls));
-        }
-        return findField(call)
-                .filter(_ -> kind == TypeKind.DATE || kind == TypeKind.TIMESTAMP)
-                .flatMap(field -> {
-                    if (CALENDAR_FIELDS.contains(field)) {
-                        return Optional.of(
-                                new DateFunctionKernel(kind, date -> FieldExtraction.extractFromDate(field, date)));
-                    }
-                    return kind == TypeKind.TIMESTAMP && (field == DateTimeField.HOUR || field == DateTimeField.MINUTE)
-                            ? Optional.of(LongKernels.createUnary(
-                                    1,
-                                    timestamp -> FieldExtraction.extractFromTime(
-                                                    field, DateTimes.getTimeOfDay(timestamp))
-                                            .longValue()))
-                            : Optional.empty();
-                });
-    }
-
-    private static Kernel createTruncationKernel(Call call, EvaluationContext context, Kernel boxed) {
+    /** Returns a kernel for {@code extract} if the field is a constant whose unscaled values are longs. */
+    private static Optional<Kernel> createExtractionKernel(Call call, EvaluationContext context, TypeKind kind, Kernel boxed) {
         DateTimeField field = findField(call).orElse(null);
         if (field == null) {
-            return boxed;
+            return Optional.empty();
         }
-        ZoneId zone = call.type().kind() == TypeKind.TIMESTAMP
-                ? ZoneOffset.UTC
-                : TimeZones.parseSetting(context.getSession().timeZone());
-        if (zone.equals(ZoneOffset.UTC) && CALENDAR_FIELDS.contains(field)) {
-            return new DateFunctionKernel(
-                    TypeKind.TIMESTAMP, date -> FieldTruncation.truncateTimestamp(field, date * MICROS_PER_DAY, zone));
+        if (kind == TypeKind.INTERVAL) {
+            return Optional.of(field == DateTimeField.EPOCH
+                    ? DateTimeKernels.createIntervalEpoch(boxed)
+                    : UnboxedKernels.createLongKernel(new Row(call.arguments(), context), row -> FieldExtraction.extractUnscaled(field, row.getInterval(1))));
         }
-        return LongKernels.createUnary(1, timestamp -> FieldTruncation.truncateTimestamp(field, timestamp, zone));
+        if (kind == TypeKind.DATE) {
+            return Optional.of(LongKernels.createUnary(1, date -> FieldExtraction.extractFromDate(field, date)));
+        }
+        if (field == DateTimeField.EPOCH) {
+            return Optional.of((arguments, _, nulls) -> arguments[1].withNulls(nulls));
+        }
+        LongUnaryOperator toLocal = createLocalConversion(kind, context);
+        if (field.getTimeUnitMicros() != 0) {
+            return Optional.of(LongKernels.createUnary(1, kind == TypeKind.TIME
+                    ? time -> FieldExtraction.extractUnscaled(field, time)
+                    : timestamp -> FieldExtraction.extractUnscaled(field, DateTimes.getTimeOfDay(toLocal.applyAsLong(timestamp)))));
+        }
+        return field.isCalendarField() && kind != TypeKind.TIME
+                ? Optional.of(LongKernels.createUnary(1, timestamp -> FieldExtraction.extractFromDate(field, DateTimes.getDate(toLocal.applyAsLong(timestamp)))))
+                : Optional.empty();
     }
 
-    private static long findBin(Interval stride, long timestamp, long origin) {
+    private static Optional<Kernel> createDatePartKernel(Call call, EvaluationContext context, TypeKind kind) {
+        return findField(call).filter(field -> kind != TypeKind.DATE || field.isCalendarField()).flatMap(field -> {
+            Call exact = ArithmeticFunctions.withResultScale(call, FieldExtraction.getResultScale(field, kind));
+            Kernel boxed = new BoxedKernel(row -> extractField(row, kind), call.arguments(), exact.type(), context);
+            Kernel cast = CastKernels.createKernel(new Cast(exact, DataType.DOUBLE, false), context);
+            return createExtractionKernel(call, context, kind, boxed)
+                    .map(extraction -> (arguments, rowCount, nulls) -> cast.apply(new Vector[] {extraction.apply(arguments, rowCount, nulls)}, rowCount, nulls));
+        });
+    }
+
+    private static LongUnaryOperator createLocalConversion(TypeKind kind, EvaluationContext context) {
+        return kind == TypeKind.TIMESTAMPTZ
+                ? new ZoneConverter(TimeZones.parseSetting(context.getSession().timeZone()))::convertToLocal
+                : LongUnaryOperator.identity();
+    }
+
+    /** Truncation to a day or a longer unit needs no kernel, because it is evaluated once per date. */
+    private static Kernel createTruncationKernel(Call call, EvaluationContext context, Kernel boxed) {
+        long unitMicros = findField(call).map(DateTimeField::getTimeUnitMicros).orElse(0L);
+        if (unitMicros == 0) {
+            return boxed;
+        }
+        LongUnaryOperator toLocal = createLocalConversion(call.type().kind(), context);
+        return LongKernels.createUnary(1, timestamp -> timestamp - Math.floorMod(toLocal.applyAsLong(timestamp), unitMicros));
+    }
+
+    private static long getStrideMicros(Interval stride) {
         if (stride.months() != 0) {
             throw new SqlException(
                     SqlState.FEATURE_NOT_SUPPORTED,
@@ -168,7 +186,10 @@ final class DateTimeFieldFunctions {
         if (stride.compareTo(Intervals.ZERO) <= 0) {
             throw new SqlException(SqlState.DATETIME_FIELD_OVERFLOW, "stride must be greater than zero");
         }
-        long strideMicros = DateTimes.addInterval(0, stride);
+        return DateTimes.addInterval(0, stride);
+}
+
+private static long findBin(long strideMicros, long timestamp, long origin) {
         long offset = Math.floorMod(
                 Math.floorMod(timestamp, strideMicros) - Math.floorMod(origin, strideMicros), strideMicros);
         return DateTimes.addMicros(timestamp, -offset);

@@ -1,5 +1,7 @@
 package gangway.expression.library;
 
+import gangway.expression.value.ZoneConverter;
+import gangway.expression.kernel.DateTimeKernels;
 import static gangway.expression.value.DateTimes.MICROS_PER_DAY;
 import static gangway.expression.value.DateTimes.MICROS_PER_HOUR;
 import static gangway.expression.value.DateTimes.MICROS_PER_MINUTE;
@@ -46,20 +48,20 @@ final class DateTimeFunctions {
                 });
         library.defineOnLongs("+(date,time) timestamp", DateTimes::createTimestamp);
         library.defineCommuted("+(time,date) timestamp", "+(date,time)");
-        library.define(
+        library.defineUnboxedLong(
                 "+(date,interval) timestamp",
                 row -> DateTimes.addInterval(DateTimes.createTimestamp(row.getLong(0), 0), row.getInterval(1)));
         library.defineCommuted("+(interval,date) timestamp", "+(date,interval)");
-        library.define(
+        library.defineUnboxedLong(
                 "-(date,interval) timestamp",
                 row -> DateTimes.addInterval(
                         DateTimes.createTimestamp(row.getLong(0), 0), Intervals.negate(row.getInterval(1))));
-        library.define(
+        library.defineUnboxedLong(
                 "+(time,interval) time",
                 row -> DateTimes.getTimeOfDay(
                         row.getLong(0) + row.getInterval(1).micros() % MICROS_PER_DAY));
         library.defineCommuted("+(interval,time) time", "+(time,interval)");
-        library.define(
+        library.defineUnboxedLong(
                 "-(time,interval) time",
                 row -> DateTimes.getTimeOfDay(
                         row.getLong(0) - row.getInterval(1).micros() % MICROS_PER_DAY));
@@ -75,18 +77,18 @@ final class DateTimeFunctions {
         UnaryOperator<String> declare = template -> ArithmeticFunctions.declareFor(kind, template);
         Function<Row, ZoneId> zone = row -> DateTimeFieldFunctions.getZone(row, kind);
         Volatility volatility = DateTimeFieldFunctions.getVolatility(kind);
-        library.define(
+        library.defineUnboxedLong(
                         declare.apply("+(T,interval) T"),
                         row -> DateTimes.addInterval(row.getLong(0), row.getInterval(1), zone.apply(row)))
                 .setVolatility(volatility);
         library.defineCommuted(declare.apply("+(interval,T) T"), declare.apply("+(T,interval)"));
-        library.define(
+        library.defineUnboxedLong(
                         declare.apply("-(T,interval) T"),
                         row -> DateTimes.addInterval(
                                 row.getLong(0), Intervals.negate(row.getInterval(1)), zone.apply(row)))
                 .setVolatility(volatility);
         library.define(
-                declare.apply("-(T,T) interval"), row -> DateTimes.subtractTimestamps(row.getLong(0), row.getLong(1)));
+                declare.apply("-(T,T) interval"), row -> DateTimes.subtractTimestamps(row.getLong(0), row.getLong(1))).setKernel((_, _, _) -> DateTimeKernels.createTimestampDifference());
         library.define(
                         declare.apply("age(T,T) interval"),
                         row -> DateTimes.computeAge(
@@ -124,23 +126,23 @@ final class DateTimeFunctions {
     }
 
     private static void defineZoneConversions(FunctionLibrary library) {
-        library.define(
+        library.defineUnboxedLong(
                 "timezone(text,timestamptz) timestamp",
-                row -> DateTimes.checkTimestamp(TimeZones.convertToLocal(row.getLong(1), getZoneArgument(row, 0))));
-        library.define(
+                row -> DateTimes.checkTimestamp(getZoneConverter(row).convertToLocal(row.getLong(1))));
+        library.defineUnboxedLong(
                 "timezone(text,timestamp) timestamptz",
-                row -> TimeZones.convertToUtc(row.getLong(1), getZoneArgument(row, 0)));
-        library.define(
+                row -> getZoneConverter(row).convertToUtc(row.getLong(1)));
+        library.defineUnboxedLong(
                 "timezone(interval,timestamptz) timestamp",
                 row -> DateTimes.addMicros(row.getLong(1), getOffsetMicros(row)));
-        library.define(
+        library.defineUnboxedLong(
                 "timezone(interval,timestamp) timestamptz",
                 row -> DateTimes.addMicros(row.getLong(1), -getOffsetMicros(row)));
-        library.define(
+        library.defineUnboxedLong(
                         "date_add(timestamptz,interval,text?) timestamptz",
                         row -> DateTimes.addInterval(row.getLong(0), row.getInterval(1), getZoneArgument(row, 2)))
                 .setVolatility(Volatility.STABLE);
-        library.define(
+        library.defineUnboxedLong(
                         "date_subtract(timestamptz,interval,text?) timestamptz",
                         row -> DateTimes.addInterval(
                                 row.getLong(0), Intervals.negate(row.getInterval(1)), getZoneArgument(row, 2)))
@@ -148,9 +150,9 @@ final class DateTimeFunctions {
     }
 
     private static void defineConstructors(FunctionLibrary library) {
-        library.define("make_date(int4,int4,int4) date", DateTimeFunctions::makeDate);
-        library.define("make_time(int4,int4,float8) time", row -> makeTime(row, 0));
-        library.define(
+        library.defineUnboxedLong("make_date(int4,int4,int4) date", DateTimeFunctions::makeDate);
+        library.defineUnboxedLong("make_time(int4,int4,float8) time", row -> makeTime(row, 0));
+        library.defineUnboxedLong(
                 "make_timestamp(int4,int4,int4,int4,int4,float8) timestamp",
                 row -> DateTimes.createTimestamp(makeDate(row), makeTime(row, 3)));
         library.define("make_timestamptz(int4,int4,int4,int4,int4,float8,text?) timestamptz", row -> {
@@ -171,7 +173,7 @@ final class DateTimeFunctions {
                                 row.getInt(4, 0) * MICROS_PER_HOUR + row.getInt(5, 0) * MICROS_PER_MINUTE),
                         Intervals.multiply(
                                 new Interval(0, 0, MICROS_PER_SECOND), row.getCount() > 6 ? row.getDouble(6) : 0)));
-        library.define("to_timestamp(float8) timestamptz", row -> convertEpochSeconds(row.getDouble(0)));
+        library.defineUnboxedLong("to_timestamp(float8) timestamptz", row -> convertEpochSeconds(row.getDouble(0)));
     }
 
     /** Returns the zone that the argument at {@code index} names, or the session's if the call omits it. */
@@ -181,6 +183,10 @@ final class DateTimeFunctions {
                         row.getText(index),
                         name -> TimeZones.parseZone(name, row.getSession().timeZone()))
                 : row.getZone();
+    }
+
+    private static ZoneConverter getZoneConverter(Row row) {
+        return row.getCompiled(row.getText(0), name -> new ZoneConverter(TimeZones.parseZone(name, row.getSession().timeZone())));
     }
 
     private static long getOffsetMicros(Row row) {

@@ -43,8 +43,10 @@ final class FunctionLibrary {
     }
 
     /** Defines a function that reads its arguments in place, and whose result is held in a long. */
-    void defineUnboxedLong(String declaration, ToLongFunction<Row> function) {
-        declareFunction(declaration).setUnboxedKernel(row -> UnboxedKernels.createLongKernel(row, function));
+    @CanIgnoreReturnValue
+    FunctionDefinition defineUnboxedLong(String declaration, ToLongFunction<Row> function) {
+        return define(declaration, function::applyAsLong)
+                .setKernel((call, context, _) -> UnboxedKernels.createLongKernel(new Row(call.arguments(), context), function));
     }
 
     void defineUnboxedDouble(String declaration, ToDoubleFunction<Row> function) {

@@ -16,7 +16,9 @@ public final class DateTimeTemplate {
     private static final Pattern KEYWORDS =
             Pattern.compile("Day|Dy|Month|Mon|" + UPPER_CASE_KEYWORDS + "|" + Ascii.toLowerCase(UPPER_CASE_KEYWORDS));
 
-    /** A token with its modifiers. {@code keyword} is in upper case, and empty for a literal. */
+    private static final Pattern TIME_KEYWORDS = Pattern.compile("[AP][.]?M[.]?|FF.|HH.*|MI|MS|US|SS+|OF|TZ.?");
+
+/** A token with its modifiers. {@code keyword} is in upper case, and empty for a literal. */
     record Item(
             TemplateToken token,
             String keyword,
@@ -48,6 +50,11 @@ public final class DateTimeTemplate {
             prefix = keyword;
         }
         return new DateTimeTemplate(items);
+    }
+
+    /** Returns whether the text of a timestamp depends only on its date. */
+    public boolean usesOnlyDate() {
+        return items.stream().noneMatch(item -> TIME_KEYWORDS.matcher(item.keyword).matches());
     }
 
     /** Returns the number of digits of a numeric field, or 0 if {@code keyword} is not one. */

@@ -64,6 +64,11 @@ public enum DateTimeField {
                         "unit \"%s\" not recognized for type %s".formatted(name, kind.getSqlName())));
     }
 
+    /** Returns whether the field, and truncation to it, depend only on the date. */
+    public boolean isCalendarField() {
+        return compareTo(DAY) >= 0 && compareTo(ISOYEAR) <= 0;
+    }
+
     /** Returns the length of a unit up to {@link #HOUR}, and 0 for any other field. */
     public long getTimeUnitMicros() {
         return switch (this) {

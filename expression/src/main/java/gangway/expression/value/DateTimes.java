@@ -44,7 +44,7 @@ public final class DateTimes {
     /** 5874897-12-31. */
     private static final long MAX_DATE = 2_145_042_905;
     /** 294247-01-01, which leaves room for any zone offset below {@code Long.MAX_VALUE} microseconds. */
-    private static final long TIMESTAMP_END_DATE = 106_751_982;
+    public static final long TIMESTAMP_END_DATE = 106_751_982;
 
     private static final long DAYS_PER_400_YEARS = 146_097;
     /** A multiple of 400 that makes every year positive. */
@@ -147,9 +147,7 @@ public final class DateTimes {
         long result = timestamp;
         if (interval.months() != 0) {
             long local = TimeZones.convertToLocal(result, zone);
-            long date = LocalDate.ofEpochDay(getDate(local))
-                    .plusMonths(interval.months())
-                    .toEpochDay();
+            long date = addMonths(getDate(local), interval.months());
             result = TimeZones.convertToUtc(createTimestamp(date, getTimeOfDay(local)), zone);
         }
         if (interval.days() != 0) {
@@ -184,6 +182,19 @@ public final class DateTimes {
         long origin = type.kind() == TypeKind.TIME ? 0 : createDate(2000, 1, 1) * MICROS_PER_DAY;
         long unit = Numerics.getPowerOfTen(6 - type.precision());
         return origin + Long.signum(micros - origin) * ((Math.abs(micros - origin) + unit / 2) / unit * unit);
+    }
+
+    /** A day that the resulting month lacks becomes its last day. A result before the supported range is inexact, but out of range too. */
+    private static long addMonths(long date, int monthCount) {
+        long fields = splitDate(date);
+        long monthIndex = ((fields >> 9) + YEAR_BIAS) * 12 + ((fields >> 5) & 15) - 3 + monthCount;
+        return Math.min(getMonthStart(monthIndex) + (fields & 31), getMonthStart(monthIndex + 1)) - 1;
+    }
+
+    /** {@code monthIndex} counts from March of year {@code -YEAR_BIAS}. */
+    private static long getMonthStart(long monthIndex) {
+        long year = monthIndex / 12;
+        return 365 * year + year / 4 - year / 100 + year / 400 + (153 * (monthIndex % 12) + 2) / 5 - DAY_BIAS;
     }
 
     private static Interval subtractFields(long later, long earlier) {

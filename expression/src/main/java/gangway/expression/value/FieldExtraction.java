@@ -53,13 +53,31 @@ public final class FieldExtraction {
     }
 
     public static BigDecimal extractFromTime(DateTimeField field, long micros) {
+        return BigDecimal.valueOf(extractUnscaled(field, micros), getResultScale(field, TypeKind.TIME));
+    }
+
+    /** Returns a field of a time, without the decimal point of {@link #getResultScale}. */
+    public static long extractUnscaled(DateTimeField field, long micros) {
         return switch (field) {
-            case MICROSECOND, MILLISECOND, SECOND ->
-                BigDecimal.valueOf(micros % MICROS_PER_MINUTE, getResultScale(field, TypeKind.TIME));
-            case MINUTE -> BigDecimal.valueOf(micros / MICROS_PER_MINUTE % 60);
-            case HOUR -> BigDecimal.valueOf(micros / MICROS_PER_HOUR);
-            case EPOCH -> BigDecimal.valueOf(micros, 6);
+            case MICROSECOND, MILLISECOND, SECOND -> micros % MICROS_PER_MINUTE;
+            case MINUTE -> micros / MICROS_PER_MINUTE % 60;
+            case HOUR -> micros / MICROS_PER_HOUR;
+            case EPOCH -> micros;
             default -> throw field.createUnsupported(TypeKind.TIME);
+        };
+    }
+
+    /** Like the other overload, for any field of an interval except {@code EPOCH}. */
+    public static long extractUnscaled(DateTimeField field, Interval interval) {
+        int months = interval.months();
+        return switch (field) {
+            case MICROSECOND, MILLISECOND, SECOND, MINUTE, HOUR -> extractUnscaled(field, interval.micros());
+            case DAY -> interval.days();
+            case WEEK -> interval.days() / 7;
+            case MONTH -> months % 12;
+            case QUARTER -> months % 12 / 3 + (months < 0 ? -1 : 1);
+            case YEAR, DECADE, CENTURY, MILLENNIUM -> months / field.getMonthCount();
+            default -> throw field.createUnsupported(TypeKind.INTERVAL);
         };
     }
 
@@ -83,21 +101,11 @@ public final class FieldExtraction {
     }
 
     public static BigDecimal extractFromInterval(DateTimeField field, Interval interval) {
-        int months = interval.months();
-        return switch (field) {
-            case MICROSECOND, MILLISECOND, SECOND, MINUTE, HOUR -> extractFromTime(field, interval.micros());
-            case DAY -> BigDecimal.valueOf(interval.days());
-            case WEEK -> BigDecimal.valueOf(interval.days() / 7);
-            case MONTH -> BigDecimal.valueOf(months % 12);
-            case QUARTER -> BigDecimal.valueOf(months % 12 / 3 + (months < 0 ? -1 : 1));
-            case YEAR, DECADE, CENTURY, MILLENNIUM -> BigDecimal.valueOf(months / field.getMonthCount());
-            case EPOCH -> {
-                long days = (long) (months % 12) * Interval.DAYS_PER_MONTH + interval.days();
-                yield BigDecimal.valueOf(months / 12 * SECONDS_PER_JULIAN_YEAR + days * SECONDS_PER_DAY)
-                        .add(BigDecimal.valueOf(interval.micros(), 6));
-            }
-            default -> throw field.createUnsupported(TypeKind.INTERVAL);
-        };
+        if (field != DateTimeField.EPOCH) {
+            return BigDecimal.valueOf(extractUnscaled(field, interval), getResultScale(field, TypeKind.INTERVAL));
+        }
+        long days = (long) (interval.months() % 12) * Interval.DAYS_PER_MONTH + interval.days();
+        return BigDecimal.valueOf(interval.months() / 12 * SECONDS_PER_JULIAN_YEAR + days * SECONDS_PER_DAY).add(BigDecimal.valueOf(interval.micros(), 6));
     }
 
     /** Converts an astronomical count of years or centuries to one in which 1 BC is -1. */

@@ -12,9 +12,8 @@ import java.util.stream.DoubleStream;
 
 /** Floating-point range checks: PostgreSQL reports overflow and underflow where IEEE 754 gives infinity and zero. */
 public final class Floats {
-    /** The powers of ten that a double holds exactly, by exponent. */
-    private static final double[] POWERS_OF_TEN =
-            DoubleStream.iterate(1, power -> power * 10).limit(23).toArray();
+    /** The greatest power of ten that a double holds exactly. */
+private static final int MAX_EXACT_EXPONENT = 22;
 
     private static final int SIGNIFICAND_BIT_COUNT = 53;
 
@@ -51,13 +50,13 @@ public final class Floats {
             target.appendValue(value == 0 ? BigDecimal.ZERO : convertToNumeric(value, TypeKind.DOUBLE));
             return;
         }
-        int scale = 14 - ((Math.getExponent(magnitude) * 1233) >> 12); // 1233 / 4096 approximates log10(2).
-        scale -= magnitude * POWERS_OF_TEN[scale] >= 1e15 ? 1 : 0;
-        double scaled = value * POWERS_OF_TEN[scale];
+        int scale = 14 - Decimal.estimateExponent(Math.getExponent(magnitude));
+        scale -= magnitude * Decimal.estimatePower(scale) >= 1e15 ? 1 : 0;
+        double scaled = value * Decimal.estimatePower(scale);
         double rounded = Math.rint(scaled);
         if (Math.abs(scaled - rounded) == 0.5) {
             // The rounding error of the product tells on which side of the tie the exact value lies.
-            rounded = Math.rint(scaled + Math.signum(Math.fma(value, POWERS_OF_TEN[scale], -scaled)) / 4);
+            rounded = Math.rint(scaled + Math.signum(Math.fma(value, Decimal.estimatePower(scale), -scaled)) / 4);
         }
         long digits = (long) rounded;
         while (scale > 0 && digits % 10 == 0) {
@@ -71,14 +70,14 @@ public final class Floats {
     public static double convertFromDecimal(Decimal value) {
         int sign = value.getSign();
         value.removeSign();
-        if (value.getScale() < POWERS_OF_TEN.length
+        if (value.getScale() <= MAX_EXACT_EXPONENT
                 && value.getHigh() >> (2 * SIGNIFICAND_BIT_COUNT - Long.SIZE) == 0) {
             // The unscaled value is exactly upper + lower.
             double upper = 0x1p53
                     * (double) ((value.getHigh() << (Long.SIZE - SIGNIFICAND_BIT_COUNT))
                             | (value.getLow() >>> SIGNIFICAND_BIT_COUNT));
             double lower = (double) (value.getLow() & ((1L << SIGNIFICAND_BIT_COUNT) - 1));
-            double power = POWERS_OF_TEN[value.getScale()];
+            double power = Decimal.estimatePower(value.getScale());
             double sum = upper + lower;
             double quotient = sum / power;
             if (upper == 0) {

@@ -62,14 +62,24 @@ public final class Numerics {
         if (divisor.getSign() == 0) {
             return false;
         }
-        int dividendWeight = getWeight(dividend);
-        int divisorWeight = getWeight(divisor);
+        int dividendWeight = getWeight(dividend.countDigits(), dividend.getScale()); int divisorWeight = getWeight(divisor.countDigits(), divisor.getScale());
         int scale = getQuotientScale(
                 dividendWeight - divisorWeight,
                 getLeadingGroup(dividend, dividendWeight),
                 getLeadingGroup(divisor, divisorWeight),
                 Math.max(dividend.getScale(), divisor.getScale()));
         return dividend.divide(divisor, scale, RoundingMode.HALF_UP);
+    }
+
+    /** Returns the scale of the quotient of two unscaled values, which are not negative. */
+    public static int getQuotientScale(long dividend, int dividendScale, long divisor, int divisorScale) {
+        int dividendWeight = getWeight(countDigits(dividend), dividendScale);
+        int divisorWeight = getWeight(countDigits(divisor), divisorScale);
+        return getQuotientScale(
+                dividendWeight - divisorWeight,
+                dropDigits(dividend, dividendScale + DIGITS_PER_GROUP * dividendWeight),
+                dropDigits(divisor, divisorScale + DIGITS_PER_GROUP * divisorWeight),
+                Math.max(dividendScale, divisorScale));
     }
 
     public static BigDecimal divideToInteger(BigDecimal dividend, BigDecimal divisor) {
@@ -136,11 +146,13 @@ public final class Numerics {
         return value.signum() == 0 ? 0 : Math.floorDiv(value.precision() - value.scale() - 1, DIGITS_PER_GROUP);
     }
 
-    private static int getWeight(Decimal value) {
-        int digitCount = value.countDigits();
-        return digitCount == 0
-                ? 0
-                : (digitCount - value.getScale() - 1) >> 2; // Divides by DIGITS_PER_GROUP, rounding down.
+    private static int getWeight(int digitCount, int scale) {
+        return digitCount == 0 ? 0 : (digitCount - scale - 1) >> 2; // Divides by DIGITS_PER_GROUP, rounding down.
+    }
+
+    private static int countDigits(long magnitude) {
+        int exponent = Decimal.estimateExponent(Long.SIZE - Long.numberOfLeadingZeros(magnitude));
+return exponent + (int) ((POWERS_OF_TEN[exponent] - 1 - magnitude) >>> 63);
     }
 
     static BigDecimal computeSquareRoot(BigDecimal value, int scale) {
@@ -174,7 +186,7 @@ public final class Numerics {
 
     private static int dropDigits(long digits, int digitCount) {
         return Math.abs(
-                (int) (digitCount < 0 ? digits * getPowerOfTen(-digitCount) : digits / getPowerOfTen(digitCount)));
+                (int) (digits * POWERS_OF_TEN[Math.max(-digitCount, 0)] / POWERS_OF_TEN[Math.min(Math.max(digitCount, 0), MAX_LONG_EXPONENT)]));
     }
 
     private static void checkDivisor(BigDecimal divisor) {

@@ -1,5 +1,11 @@
 package gangway.expression.evaluation;
 
+import gangway.expression.Expression.IsNull;
+import gangway.expression.Expression.Not;
+import java.util.stream.LongStream;
+import gangway.expression.Expression.And;
+import gangway.expression.Expression.Cast;
+import gangway.columnar.Interval;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -126,7 +132,7 @@ class EvaluatorTest {
     }
 
     @Test
-    void extractsCalendarFieldsOfDatesThatShareCacheSlots() {
+    void extractsCalendarFieldsOfScatteredDates() {
         long[] dates =
                 new Random(1).longs(Batch.MAX_ROW_COUNT, -700_000, 3_000_000).toArray();
         Map.<String, Function<LocalDate, Integer>>of(
@@ -144,6 +150,61 @@ class EvaluatorTest {
                                     .map(date -> accessor.apply(LocalDate.ofEpochDay(date)))
                                     .toArray());
                 });
+    }
+
+    @Test
+    void evaluatesAFunctionOfADateOncePerValue() {
+        List<Object> names = new ArrayList<>();
+        Expression date = new Cast(new ColumnReference(0, DataType.TIMESTAMP), DataType.DATE, true);
+        long[] timestamps = new Random(1).longs(Batch.MAX_ROW_COUNT, 0, 2 * Interval.MICROS_PER_DAY).toArray();
+        Evaluator.compile(createSettingLookup(date), createRecordingContext(names)).evaluate(new Batch(timestamps.length, new LongVector(timestamps, null)));
+        assertThat(names).containsExactlyInAnyOrder("1970-01-01", "1970-01-02");
+    }
+
+    @Test
+    void evaluatesARepeatedSubexpressionOncePerBatch() {
+        List<Object> names = new ArrayList<>();
+        Expression lookup = createSettingLookup(new ColumnReference(0, DataType.BIGINT));
+        Evaluator evaluator = Evaluator.compileAll(List.of(lookup, lookup), createRecordingContext(names));
+        long[] values = {1};
+        Batch batch = new Batch(1, new LongVector(values, null));
+        evaluator.evaluateAll(batch);
+        values[0] = 2;
+        assertThat(evaluator.evaluateAll(batch).toRows(List.of(DataType.TEXT, DataType.TEXT))).containsExactly(List.of("2", "2"));
+        assertThat(names).containsExactly("1", "2");
+    }
+
+    @Test
+    void evaluatesACheapConjunctBeforeACostlyOne() {
+        List<Object> names = new ArrayList<>();
+        Expression id = new ColumnReference(0, DataType.BIGINT);
+        Expression flag = new ColumnReference(1, DataType.BOOLEAN);
+        long[] ids = LongStream.range(0, Batch.MAX_ROW_COUNT).toArray();
+        long[] flags = Arrays.stream(ids).map(value -> value == 1000 ? 1 : 0).toArray();
+        RowSelection selection = Filter.compile(new And(List.of(new Not(new IsNull(createSettingLookup(id))), flag)), createRecordingContext(names))
+                .selectRows(new Batch(ids.length, new LongVector(ids, null), new LongVector(flags, null)));
+        assertThat(selection.getCount()).isOne();
+        assertThat(names).contains("1000").hasSizeLessThan(ids.length / 10);
+    }
+
+    private static Expression createSettingLookup(Expression name) {
+        return FunctionRegistry.resolveFunction("current_setting", List.of(new Cast(name, DataType.TEXT, true)));
+    }
+
+    /** Returns a context whose server functions add their argument to {@code calls}, and return it. */
+    private static EvaluationContext createRecordingContext(List<Object> calls) {
+        return new EvaluationContext() {
+            @Override
+            public SessionValues getSession() {
+                return SessionValues.DEFAULT;
+            }
+
+            @Override
+            public Object callServerFunction(String name, List<Object> arguments) {
+                calls.add(arguments.getFirst());
+                return arguments.getFirst();
+            }
+        };
     }
 
     /** Folds inside a {@code COALESCE}, so that a constant error is deferred to the rows. */

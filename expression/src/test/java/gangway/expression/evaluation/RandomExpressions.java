@@ -59,7 +59,7 @@ final class RandomExpressions {
 
     /** NULL rows keep arbitrary values, as they do after a scan or a join. */
     Batch createBatch() {
-        int rowCount = choose(0, 1, 5, 40);
+        int rowCount = choose(0, 1, 5, 40, 40, random.nextInt(20) == 0 ? 300 : 5);
         boolean hasLargeValues = random.nextInt(3) == 0;
         Vector[] columns = new Vector[TYPES.size()];
         for (int index = 0; index < columns.length; index++) {

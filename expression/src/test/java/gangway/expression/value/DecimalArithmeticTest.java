@@ -1,5 +1,15 @@
 package gangway.expression.value;
 
+import gangway.expression.Expression.Constant;
+import gangway.expression.Expression.Cast;
+import gangway.expression.Expression;
+import gangway.expression.function.FunctionRegistry;
+import gangway.columnar.Batch;
+import gangway.expression.evaluation.Evaluator;
+import gangway.expression.kernel.ArithmeticOperator;
+import gangway.expression.Expression.ColumnReference;
+import gangway.expression.SessionValues;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gangway.columnar.DataType;
@@ -57,6 +67,26 @@ class DecimalArithmeticTest {
             assertThat(Values.getValue(DataType.NUMERIC, numerics.build(), 0))
                     .as("%s", expected)
                     .isEqualTo(Floats.convertToNumeric(expected, TypeKind.DOUBLE));
+        }
+    }
+
+    /** Each batch has one row, so that a row which needs the boxed fallback does not take the others along. */
+    @ParameterizedTest
+    @EnumSource
+    void evaluatesAndRoundsVectorsExactly(ArithmeticOperator operator) {
+        for (int index = 0; index < CASE_COUNT / 2; index++) {
+            List<BigDecimal> row = List.of(drawValue(), drawValue());
+            if (row.getLast().signum() == 0) {
+                continue;
+            }
+            List<DataType> types = row.stream().map(value -> random.nextInt(4) == 0 ? DataType.NUMERIC : Constant.ofNumeric(value).type()).toList();
+            Expression call = FunctionRegistry.resolveOperator(operator.getSymbol(), new ColumnReference(0, types.getFirst()), new ColumnReference(1, types.getLast()));
+            Expression rounded = new Cast(call, DataType.ofNumeric(DataType.UNSPECIFIED, random.nextInt(8)), true);
+            BigDecimal expected = operator.applyToNumerics(row.getFirst(), row.getLast());
+            Batch results = Evaluator.compileAll(List.of(call, rounded), () -> SessionValues.DEFAULT).evaluateAll(Batch.fromRows(types, List.of(row)));
+            assertThat(results.toRows(List.of(call.type(), rounded.type())).getFirst())
+                    .as("%s", row)
+                    .containsExactly(expected, Numerics.applyModifiers(expected, rounded.type()));
         }
     }
 

@@ -1,5 +1,9 @@
-package gangway.expression.evaluation;
+package gangway.expression.kernel;
 
+import gangway.columnar.Decimal;
+import gangway.columnar.DoubleVector;
+import gangway.columnar.DecimalVector;
+import gangway.columnar.DictionaryVector;
 import gangway.columnar.DataType;
 import gangway.columnar.LongVector;
 import gangway.columnar.Vector;
@@ -13,19 +17,21 @@ import org.jspecify.annotations.Nullable;
  * The shared part of {@code CASE} and {@code COALESCE}: merges the branches' results, given each row's choice. A choice
  * is a branch index held in a long, so that it has the lane width of the values in vectorized loops.
  */
-final class BranchSelector {
+public final class BranchSelector {
     private final Vector[] branchResults;
     private final VectorBuilder builder;
     private final Buffers buffers = new Buffers();
     private final Buffers choiceBuffers = new Buffers();
+private final DictionaryMerger dictionaries = new DictionaryMerger();
+private DecimalVector decimals = DecimalVector.EMPTY;
 
-    BranchSelector(DataType type, int branchCount) {
+    public BranchSelector(DataType type, int branchCount) {
         branchResults = new Vector[branchCount];
         builder = new VectorBuilder(type);
     }
 
     /** Returns the flags of the rows that are in {@code excluded} or whose choice is not {@code branchIndex}. */
-    static boolean @Nullable [] excludeOthers(
+    public static boolean @Nullable [] excludeOthers(
             long[] choices, int branchIndex, boolean @Nullable [] excluded, int rowCount, Buffers buffers) {
         boolean[] others = buffers.getFlags(rowCount);
         FlagLoops.flagEqual(choices, rowCount, branchIndex, others);
@@ -36,16 +42,44 @@ final class BranchSelector {
     }
 
     /** Records a branch's result, whose values and null flags matter only for the rows that choose it. */
-    void setResult(int branchIndex, Vector result) {
+    public void setResult(int branchIndex, Vector result) {
         branchResults[branchIndex] = result;
     }
 
-    Vector mergeResults(long[] choices, int rowCount) {
+    public Vector mergeResults(long[] choices, int rowCount) {
         for (Vector result : branchResults) {
-            if (!(result instanceof LongVector)) {
+            if (result.getClass() != branchResults[0].getClass()) {
                 return copyChosenRows(choices, rowCount);
             }
         }
+        Vector values = switch (branchResults[0]) {
+            case LongVector _ -> mergeLongs(choices, rowCount);
+            case DoubleVector _ -> mergeDoubles(choices, rowCount);
+            case DecimalVector _ -> mergeDecimals(choices, rowCount);
+            case DictionaryVector _ -> dictionaries.mergeVectors(branchResults, choices, rowCount);
+            default -> null;
+        };
+        return values == null ? copyChosenRows(choices, rowCount) : values.withNulls(mergeNulls(choices, rowCount));
+    }
+
+    private Vector mergeDoubles(long[] choices, int rowCount) {
+        double[] results = buffers.getDoubles(rowCount);
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            results[rowIndex] = ((DoubleVector) branchResults[(int) choices[rowIndex]]).values()[rowIndex];
+        }
+        return new DoubleVector(results, null);
+    }
+
+    private Vector mergeDecimals(long[] choices, int rowCount) {
+        decimals = decimals.ensureCapacity(rowCount);
+        Decimal value = new Decimal();
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            value.loadRow((DecimalVector) branchResults[(int) choices[rowIndex]], rowIndex).storeRow(decimals, rowIndex);
+        }
+        return decimals;
+    }
+
+    private Vector mergeLongs(long[] choices, int rowCount) {
         long[] merged = ((LongVector) branchResults[0]).values();
         for (int branchIndex = 1; branchIndex < branchResults.length; branchIndex++) {
             long[] results = buffers.getLongs(rowCount);
@@ -58,7 +92,7 @@ final class BranchSelector {
                     rowCount);
             merged = results;
         }
-        return new LongVector(merged, mergeNulls(choices, rowCount));
+        return new LongVector(merged, null);
     }
 
     private static void blendValues(

@@ -1,0 +1,75 @@
+package gangway.expression.kernel;
+
+import gangway.columnar.Vector;
+import gangway.columnar.IntervalVector;
+import org.jspecify.annotations.Nullable;
+import gangway.columnar.LongVector;
+import gangway.expression.value.DateTimes;
+import static gangway.expression.value.DateTimes.MICROS_PER_DAY;
+/** Loops for the date and time operations whose arguments have too many values to memoize. All values are finite. */
+public final class DateTimeKernels {
+
+    private DateTimeKernels() {}
+
+    /** Creates the kernel of {@link DateTimes#subtractTimestamps}, for magnitudes below 2^62. */
+    public static Kernel createTimestampDifference() {
+        return new Kernel() {
+            private IntervalVector results = IntervalVector.EMPTY;
+
+            @Override
+            public Vector apply(Vector[] arguments, int rowCount, boolean @Nullable [] nulls) {
+                results = results.ensureCapacity(rowCount);
+                long[] micros = results.micros();
+                int[] days = results.days();
+                LongLoops.subtract(((LongVector) arguments[0]).values(), ((LongVector) arguments[1]).values(), micros, rowCount);
+                for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                    days[rowIndex] = (int) (micros[rowIndex] / MICROS_PER_DAY);
+                    micros[rowIndex] -= days[rowIndex] * MICROS_PER_DAY;
+                }
+                return results.withNulls(nulls);
+            }
+        };
+    }
+
+    /** Creates a kernel for the microseconds of its second argument. It uses {@code fallback} for months and huge intervals. */
+    public static Kernel createIntervalEpoch(Kernel fallback) {
+        Buffers buffers = new Buffers();
+        return (arguments, rowCount, nulls) -> {
+            IntervalVector intervals = (IntervalVector) arguments[1];
+            long[] results = buffers.getLongs(rowCount);
+            long excessBits = 0;
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                long days = intervals.days()[rowIndex];
+                long micros = intervals.micros()[rowIndex];
+                excessBits |= intervals.months()[rowIndex] | ((days ^ (days >> 63)) >> 25) | ((micros ^ (micros >> 63)) >> 62);
+                results[rowIndex] = days * MICROS_PER_DAY + micros;
+            }
+            return excessBits == 0 ? new LongVector(results, nulls) : fallback.apply(arguments, rowCount, nulls);
+        };
+    }
+
+    static Kernel createDateToTimestamp(Kernel fallback) {
+        Buffers buffers = new Buffers();
+        return (arguments, rowCount, nulls) -> {
+            long[] dates = ((LongVector) arguments[0]).values();
+            if (!LongLoops.areInRange(dates, nulls, rowCount, DateTimes.MIN_DATE, DateTimes.TIMESTAMP_END_DATE - 1)) {
+                return fallback.apply(arguments, rowCount, nulls);
+            }
+            long[] timestamps = buffers.getLongs(rowCount);
+            LongLoops.multiplyByConstant(dates, MICROS_PER_DAY, timestamps, rowCount);
+            return new LongVector(timestamps, nulls);
+        };
+    }
+
+    static Kernel createTimestampToDate() {
+        Buffers buffers = new Buffers();
+        return (arguments, rowCount, nulls) -> {
+            long[] timestamps = ((LongVector) arguments[0]).values();
+            long[] dates = buffers.getLongs(rowCount);
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                dates[rowIndex] = DateTimes.getDate(timestamps[rowIndex]);
+            }
+            return new LongVector(dates, nulls);
+        };
+    }
+}

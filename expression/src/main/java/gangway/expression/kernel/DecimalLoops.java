@@ -1,0 +1,138 @@
+package gangway.expression.kernel;
+
+import gangway.columnar.Decimal;
+import gangway.expression.value.Numerics;
+import java.util.Arrays;
+import gangway.columnar.DecimalVector;
+import static gangway.expression.kernel.DecimalKernel.DEFERRED;
+import gangway.expression.kernel.DecimalKernel.Coverage;
+/** The batch functions of {@link DecimalKernel}. They cover usual magnitudes, and leave other rows to {@link Decimal}. */
+final class DecimalLoops {
+    /** Exceeds the relative error of an estimated value after a multiplication and a division by powers of ten. */
+    private static final double MAX_RELATIVE_ERROR = 2e-15;
+
+    /** The first estimate of a quotient omits this many low bits, so that it fits in a long. */
+    private static final int OMITTED_BIT_COUNT = 16;
+
+    private DecimalLoops() {}
+
+    static DecimalKernel.BatchFunction createSum(ArithmeticOperator operator) {
+        ScaleAligner aligner = new ScaleAligner();
+        return (first, second, rowCount, results) -> {
+            long[] left = aligner.getFirstValues(rowCount);
+            long[] right = aligner.getSecondValues(rowCount);
+            boolean isExact = aligner.alignRows(first, second, rowCount, results.scales())
+                    && (operator == ArithmeticOperator.ADD
+                            ? LongLoops.add(left, right, results.lows(), rowCount)
+                            : LongLoops.subtract(left, right, results.lows(), rowCount));
+            DecimalVector.extendSigns(results.lows(), rowCount, results.highs());
+            return isExact ? Coverage.ALL : Coverage.NONE;
+        };
+    }
+
+    static Coverage multiplyRows(DecimalVector first, DecimalVector second, int rowCount, DecimalVector results) {
+        if (findBitLength(first, rowCount) + findBitLength(second, rowCount) > Decimal.MAX_BIT_LENGTH) {
+            return Coverage.NONE;
+        }
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            long left = first.lows()[rowIndex];
+            long right = second.lows()[rowIndex];
+            results.highs()[rowIndex] = Decimal.multiplyHigh(first.highs()[rowIndex], left, second.highs()[rowIndex], right);
+            results.lows()[rowIndex] = left * right;
+        }
+        return addScales(first.scales(), second.scales(), rowCount, results.scales()) ? Coverage.ALL : Coverage.NONE;
+    }
+
+    /** Divides as {@link Decimal} does, with one correction and a remainder that fits in a long. */
+    static Coverage divideRows(DecimalVector dividends, DecimalVector divisors, int rowCount, DecimalVector results) {
+        if (!dividends.fitsInLongs(rowCount) || !divisors.fitsInLongs(rowCount)) {
+            return Coverage.NONE;
+        }
+        computeQuotientScales(dividends, divisors, rowCount, results.scales());
+        Coverage coverage = Coverage.ALL;
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            int exponent = results.scales()[rowIndex] + divisors.scales()[rowIndex] - dividends.scales()[rowIndex];
+            long dividend = Math.abs(dividends.lows()[rowIndex]);
+            long divisor = Math.abs(divisors.lows()[rowIndex]);
+            double scaledDividend = (double) dividend * Decimal.estimatePower(exponent);
+            double reciprocal = 1 / (double) divisor;
+            double quotient = scaledDividend * reciprocal;
+            if (scaledDividend < 0x1p110 && quotient < 0x1p78 && dividend >= 0 && divisor >>> 45 == 0 && results.scales()[rowIndex] != DEFERRED) {
+                long leadingBits = (long) (quotient / (1 << OMITTED_BIT_COUNT));
+                long remainder = dividend * Decimal.getPowerLow(exponent) + (divisor >> 1) - (leadingBits << OMITTED_BIT_COUNT) * divisor;
+                long correction = (long) Math.rint((double) remainder * reciprocal);
+                correction += (remainder - correction * divisor) >> 63;
+                results.highs()[rowIndex] = (leadingBits + (correction >> OMITTED_BIT_COUNT)) >> (Long.SIZE - OMITTED_BIT_COUNT);
+                results.lows()[rowIndex] = (leadingBits << OMITTED_BIT_COUNT) + correction;
+            } else {
+                results.scales()[rowIndex] = DEFERRED;
+                coverage = Coverage.SOME;
+            }
+        }
+        restoreSigns(dividends.lows(), divisors.lows(), rowCount, results.highs(), results.lows());
+        return coverage;
+    }
+
+    /** Rounds in floating point the rows that are not near a tie, and whose result is at most {@code maxResult}. */
+    static Coverage roundRows(DecimalVector values, int scale, long maxResult, int rowCount, DecimalVector results) {
+        double factor = Decimal.estimatePower(scale);
+        Arrays.fill(results.scales(), 0, rowCount, (byte) scale);
+        Coverage coverage = Coverage.ALL;
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            double scaled = Decimal.estimateValue(values.highs()[rowIndex], values.lows()[rowIndex]) * factor / Decimal.estimatePower(values.scales()[rowIndex]);
+            double rounded = Math.rint(scaled);
+            results.lows()[rowIndex] = (long) rounded;
+            if (!isCertain(scaled, rounded) || Math.abs(rounded) > (double) maxResult) {
+                results.scales()[rowIndex] = DEFERRED;
+                coverage = Coverage.SOME;
+            }
+        }
+        DecimalVector.extendSigns(results.lows(), rowCount, results.highs());
+        return coverage;
+    }
+
+    /** Returns whether every value within the error of {@code estimate} rounds to the integer {@code rounded}. */
+    static boolean isCertain(double estimate, double rounded) {
+        return 0.5 - Math.abs(estimate - rounded) > Math.abs(estimate) * MAX_RELATIVE_ERROR;
+    }
+
+    private static void computeQuotientScales(DecimalVector dividends, DecimalVector divisors, int rowCount, byte[] scales) {
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            int scale = Numerics.getQuotientScale(
+                    Math.abs(dividends.lows()[rowIndex]) & Long.MAX_VALUE, dividends.scales()[rowIndex],
+                    Math.abs(divisors.lows()[rowIndex]) & Long.MAX_VALUE, divisors.scales()[rowIndex]);
+            scales[rowIndex] = (byte) Math.min(scale, DEFERRED);
+        }
+    }
+
+    private static void restoreSigns(long[] dividends, long[] divisors, int rowCount, long[] highs, long[] lows) {
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            long sign = (dividends[rowIndex] ^ divisors[rowIndex]) >> 63;
+            long low = lows[rowIndex];
+            highs[rowIndex] = (highs[rowIndex] ^ sign) + ((sign & ~(low | -low)) >>> 63);
+            lows[rowIndex] = (low ^ sign) - sign;
+        }
+    }
+
+    private static boolean addScales(byte[] first, byte[] second, int rowCount, byte[] sums) {
+        int scaleBits = 0;
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            int scale = first[rowIndex] + second[rowIndex];
+            scaleBits |= scale;
+            sums[rowIndex] = (byte) (scale & Decimal.MAX_SCALE);
+        }
+        return scaleBits <= Decimal.MAX_SCALE;
+    }
+
+    /** Returns the least n for which no magnitude exceeds 2^n. */
+    private static int findBitLength(DecimalVector values, int rowCount) {
+        long highBits = 0;
+        long lowBits = 0;
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            long sign = values.highs()[rowIndex] >> 63;
+            highBits |= values.highs()[rowIndex] ^ sign;
+            lowBits |= values.lows()[rowIndex] ^ sign;
+        }
+        return highBits == 0 ? Long.SIZE - Long.numberOfLeadingZeros(lowBits) : 2 * Long.SIZE - Long.numberOfLeadingZeros(highBits);
+    }
+}
