@@ -130,7 +130,10 @@ public final class Expressions {
 
     /** Returns whether {@code expression} itself may leave an operand unevaluated. */
     public static boolean isConditional(Expression expression) {
-        return expression instanceof Case || expression instanceof Coalesce || expression instanceof And || expression instanceof Or;
+        return expression instanceof Case
+                || expression instanceof Coalesce
+                || expression instanceof And
+                || expression instanceof Or;
     }
 
     public static BitSet getColumnIndexes(Expression expression) {

@@ -3,9 +3,13 @@ package gangway.columnar.simd;
 import static gangway.columnar.simd.Lanes.BYTES;
 
 import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.VectorOperators;
 
-/** Searches the bytes of many strings at once. */
+/** Processes the bytes of many strings at once. */
 public final class TextLoops {
+    private static final byte LETTER_COUNT = 26;
+    private static final byte CASE_BIT = 0x20;
+
     private TextLoops() {}
 
     /**
@@ -37,5 +41,22 @@ public final class TextLoops {
             }
         }
         return end;
+    }
+
+    /** Copies {@code length} bytes to the start of {@code target}, and inverts the case of the 26 letters from {@code firstLetter}. */
+    public static void invertAsciiCase(byte[] source, int start, int length, char firstLetter, byte[] target) {
+        int index = 0;
+        for (int bound = Lanes.getWordLoopBound(length); index < bound; index += BYTES.length()) {
+            ByteVector values = ByteVector.fromArray(BYTES, source, start + index);
+            values.lanewise(
+                            VectorOperators.XOR,
+                            CASE_BIT,
+                            values.sub((byte) firstLetter).compare(VectorOperators.ULT, LETTER_COUNT))
+                    .intoArray(target, index);
+        }
+        for (; index < length; index++) {
+            byte value = source[start + index];
+            target[index] = (byte) (value ^ (((((value - firstLetter) & 0xFF) - LETTER_COUNT) >> 8) & CASE_BIT));
+        }
     }
 }

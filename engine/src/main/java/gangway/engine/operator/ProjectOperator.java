@@ -1,11 +1,11 @@
 package gangway.engine.operator;
 
-import gangway.expression.evaluation.Evaluator;
 import gangway.columnar.Batch;
 import gangway.engine.pipeline.Driver;
 import gangway.engine.pipeline.Operator;
 import gangway.engine.pipeline.StreamingOperator;
 import gangway.expression.Expression;
+import gangway.expression.evaluation.Evaluator;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,6 +1,5 @@
 package gangway.expression.evaluation;
 
-import gangway.expression.EvaluationContext;
 import static java.util.Objects.requireNonNull;
 
 import gangway.columnar.Batch;
@@ -9,6 +8,7 @@ import gangway.columnar.LongVector;
 import gangway.columnar.ObjectVector;
 import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
+import gangway.expression.EvaluationContext;
 import gangway.expression.Expression.ArrayComparison;
 import gangway.expression.Expression.ColumnReference;
 import gangway.expression.function.FunctionRegistry;
@@ -28,10 +28,13 @@ final class ArrayComparisonKernel implements Kernel {
         isAll = comparison.isAll();
         operands = new VectorBuilder(comparison.operand().type());
         elements = new VectorBuilder(comparison.array().type().requireElementType());
-        predicate = NodeCompiler.compileFunction(FunctionRegistry.resolveOperator(
-                comparison.operator(),
-                new ColumnReference(0, operands.getType()),
-                new ColumnReference(1, elements.getType())), false, context);
+        predicate = NodeCompiler.compileFunction(
+                FunctionRegistry.resolveOperator(
+                        comparison.operator(),
+                        new ColumnReference(0, operands.getType()),
+                        new ColumnReference(1, elements.getType())),
+                false,
+                context);
     }
 
     @Override

@@ -1,10 +1,10 @@
 package gangway.expression.evaluation;
 
-import gangway.expression.kernel.BranchSelector;
 import gangway.columnar.Batch;
 import gangway.columnar.DataType;
 import gangway.columnar.LongVector;
 import gangway.columnar.Vector;
+import gangway.expression.kernel.BranchSelector;
 import gangway.expression.kernel.Buffers;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;

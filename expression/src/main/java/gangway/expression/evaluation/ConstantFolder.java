@@ -1,6 +1,5 @@
 package gangway.expression.evaluation;
 
-import gangway.expression.function.FunctionRegistry;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.expression.ComparisonOperator;
@@ -10,7 +9,6 @@ import gangway.expression.Expression.And;
 import gangway.expression.Expression.ArrayComparison;
 import gangway.expression.Expression.Call;
 import gangway.expression.Expression.Case;
-import gangway.expression.Expression.Coalesce;
 import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expression.Comparison;
 import gangway.expression.Expression.Constant;
@@ -20,6 +18,7 @@ import gangway.expression.Expression.Or;
 import gangway.expression.Expression.Parameter;
 import gangway.expression.Expressions;
 import gangway.expression.Volatility;
+import gangway.expression.function.FunctionRegistry;
 import gangway.expression.library.FunctionCatalog;
 import gangway.expression.library.FunctionDefinition;
 import java.util.ArrayList;
@@ -30,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class ConstantFolder {
     private static final int MAX_EXPANDED_ELEMENT_COUNT = 100;
 
-private final List<? extends @Nullable Object> parameterValues;
+    private final List<? extends @Nullable Object> parameterValues;
     private final EvaluationContext context;
 
     private ConstantFolder(List<? extends @Nullable Object> parameterValues, EvaluationContext context) {
@@ -58,8 +57,7 @@ private final List<? extends @Nullable Object> parameterValues;
         if (expression instanceof Parameter(int index, DataType type)) {
             return new Constant(parameterValues.get(index), type);
         }
-        boolean areChildrenConditional = isConditional
-                || Expressions.isConditional(expression);
+        boolean areChildrenConditional = isConditional || Expressions.isConditional(expression);
         Expression folded = Expressions.mapChildren(expression, child -> foldNode(child, areChildrenConditional));
         if (hasNullOperand(folded) && isStrict(folded)) {
             return new Constant(null, folded.type());
@@ -118,14 +116,21 @@ private final List<? extends @Nullable Object> parameterValues;
                 new Comparison(operator.negate(), left, right);
             case Comparison comparison -> PredicateNormalizer.normalizeComparison(comparison, context.getSession());
             case InList inList -> PredicateNormalizer.normalizeInList(inList, context.getSession());
-            case ArrayComparison comparison -> expandArrayComparison(PredicateNormalizer.normalizeArrayComparison(comparison, context.getSession()));
+            case ArrayComparison comparison ->
+                expandArrayComparison(PredicateNormalizer.normalizeArrayComparison(comparison, context.getSession()));
             default -> expression;
         };
     }
 
     /** Applies the operator to each element of a short constant array, so that each pattern of {@code LIKE ANY} is compiled once. */
     private Expression expandArrayComparison(Expression expression) {
-        if (!(expression instanceof ArrayComparison(String operator, Expression operand, Constant(List<?> elements, DataType type), boolean isAll))
+        if (!(expression
+                        instanceof
+                        ArrayComparison(
+                                String operator,
+                                Expression operand,
+                                Constant(List<?> elements, DataType type),
+                                boolean isAll))
                 || elements.isEmpty()
                 || elements.size() > MAX_EXPANDED_ELEMENT_COUNT
                 || FunctionRegistry.isVolatile(operand)
@@ -134,7 +139,8 @@ private final List<? extends @Nullable Object> parameterValues;
         }
         List<Expression> tests = new ArrayList<>();
         for (Object element : elements) {
-            tests.add(FunctionRegistry.resolveOperator(operator, operand, new Constant(element, type.requireElementType())));
+            tests.add(FunctionRegistry.resolveOperator(
+                    operator, operand, new Constant(element, type.requireElementType())));
         }
         return foldNode(isAll ? new And(tests) : new Or(tests), true);
     }

@@ -1,11 +1,12 @@
 package gangway.expression.evaluation;
 
-import gangway.columnar.Vector;
-import gangway.columnar.Gatherer;
 import gangway.columnar.Dictionary;
-import gangway.columnar.LongVector;
-import java.util.Arrays;
 import gangway.columnar.DictionaryVector;
+import gangway.columnar.Gatherer;
+import gangway.columnar.LongVector;
+import gangway.columnar.Vector;
+import java.util.Arrays;
+
 /** Maps the key values of a {@link MemoizingNode} to the indexes of their results. */
 sealed interface KeyIndex {
     int MISSING = -1;

@@ -1,27 +1,29 @@
 package gangway.expression.evaluation;
 
-import gangway.expression.value.DateTimeField;
-import gangway.expression.Expression.Cast;
-import gangway.expression.Expression.Constant;
-import gangway.columnar.TypeKind;
-import gangway.expression.template.DateTimeTemplate;
-import gangway.expression.Expressions;
-import gangway.expression.Expression;
-import gangway.expression.value.Integers;
-import gangway.columnar.DataType;
 import com.google.common.collect.ImmutableSet;
-import gangway.expression.Expression.Call;
-import gangway.expression.function.RowFailures;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import java.util.ArrayList;
-import gangway.expression.Expression.ColumnReference;
+import gangway.columnar.DataType;
+import gangway.columnar.TypeKind;
+import gangway.expression.Expression;
 import gangway.expression.Expression.ArrayComparison;
+import gangway.expression.Expression.Call;
+import gangway.expression.Expression.Cast;
+import gangway.expression.Expression.ColumnReference;
+import gangway.expression.Expression.Constant;
+import gangway.expression.Expressions;
 import gangway.expression.function.FunctionRegistry;
+import gangway.expression.function.RowFailures;
+import gangway.expression.template.DateTimeTemplate;
+import gangway.expression.value.DateTimeField;
+import gangway.expression.value.Integers;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** Finds the expressions that are worth a {@link MemoizingNode}, and their keys. */
 final class MemoKeys {
     /** On numbers and dates, these cost less than a lookup. */
-    private static final ImmutableSet<String> CHEAP_FUNCTIONS = ImmutableSet.of("+", "-", "*", "/", "%", "abs", "greatest", "least", "nullif");
+    private static final ImmutableSet<String> CHEAP_FUNCTIONS =
+            ImmutableSet.of("+", "-", "*", "/", "%", "abs", "greatest", "least", "nullif");
 
     /** The key of an expression without columns. */
     private static final Expression ANY_KEY = Constant.TRUE;
@@ -45,7 +47,9 @@ final class MemoKeys {
 
     /** Returns {@code expression} as a function of the column at index 0. */
     static Expression replaceKey(Expression expression, Expression key) {
-        return expression.equals(key) ? new ColumnReference(0, key.type()) : Expressions.mapChildren(expression, child -> replaceKey(child, key));
+        return expression.equals(key)
+                ? new ColumnReference(0, key.type())
+                : Expressions.mapChildren(expression, child -> replaceKey(child, key));
     }
 
     /** If {@code node} uses only the date of a timestamp, casts that to a date and back, so that the date can be its key. */
@@ -71,8 +75,16 @@ final class MemoKeys {
         return switch (call.getName()) {
             case "date_trunc", "extract", "date_part" ->
                 call.arguments().getFirst() instanceof Constant(String name, DataType _)
-                                && DateTimeField.findByName(name).filter(DateTimeField::isCalendarField).isPresent() ? 1 : -1;
-            case "to_char" -> call.arguments().getLast() instanceof Constant(String template, DataType _) && DateTimeTemplate.parse(template).usesOnlyDate() ? 0 : -1;
+                                && DateTimeField.findByName(name)
+                                        .filter(DateTimeField::isCalendarField)
+                                        .isPresent()
+                        ? 1
+                        : -1;
+            case "to_char" ->
+                call.arguments().getLast() instanceof Constant(String template, DataType _)
+                                && DateTimeTemplate.parse(template).usesOnlyDate()
+                        ? 0
+                        : -1;
             default -> -1;
         };
     }
@@ -81,7 +93,10 @@ final class MemoKeys {
         DataType type = expression.type();
         if (expression instanceof ColumnReference) {
             boolean mayHaveFewValues = type.getRepresentation() == TypeKind.Representation.TEXT
-                    || type.hasFixedScale() || Integers.isInteger(type.kind()) || type.kind() == TypeKind.DATE || type.kind() == TypeKind.BOOLEAN;
+                    || type.hasFixedScale()
+                    || Integers.isInteger(type.kind())
+                    || type.kind() == TypeKind.DATE
+                    || type.kind() == TypeKind.BOOLEAN;
             return mayHaveFewValues ? expression : null;
         }
         Expression key = ANY_KEY;
@@ -98,8 +113,12 @@ final class MemoKeys {
     private static boolean isCostly(Expression node) {
         DataType type = node.type();
         return switch (node) {
-            case Call call -> !CHEAP_FUNCTIONS.contains(call.getName()) || call.signature().contains("interval") || type.equals(DataType.NUMERIC);
-            case Cast _ -> type.getRepresentation() == TypeKind.Representation.TEXT || type.kind() == TypeKind.TIMESTAMPTZ;
+            case Call call ->
+                !CHEAP_FUNCTIONS.contains(call.getName())
+                        || call.signature().contains("interval")
+                        || type.equals(DataType.NUMERIC);
+            case Cast _ ->
+                type.getRepresentation() == TypeKind.Representation.TEXT || type.kind() == TypeKind.TIMESTAMPTZ;
             case ArrayComparison _ -> true;
             default -> false;
         };

@@ -1,24 +1,25 @@
 package gangway.expression.evaluation;
 
-import gangway.columnar.Vector;
+import gangway.columnar.Batch;
+import gangway.columnar.DataType;
+import gangway.columnar.Dictionary;
+import gangway.columnar.DictionaryVector;
+import gangway.columnar.Gatherer;
+import gangway.columnar.LongVector;
 import gangway.columnar.SqlException;
 import gangway.columnar.TypeKind;
-import gangway.columnar.LongVector;
-import gangway.columnar.DataType;
-import java.util.Arrays;
-import gangway.columnar.DictionaryVector;
-import java.util.Objects;
-import gangway.expression.EvaluationContext;
-import gangway.columnar.simd.FlagLoops;
-import gangway.expression.function.RowFailures;
-import org.jspecify.annotations.Nullable;
-import gangway.expression.kernel.Casts;
-import gangway.expression.kernel.Buffers;
-import gangway.columnar.simd.ReductionLoops;
-import gangway.columnar.Gatherer;
-import gangway.columnar.Dictionary;
-import gangway.columnar.Batch;
+import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
+import gangway.columnar.simd.FlagLoops;
+import gangway.columnar.simd.ReductionLoops;
+import gangway.expression.EvaluationContext;
+import gangway.expression.function.RowFailures;
+import gangway.expression.kernel.Buffers;
+import gangway.expression.kernel.Casts;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Evaluates a non-volatile function of one key once per value: per dictionary entry, or per distinct long while there are
  * few. A value is evaluated when a row that is not excluded first has it, so the errors are those of evaluation by row.
@@ -60,7 +61,10 @@ final class MemoizingNode implements Node {
     private final class Memo {
         final @Nullable Dictionary dictionary;
         final MemoizedResults results = new MemoizedResults(type);
-        @Nullable KeyIndex index;
+
+        @Nullable
+        KeyIndex index;
+
         long rowCount;
         int nullKeyEntry = KeyIndex.MISSING;
         boolean hasNullForValue;
@@ -88,7 +92,8 @@ final class MemoizingNode implements Node {
         int rowCount = batch.rowCount();
         Vector keys = key.evaluate(batch, excluded);
         KeyIndex index = prepareIndex(keys, rowCount);
-        if (index == null || !(findEntries(index, keys, excluded, rowCount) || addMissingKeys(index, keys, excluded, rowCount))) {
+        if (index == null
+                || !(findEntries(index, keys, excluded, rowCount) || addMissingKeys(index, keys, excluded, rowCount))) {
             return function.evaluate(new Batch(rowCount, keys), excluded);
         }
         int[] entries = buffers.getInts(rowCount);
@@ -117,9 +122,14 @@ final class MemoizingNode implements Node {
         if (memo.index == null) {
             memo.index = dictionary == null ? new KeyIndex.OfLongs(maxKeyCount) : new KeyIndex.OfCodes(dictionary);
         }
+        boolean isSmall = size <= rowCount / MIN_ROWS_PER_KEY;
+        boolean needsStableDictionary = type.getRepresentation() == TypeKind.Representation.TEXT
+                && memo.rowCount * COMPLETION_ENTRIES_PER_ROW >= size;
         // A dictionary may hold the empty string in place of NULL, which is not a valid json or bytea value.
-        if (dictionary != null && !memo.isCompleted && memo.rowCount * COMPLETION_ENTRIES_PER_ROW >= size
-                && type.getRepresentation() == TypeKind.Representation.TEXT && Casts.isString(missingKeys.getType().kind())) {
+        if (dictionary != null
+                && !memo.isCompleted
+                && (isSmall || needsStableDictionary)
+                && Casts.isString(missingKeys.getType().kind())) {
             memo.isCompleted = true;
             addAllEntries(memo.index, dictionary);
         }
@@ -149,7 +159,8 @@ final class MemoizingNode implements Node {
         memo.isAbandoned = true;
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             if (entries[rowIndex] == KeyIndex.MISSING
-                    && (keys.isNull(rowIndex) ? memo.nullKeyEntry : index.findEntry(keys, rowIndex)) == KeyIndex.MISSING) {
+                    && (keys.isNull(rowIndex) ? memo.nullKeyEntry : index.findEntry(keys, rowIndex))
+                            == KeyIndex.MISSING) {
                 if (index.isFull()) {
                     if (memo.rowCount - rowCount + rowIndex >= (long) MIN_ROWS_PER_KEY * maxKeyCount) {
                         memo = new Memo(null);
@@ -164,7 +175,7 @@ final class MemoizingNode implements Node {
         return findEntries(index, keys, excluded, rowCount);
     }
 
-    /** Evaluates the unused entries too, so that the result's dictionary stops changing. */
+    /** Evaluates the unused entries too, so that no row misses and the result's dictionary stops changing. */
     private void addAllEntries(KeyIndex index, Dictionary dictionary) {
         int[] codes = new int[dictionary.getSize()];
         Arrays.setAll(codes, code -> code);

@@ -1,12 +1,9 @@
 package gangway.expression.evaluation;
 
-import java.util.Map;
 import com.google.common.collect.Lists;
-import com.google.common.collect.ObjectArrays;
 import gangway.columnar.DataType;
 import gangway.columnar.Dictionary;
 import gangway.columnar.TextVector;
-import gangway.columnar.TypeKind.Representation;
 import gangway.columnar.VectorBuilder;
 import gangway.expression.ComparisonOperator;
 import gangway.expression.EvaluationContext;
@@ -26,10 +23,8 @@ import gangway.expression.Expression.Not;
 import gangway.expression.Expression.Or;
 import gangway.expression.Expression.Parameter;
 import gangway.expression.Expressions;
-import gangway.expression.Volatility;
 import gangway.expression.kernel.BooleanKernels;
 import gangway.expression.kernel.CastKernels;
-import gangway.expression.kernel.Casts;
 import gangway.expression.kernel.ComparisonKernel;
 import gangway.expression.kernel.InSetKernel;
 import gangway.expression.kernel.Kernel;
@@ -40,6 +35,7 @@ import gangway.expression.library.FunctionDefinition;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** Translates an expression to a tree of nodes. Buffers are allocated on first use, so this takes microseconds. */
 final class NodeCompiler {
@@ -61,9 +57,13 @@ final class NodeCompiler {
      * @param isNullFalse whether the expressions are predicates whose consumer does not distinguish NULL from false
      */
     static List<Node> compileNodes(List<Expression> expressions, boolean isNullFalse, EvaluationContext context) {
-        List<Expression> prepared = expressions.stream().map(expression -> Expressions.rewriteBottomUp(expression, MemoKeys::exposeDate)).toList();
+        List<Expression> prepared = expressions.stream()
+                .map(expression -> Expressions.rewriteBottomUp(expression, MemoKeys::exposeDate))
+                .toList();
         NodeCompiler compiler = new NodeCompiler(prepared, context, true);
-        return prepared.stream().map(expression -> compiler.compileNode(expression, isNullFalse)).toList();
+        return prepared.stream()
+                .map(expression -> compiler.compileNode(expression, isNullFalse))
+                .toList();
     }
 
     /** Compiles an expression that another node evaluates on batches of its own. */
@@ -75,11 +75,11 @@ final class NodeCompiler {
         return compileNode(expression, false);
     }
 
-
-
     private Node compileNode(Expression expression, boolean isNullFalse) {
         SharedNode.Result result = sharedResults.isEmpty() ? null : sharedResults.get(expression);
-        return result == null ? compileUnshared(expression, isNullFalse) : new SharedNode(compileUnshared(expression, false), result);
+        return result == null
+                ? compileUnshared(expression, isNullFalse)
+                : new SharedNode(compileUnshared(expression, false), result);
     }
 
     private Node compileUnshared(Expression expression, boolean isNullFalse) {
@@ -116,9 +116,7 @@ final class NodeCompiler {
             case InList inList -> compileInList(inList, isNullFalse);
             case ArrayComparison comparison ->
                 compileKernel(
-                        new ArrayComparisonKernel(comparison, context),
-                        false,
-                        Expressions.getChildren(comparison));
+                        new ArrayComparisonKernel(comparison, context), false, Expressions.getChildren(comparison));
             case Case choice -> compileCase(choice);
             case Coalesce coalesce -> new CoalesceNode(compileOperands(coalesce.operands(), false), coalesce.type());
         };
@@ -135,14 +133,17 @@ final class NodeCompiler {
     private Operand[] compileOperands(List<Expression> expressions, boolean isNullFalse) {
         Operand[] operands = new Operand[expressions.size()];
         for (int index = 0; index < operands.length; index++) {
-            operands[index] =
-                    new Operand(compileNode(expressions.get(index), isNullFalse), Operand.isEager(expressions.get(index)));
+            operands[index] = new Operand(
+                    compileNode(expressions.get(index), isNullFalse), Operand.isEager(expressions.get(index)));
         }
         return operands;
     }
 
     private Node compileLogical(boolean isConjunction, List<Expression> operands, boolean isNullFalse) {
-        return new LogicalNode(isConjunction, new OperandOrder(operands, compileOperands(operands, isNullFalse), isConjunction), isNullFalse);
+        return new LogicalNode(
+                isConjunction,
+                new OperandOrder(operands, compileOperands(operands, isNullFalse), isConjunction),
+                isNullFalse);
     }
 
     private Node compileComparison(Comparison comparison) {
@@ -187,7 +188,8 @@ final class NodeCompiler {
             }
         }
         if (tests.isEmpty()) {
-            return new KernelNode(new InSetKernel(inList.operand().type(), values), true, compileValue(inList.operand()));
+            return new KernelNode(
+                    new InSetKernel(inList.operand().type(), values), true, compileValue(inList.operand()));
         }
         tests.addFirst(new InList(inList.operand(), constants));
         return compileLogical(false, tests, isNullFalse);
@@ -219,8 +221,4 @@ final class NodeCompiler {
         return new KernelNode(
                 lookup, true, new CaseNode(conditions, compileOperands(indexes, false), DataType.INTEGER));
     }
-
-
-
-
 }

@@ -1,17 +1,18 @@
 package gangway.expression.evaluation;
 
-import gangway.expression.Expressions;
-import gangway.expression.Expression.Or;
-import gangway.expression.Expression.IsNull;
-import gangway.expression.Expression.Cast;
-import gangway.expression.kernel.CastKernels;
-import gangway.expression.Expression.Not;
-import gangway.expression.Expression.Constant;
-import gangway.expression.Expression;
-import gangway.expression.Expression.ColumnReference;
 import gangway.columnar.TypeKind.Representation;
-import gangway.expression.Expression.Comparison;
+import gangway.expression.Expression;
 import gangway.expression.Expression.And;
+import gangway.expression.Expression.Cast;
+import gangway.expression.Expression.ColumnReference;
+import gangway.expression.Expression.Comparison;
+import gangway.expression.Expression.Constant;
+import gangway.expression.Expression.IsNull;
+import gangway.expression.Expression.Not;
+import gangway.expression.Expression.Or;
+import gangway.expression.Expressions;
+import gangway.expression.kernel.CastKernels;
+
 /**
  * An operand of a conditional form.
  *

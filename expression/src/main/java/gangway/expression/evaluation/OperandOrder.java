@@ -1,15 +1,16 @@
 package gangway.expression.evaluation;
 
-import gangway.columnar.SqlException;
-import java.util.List;
-import gangway.expression.function.RowFailures;
 import gangway.columnar.Batch;
-import gangway.expression.Expression;
 import gangway.columnar.LongVector;
-import java.util.stream.IntStream;
-import java.util.Arrays;
+import gangway.columnar.SqlException;
+import gangway.expression.Expression;
 import gangway.expression.function.FunctionRegistry;
+import gangway.expression.function.RowFailures;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
 /**
  * Orders the operands of {@code AND} or {@code OR} by their cost for each row that they decide. Both depend on the data and its
  * encoding, so each operand is timed on a sample, at growing intervals. An operand that can fail stays behind all that were
@@ -33,8 +34,10 @@ final class OperandOrder {
         writtenOperands = operands;
         decidingValue = isConjunction ? 0 : 1;
         canFail = new boolean[operands.length];
-        boolean isFixed = operands.length < 2 || operands.length > MAX_OPERAND_COUNT
-                || Arrays.stream(operands).allMatch(Operand::isEager) || expressions.stream().anyMatch(FunctionRegistry::isVolatile);
+        boolean isFixed = operands.length < 2
+                || operands.length > MAX_OPERAND_COUNT
+                || Arrays.stream(operands).allMatch(Operand::isEager)
+                || expressions.stream().anyMatch(FunctionRegistry::isVolatile);
         nextSampledBatch = isFixed ? Long.MAX_VALUE : 1;
         for (int index = 0; !isFixed && index < operands.length; index++) {
             canFail[index] = RowFailures.canFail(expressions.get(index));
@@ -46,7 +49,9 @@ final class OperandOrder {
         if (batch.rowCount() >= MIN_BATCH_ROW_COUNT && ++batchCount == nextSampledBatch) {
             nextSampledBatch *= INTERVAL_GROWTH;
             sortOperands(Arrays.stream(writtenOperands)
-                    .mapToDouble(operand -> operand.isEager() ? 0 : measureRank(operand.node(), new Batch(SAMPLE_ROW_COUNT, batch.columns())))
+                    .mapToDouble(operand -> operand.isEager()
+                            ? 0
+                            : measureRank(operand.node(), new Batch(SAMPLE_ROW_COUNT, batch.columns())))
                     .toArray());
         }
         return operands;
@@ -69,7 +74,8 @@ final class OperandOrder {
     }
 
     private void sortOperands(double[] ranks) {
-        List<Integer> remaining = new ArrayList<>(IntStream.range(0, ranks.length).boxed().toList());
+        List<Integer> remaining =
+                new ArrayList<>(IntStream.range(0, ranks.length).boxed().toList());
         operands = new Operand[ranks.length];
         for (int position = 0; position < operands.length; position++) {
             Integer best = remaining.getFirst();

@@ -1,17 +1,19 @@
 package gangway.expression.evaluation;
 
-import gangway.columnar.Vector;
-import java.util.HashMap;
-import gangway.expression.Expressions;
-import java.util.List;
+import static java.util.Objects.requireNonNull;
+
 import gangway.columnar.Batch;
+import gangway.columnar.Vector;
 import gangway.expression.Expression;
-import org.jspecify.annotations.Nullable;
+import gangway.expression.Expressions;
+import gangway.expression.function.FunctionRegistry;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import gangway.expression.function.FunctionRegistry;
-import static java.util.Objects.requireNonNull;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One occurrence of a repeated subexpression. The first occurrence that is evaluated for all rows of a batch gives its result
  * to the others. Each has its own node, because one inside a condition may be reached first, for only some rows.
@@ -30,7 +32,8 @@ record SharedNode(Node node, Result result) implements Node {
         return results;
     }
 
-    private static void collectRepetitions(List<Expression> expressions, Set<Expression> visited, Map<Expression, Result> results) {
+    private static void collectRepetitions(
+            List<Expression> expressions, Set<Expression> visited, Map<Expression, Result> results) {
         for (Expression expression : expressions) {
             List<Expression> children = Expressions.getChildren(expression);
             if (children.isEmpty() || visited.add(expression) || FunctionRegistry.isVolatile(expression)) {

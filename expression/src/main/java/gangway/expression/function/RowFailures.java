@@ -1,10 +1,10 @@
 package gangway.expression.function;
 
-import gangway.columnar.SqlException;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Maps;
 import gangway.columnar.DataType;
+import gangway.columnar.SqlException;
 import gangway.columnar.TypeKind;
 import gangway.expression.Expression;
 import gangway.expression.Expression.ArrayComparison;
@@ -58,8 +58,7 @@ public final class RowFailures {
 
     /** Functions that have a result for every value of one argument, with the index of that argument. */
     private static final ImmutableMap<String, Integer> TOTAL_ARGUMENT_INDEXES = ImmutableMap.<String, Integer>builder()
-            .putAll(Maps.toMap(
-                    List.of("~~", "!~~", "~~*", "!~~*", "~", "!~", "~*", "!~*", "split_part"), _ -> 0))
+            .putAll(Maps.toMap(List.of("~~", "!~~", "~~*", "!~~*", "~", "!~", "~*", "!~*", "split_part"), _ -> 0))
             .putAll(Maps.toMap(List.of("date_trunc", "date_part", "extract"), _ -> 1))
             .buildOrThrow();
 

@@ -1,7 +1,6 @@
 package gangway.expression.kernel;
 
 import gangway.columnar.Decimal;
-import gangway.columnar.DecimalVector;
 import gangway.columnar.DoubleVector;
 import gangway.columnar.LongVector;
 import gangway.columnar.TypeKind;
@@ -70,10 +69,6 @@ public final class ArithmeticKernels {
             return new LongVector(results, nulls);
         };
     }
-
-
-
-
 
     public static Kernel createFloatKernel(ArithmeticOperator operator, TypeKind kind) {
         Buffers buffers = new Buffers();

@@ -1,15 +1,14 @@
 package gangway.expression.kernel;
 
+import gangway.columnar.DataType;
 import gangway.columnar.Decimal;
-import gangway.columnar.DoubleVector;
 import gangway.columnar.DecimalVector;
 import gangway.columnar.DictionaryVector;
-import gangway.columnar.DataType;
+import gangway.columnar.DoubleVector;
 import gangway.columnar.LongVector;
 import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
 import gangway.columnar.simd.FlagLoops;
-import gangway.expression.kernel.Buffers;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -22,8 +21,8 @@ public final class BranchSelector {
     private final VectorBuilder builder;
     private final Buffers buffers = new Buffers();
     private final Buffers choiceBuffers = new Buffers();
-private final DictionaryMerger dictionaries = new DictionaryMerger();
-private DecimalVector decimals = DecimalVector.EMPTY;
+    private final DictionaryMerger dictionaries = new DictionaryMerger();
+    private DecimalVector decimals = DecimalVector.EMPTY;
 
     public BranchSelector(DataType type, int branchCount) {
         branchResults = new Vector[branchCount];
@@ -74,7 +73,8 @@ private DecimalVector decimals = DecimalVector.EMPTY;
         decimals = decimals.ensureCapacity(rowCount);
         Decimal value = new Decimal();
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            value.loadRow((DecimalVector) branchResults[(int) choices[rowIndex]], rowIndex).storeRow(decimals, rowIndex);
+            value.loadRow((DecimalVector) branchResults[(int) choices[rowIndex]], rowIndex)
+                    .storeRow(decimals, rowIndex);
         }
         return decimals;
     }

@@ -1,11 +1,8 @@
 package gangway.expression.kernel;
 
-import java.time.ZoneOffset;
-import gangway.expression.value.TimeZones;
 import static java.util.Objects.requireNonNull;
 
 import gangway.columnar.DataType;
-import gangway.columnar.LongVector;
 import gangway.columnar.TypeKind;
 import gangway.columnar.TypeKind.Representation;
 import gangway.columnar.VectorBuilder;
@@ -13,8 +10,9 @@ import gangway.expression.EvaluationContext;
 import gangway.expression.Expression.Cast;
 import gangway.expression.text.TextCodec;
 import gangway.expression.text.TextRows;
-import gangway.expression.value.DateTimes;
 import gangway.expression.value.Integers;
+import gangway.expression.value.TimeZones;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
@@ -55,8 +53,11 @@ public final class CastKernels {
                 return DateTimeKernels.createDateToTimestamp(general);
             }
             boolean isLocal = source.kind() == TypeKind.TIMESTAMP
-                    || (source.kind() == TypeKind.TIMESTAMPTZ && TimeZones.parseSetting(context.getSession().timeZone()).equals(ZoneOffset.UTC));
-            return isLocal && target.kind() == TypeKind.DATE ? LongKernels.guardInfinity(new int[] {0}, DateTimeKernels.createTimestampToDate(), general)
+                    || (source.kind() == TypeKind.TIMESTAMPTZ
+                            && TimeZones.parseSetting(context.getSession().timeZone())
+                                    .equals(ZoneOffset.UTC));
+            return isLocal && target.kind() == TypeKind.DATE
+                    ? LongKernels.guardInfinity(new int[] {0}, DateTimeKernels.createTimestampToDate(), general)
                     : general;
         }
         Kernel unboxed = createUnboxedKernel(cast, context);
@@ -67,6 +68,9 @@ public final class CastKernels {
                 Casts.createConverter(source, target, cast.isExplicit(), context.getSession());
         Kernel boxed = new BoxedKernel(
                 row -> converter.apply(requireNonNull(row.getValue(0))), List.of(cast.operand()), target, context);
+        if (target.kind() == TypeKind.VARCHAR && Casts.isString(source.kind()) && !source.storesPadding()) {
+            return createLengthCheck(target.precision(), boxed);
+        }
         return NumberCastKernels.createKernel(source, target, converter, boxed);
     }
 
@@ -88,6 +92,19 @@ public final class CastKernels {
         return null;
     }
 
+    /** Passes a batch on unchanged if no string has more than {@code maxLength} bytes. */
+    private static Kernel createLengthCheck(int maxLength, Kernel fallback) {
+        return (arguments, rowCount, nulls) -> {
+            TextRows rows = TextRows.of(arguments[0]);
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                if (rows.getEnd(rowIndex) - rows.getStart(rowIndex) > maxLength) {
+                    return fallback.apply(arguments, rowCount, nulls);
+                }
+            }
+            return arguments[0].withNulls(nulls);
+        };
+    }
+
     private static Kernel createParser(DataType target, EvaluationContext context) {
         TextCodec codec = TextCodec.forType(target, context.getSession());
         VectorBuilder results = new VectorBuilder(target);
@@ -104,8 +121,6 @@ public final class CastKernels {
             return results.build();
         };
     }
-
-
 
     private static boolean isDateTime(DataType type) {
         return switch (type.kind()) {

@@ -1,6 +1,5 @@
 package gangway.expression.kernel;
 
-import gangway.expression.value.ZoneConverter;
 import gangway.columnar.DataType;
 import gangway.columnar.Interval;
 import gangway.columnar.SqlException;
@@ -15,6 +14,7 @@ import gangway.expression.value.Integers;
 import gangway.expression.value.Numerics;
 import gangway.expression.value.Texts;
 import gangway.expression.value.TimeZones;
+import gangway.expression.value.ZoneConverter;
 import java.math.BigDecimal;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -94,8 +94,8 @@ public final class Casts {
         ZoneId zone = from == TypeKind.TIMESTAMPTZ || to == TypeKind.TIMESTAMPTZ
                 ? TimeZones.parseSetting(session.timeZone())
                 : ZoneOffset.UTC;
-ZoneConverter converter = new ZoneConverter(zone);
-return value -> {
+        ZoneConverter converter = new ZoneConverter(zone);
+        return value -> {
             if (DateTimes.hasInfinity(from) && DateTimes.isInfinite(value)) {
                 if (to == TypeKind.TIME) {
                     throw SqlException.createUnsupported("the time of an infinite timestamp");

@@ -1,13 +1,14 @@
 package gangway.expression.kernel;
 
+import gangway.columnar.DataType;
+import gangway.columnar.TypeKind;
 import gangway.columnar.Vector;
+import gangway.columnar.simd.FlagLoops;
 import gangway.expression.ComparisonOperator;
 import gangway.expression.Expression.Call;
-import gangway.columnar.simd.FlagLoops;
-import gangway.columnar.TypeKind;
-import org.jspecify.annotations.Nullable;
-import gangway.columnar.DataType;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** Kernels for the functions that return one of their arguments after comparing them. */
 public final class ChoiceKernels {
     private ChoiceKernels() {}
@@ -15,10 +16,15 @@ public final class ChoiceKernels {
     /** Creates the kernel of {@code greatest} or {@code least}, which ignore NULL arguments. */
     public static Kernel createExtreme(Call call, ComparisonOperator replacesResult, Kernel boxed) {
         DataType type = call.type();
-        if (!canCompareVectors(call) || call.arguments().stream().anyMatch(argument -> argument.type().scale() != type.scale())) {
+        if (!canCompareVectors(call)
+                || call.arguments().stream()
+                        .anyMatch(argument -> argument.type().scale() != type.scale())) {
             return boxed;
         }
-        List<Kernel> steps = call.arguments().stream().skip(1).map(_ -> createExtremeOfTwo(type, replacesResult)).toList();
+        List<Kernel> steps = call.arguments().stream()
+                .skip(1)
+                .map(_ -> createExtremeOfTwo(type, replacesResult))
+                .toList();
         return (arguments, rowCount, excluded) -> {
             Vector result = arguments[0];
             for (int index = 1; index < arguments.length; index++) {
@@ -29,10 +35,14 @@ public final class ChoiceKernels {
     }
 
     public static Kernel createNullIf(Call call, Kernel boxed) {
-        if (!canCompareVectors(call) || call.arguments().getFirst().type().scale() != call.type().scale()) {
+        if (!canCompareVectors(call)
+                || call.arguments().getFirst().type().scale() != call.type().scale()) {
             return boxed;
         }
-        ComparisonKernel comparison = new ComparisonKernel(ComparisonOperator.EQUAL, call.arguments().getFirst().type(), call.arguments().getLast().type());
+        ComparisonKernel comparison = new ComparisonKernel(
+                ComparisonOperator.EQUAL,
+                call.arguments().getFirst().type(),
+                call.arguments().getLast().type());
         Buffers buffers = new Buffers();
         Buffers resultBuffers = new Buffers();
         return (arguments, rowCount, excluded) -> {
@@ -60,14 +70,21 @@ public final class ChoiceKernels {
     }
 
     /** Returns 1 where the comparison is true, and 0 where it is false or NULL. */
-    private static long[] testRows(ComparisonKernel comparison, Vector[] operands, int rowCount, boolean @Nullable [] excluded, Buffers buffers) {
-        boolean[] nulls = buffers.mergeFlags(buffers.mergeFlags(excluded, operands[0].nulls(), rowCount), operands[1].nulls(), rowCount);
+    private static long[] testRows(
+            ComparisonKernel comparison,
+            Vector[] operands,
+            int rowCount,
+            boolean @Nullable [] excluded,
+            Buffers buffers) {
+        boolean[] nulls = buffers.mergeFlags(
+                buffers.mergeFlags(excluded, operands[0].nulls(), rowCount), operands[1].nulls(), rowCount);
         return buffers.replaceNulls(comparison.apply(operands, rowCount, nulls), 0, rowCount);
     }
 
     /** The other types are compared by their sort keys. */
     private static boolean canCompareVectors(Call call) {
-        return call.arguments().stream().map(argument -> argument.type().kind())
+        return call.arguments().stream()
+                .map(argument -> argument.type().kind())
                 .noneMatch(kind -> kind == TypeKind.JSONB || kind == TypeKind.CHAR || kind == TypeKind.ARRAY);
     }
 }

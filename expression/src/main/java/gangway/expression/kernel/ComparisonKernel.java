@@ -105,7 +105,8 @@ public final class ComparisonKernel implements Kernel {
                                 aligner.getSecondValues(rowCount),
                                 results.lows(),
                                 rowCount);
-                        return isAligned ? DecimalKernel.Coverage.ALL : DecimalKernel.Coverage.NONE; });
+                        return isAligned ? DecimalKernel.Coverage.ALL : DecimalKernel.Coverage.NONE;
+                    });
         }
         return decimalKernel;
     }

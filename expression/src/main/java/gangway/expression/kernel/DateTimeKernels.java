@@ -1,11 +1,13 @@
 package gangway.expression.kernel;
 
-import gangway.columnar.Vector;
-import gangway.columnar.IntervalVector;
-import org.jspecify.annotations.Nullable;
-import gangway.columnar.LongVector;
-import gangway.expression.value.DateTimes;
 import static gangway.expression.value.DateTimes.MICROS_PER_DAY;
+
+import gangway.columnar.IntervalVector;
+import gangway.columnar.LongVector;
+import gangway.columnar.Vector;
+import gangway.expression.value.DateTimes;
+import org.jspecify.annotations.Nullable;
+
 /** Loops for the date and time operations whose arguments have too many values to memoize. All values are finite. */
 public final class DateTimeKernels {
 
@@ -21,7 +23,8 @@ public final class DateTimeKernels {
                 results = results.ensureCapacity(rowCount);
                 long[] micros = results.micros();
                 int[] days = results.days();
-                LongLoops.subtract(((LongVector) arguments[0]).values(), ((LongVector) arguments[1]).values(), micros, rowCount);
+                LongLoops.subtract(
+                        ((LongVector) arguments[0]).values(), ((LongVector) arguments[1]).values(), micros, rowCount);
                 for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
                     days[rowIndex] = (int) (micros[rowIndex] / MICROS_PER_DAY);
                     micros[rowIndex] -= days[rowIndex] * MICROS_PER_DAY;
@@ -41,7 +44,9 @@ public final class DateTimeKernels {
             for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
                 long days = intervals.days()[rowIndex];
                 long micros = intervals.micros()[rowIndex];
-                excessBits |= intervals.months()[rowIndex] | ((days ^ (days >> 63)) >> 25) | ((micros ^ (micros >> 63)) >> 62);
+                excessBits |= intervals.months()[rowIndex]
+                        | ((days ^ (days >> 63)) >> 25)
+                        | ((micros ^ (micros >> 63)) >> 62);
                 results[rowIndex] = days * MICROS_PER_DAY + micros;
             }
             return excessBits == 0 ? new LongVector(results, nulls) : fallback.apply(arguments, rowCount, nulls);

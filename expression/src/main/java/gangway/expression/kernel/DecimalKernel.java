@@ -61,8 +61,8 @@ public final class DecimalKernel implements Kernel {
     }
 
     @CanIgnoreReturnValue
-DecimalKernel setBatchFunction(BatchFunction newFunction) {
-batchFunction = newFunction;
+    DecimalKernel setBatchFunction(BatchFunction newFunction) {
+        batchFunction = newFunction;
         return this;
     }
 
@@ -75,7 +75,7 @@ batchFunction = newFunction;
         }
         results = results.ensureCapacity(rowCount);
         Coverage coverage = batchFunction.apply(first, second, rowCount, results);
-if (coverage != Coverage.ALL && !applyToRows(first, second, rowCount, nulls, coverage)) {
+        if (coverage != Coverage.ALL && !applyToRows(first, second, rowCount, nulls, coverage)) {
             return fallback.apply(arguments, rowCount, nulls);
         }
         DecimalVector decimals = results.withNulls(nulls);
@@ -92,12 +92,14 @@ if (coverage != Coverage.ALL && !applyToRows(first, second, rowCount, nulls, cov
         return arguments[index] instanceof DecimalVector decimals ? decimals : null;
     }
 
-    private boolean applyToRows(DecimalVector firsts, DecimalVector seconds, int rowCount, boolean @Nullable [] nulls, Coverage coverage) {
+    private boolean applyToRows(
+            DecimalVector firsts, DecimalVector seconds, int rowCount, boolean @Nullable [] nulls, Coverage coverage) {
         Decimal first = new Decimal();
         Decimal second = new Decimal();
         DecimalVector target = results;
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            if ((coverage == Coverage.NONE || target.scales()[rowIndex] == DEFERRED) && (nulls == null || !nulls[rowIndex])) {
+            if ((coverage == Coverage.NONE || target.scales()[rowIndex] == DEFERRED)
+                    && (nulls == null || !nulls[rowIndex])) {
                 if (!function.apply(first.loadRow(firsts, rowIndex), second.loadRow(seconds, rowIndex))) {
                     return false;
                 }

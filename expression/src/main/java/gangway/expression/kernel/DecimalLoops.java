@@ -1,11 +1,13 @@
 package gangway.expression.kernel;
 
+import static gangway.expression.kernel.DecimalKernel.DEFERRED;
+
 import gangway.columnar.Decimal;
+import gangway.columnar.DecimalVector;
+import gangway.expression.kernel.DecimalKernel.Coverage;
 import gangway.expression.value.Numerics;
 import java.util.Arrays;
-import gangway.columnar.DecimalVector;
-import static gangway.expression.kernel.DecimalKernel.DEFERRED;
-import gangway.expression.kernel.DecimalKernel.Coverage;
+
 /** The batch functions of {@link DecimalKernel}. They cover usual magnitudes, and leave other rows to {@link Decimal}. */
 final class DecimalLoops {
     /** Exceeds the relative error of an estimated value after a multiplication and a division by powers of ten. */
@@ -37,7 +39,8 @@ final class DecimalLoops {
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             long left = first.lows()[rowIndex];
             long right = second.lows()[rowIndex];
-            results.highs()[rowIndex] = Decimal.multiplyHigh(first.highs()[rowIndex], left, second.highs()[rowIndex], right);
+            results.highs()[rowIndex] =
+                    Decimal.multiplyHigh(first.highs()[rowIndex], left, second.highs()[rowIndex], right);
             results.lows()[rowIndex] = left * right;
         }
         return addScales(first.scales(), second.scales(), rowCount, results.scales()) ? Coverage.ALL : Coverage.NONE;
@@ -51,18 +54,27 @@ final class DecimalLoops {
         computeQuotientScales(dividends, divisors, rowCount, results.scales());
         Coverage coverage = Coverage.ALL;
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            int exponent = results.scales()[rowIndex] + divisors.scales()[rowIndex] - dividends.scales()[rowIndex];
+            int exponent = results.scales()[rowIndex]
+                    + divisors.scales()[rowIndex]
+                    - dividends.scales()[rowIndex];
             long dividend = Math.abs(dividends.lows()[rowIndex]);
             long divisor = Math.abs(divisors.lows()[rowIndex]);
             double scaledDividend = (double) dividend * Decimal.estimatePower(exponent);
             double reciprocal = 1 / (double) divisor;
             double quotient = scaledDividend * reciprocal;
-            if (scaledDividend < 0x1p110 && quotient < 0x1p78 && dividend >= 0 && divisor >>> 45 == 0 && results.scales()[rowIndex] != DEFERRED) {
+            if (scaledDividend < 0x1p110
+                    && quotient < 0x1p78
+                    && dividend >= 0
+                    && divisor >>> 45 == 0
+                    && results.scales()[rowIndex] != DEFERRED) {
                 long leadingBits = (long) (quotient / (1 << OMITTED_BIT_COUNT));
-                long remainder = dividend * Decimal.getPowerLow(exponent) + (divisor >> 1) - (leadingBits << OMITTED_BIT_COUNT) * divisor;
+                long remainder = dividend * Decimal.getPowerLow(exponent)
+                        + (divisor >> 1)
+                        - (leadingBits << OMITTED_BIT_COUNT) * divisor;
                 long correction = (long) Math.rint((double) remainder * reciprocal);
                 correction += (remainder - correction * divisor) >> 63;
-                results.highs()[rowIndex] = (leadingBits + (correction >> OMITTED_BIT_COUNT)) >> (Long.SIZE - OMITTED_BIT_COUNT);
+                results.highs()[rowIndex] =
+                        (leadingBits + (correction >> OMITTED_BIT_COUNT)) >> (Long.SIZE - OMITTED_BIT_COUNT);
                 results.lows()[rowIndex] = (leadingBits << OMITTED_BIT_COUNT) + correction;
             } else {
                 results.scales()[rowIndex] = DEFERRED;
@@ -79,7 +91,9 @@ final class DecimalLoops {
         Arrays.fill(results.scales(), 0, rowCount, (byte) scale);
         Coverage coverage = Coverage.ALL;
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            double scaled = Decimal.estimateValue(values.highs()[rowIndex], values.lows()[rowIndex]) * factor / Decimal.estimatePower(values.scales()[rowIndex]);
+            double scaled = Decimal.estimateValue(values.highs()[rowIndex], values.lows()[rowIndex])
+                    * factor
+                    / Decimal.estimatePower(values.scales()[rowIndex]);
             double rounded = Math.rint(scaled);
             results.lows()[rowIndex] = (long) rounded;
             if (!isCertain(scaled, rounded) || Math.abs(rounded) > (double) maxResult) {
@@ -96,10 +110,12 @@ final class DecimalLoops {
         return 0.5 - Math.abs(estimate - rounded) > Math.abs(estimate) * MAX_RELATIVE_ERROR;
     }
 
-    private static void computeQuotientScales(DecimalVector dividends, DecimalVector divisors, int rowCount, byte[] scales) {
+    private static void computeQuotientScales(
+            DecimalVector dividends, DecimalVector divisors, int rowCount, byte[] scales) {
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             int scale = Numerics.getQuotientScale(
-                    Math.abs(dividends.lows()[rowIndex]) & Long.MAX_VALUE, dividends.scales()[rowIndex],
+                    Math.abs(dividends.lows()[rowIndex]) & Long.MAX_VALUE,
+                            dividends.scales()[rowIndex],
                     Math.abs(divisors.lows()[rowIndex]) & Long.MAX_VALUE, divisors.scales()[rowIndex]);
             scales[rowIndex] = (byte) Math.min(scale, DEFERRED);
         }
@@ -133,6 +149,8 @@ final class DecimalLoops {
             highBits |= values.highs()[rowIndex] ^ sign;
             lowBits |= values.lows()[rowIndex] ^ sign;
         }
-        return highBits == 0 ? Long.SIZE - Long.numberOfLeadingZeros(lowBits) : 2 * Long.SIZE - Long.numberOfLeadingZeros(highBits);
+        return highBits == 0
+                ? Long.SIZE - Long.numberOfLeadingZeros(lowBits)
+                : 2 * Long.SIZE - Long.numberOfLeadingZeros(highBits);
     }
 }

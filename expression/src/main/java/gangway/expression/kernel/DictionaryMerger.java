@@ -1,15 +1,16 @@
 package gangway.expression.kernel;
 
-import gangway.columnar.Vector;
-import gangway.columnar.Dictionary;
 import com.google.common.collect.Lists;
-import gangway.columnar.TextVector;
-import org.jspecify.annotations.Nullable;
-import java.util.Arrays;
-import gangway.columnar.VectorBuilder;
 import gangway.columnar.DataType;
-import java.util.List;
+import gangway.columnar.Dictionary;
 import gangway.columnar.DictionaryVector;
+import gangway.columnar.TextVector;
+import gangway.columnar.Vector;
+import gangway.columnar.VectorBuilder;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** Merges the dictionary vectors of several branches into one, whose dictionary is the concatenation of theirs. */
 final class DictionaryMerger {
     private static final int MAX_DICTIONARY_BYTES = 16 << 10;
@@ -22,7 +23,8 @@ final class DictionaryMerger {
     /** Returns each row of the branch that it chooses, without null flags; or null if the dictionaries are too large. */
     @Nullable
     Vector mergeVectors(Vector[] branches, long[] choices, int rowCount) {
-        List<Dictionary> current = Lists.transform(Arrays.asList(branches), branch -> ((DictionaryVector) branch).dictionary());
+        List<Dictionary> current =
+                Lists.transform(Arrays.asList(branches), branch -> ((DictionaryVector) branch).dictionary());
         if (!sources.equals(current)) {
             sources = List.copyOf(current);
             merged = concatenateSources();

@@ -8,6 +8,7 @@ import gangway.columnar.TypeKind.Representation;
 import gangway.columnar.Values;
 import gangway.columnar.Vector;
 import gangway.expression.text.TextRows;
+import gangway.expression.text.TextSet;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
@@ -22,7 +23,7 @@ public final class InSetKernel implements Kernel {
     private final Object[] members;
     private final Buffers buffers = new Buffers();
     private long @Nullable [] longMembers;
-    private byte @Nullable [][] textMembers;
+    private @Nullable TextSet textMembers;
 
     public InSetKernel(DataType type, List<Object> members) {
         this.type = type;
@@ -83,35 +84,19 @@ public final class InSetKernel implements Kernel {
     }
 
     private void findText(TextRows rows, boolean @Nullable [] nulls, long[] results, int rowCount) {
-        byte[][] encoded = textMembers;
-        if (encoded == null) {
-            encoded = new byte[members.length][];
-            Arrays.setAll(encoded, index -> ((String) members[index]).getBytes(UTF_8));
-            textMembers = encoded;
+        if (textMembers == null) {
+            textMembers = new TextSet();
+            for (Object member : members) {
+                byte[] bytes = ((String) member).getBytes(UTF_8);
+                textMembers.addText(bytes, 0, bytes.length);
+            }
         }
+        TextSet set = textMembers;
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             if (nulls == null || !nulls[rowIndex]) {
                 results[rowIndex] =
-                        containsText(encoded, rows.bytes(), rows.getStart(rowIndex), rows.getEnd(rowIndex)) ? 1 : 0;
+                        Integer.signum(set.findEntry(rows.bytes(), rows.getStart(rowIndex), rows.getEnd(rowIndex)));
             }
         }
-    }
-
-    private static boolean containsText(byte[][] sortedMembers, byte[] bytes, int start, int end) {
-        int low = 0;
-        int high = sortedMembers.length;
-        while (low < high) {
-            int middle = (low + high) >>> 1;
-            int order =
-                    Arrays.compareUnsigned(bytes, start, end, sortedMembers[middle], 0, sortedMembers[middle].length);
-            if (order == 0) {
-                return true;
-            } else if (order < 0) {
-                high = middle;
-            } else {
-                low = middle + 1;
-            }
-        }
-        return false;
     }
 }

@@ -1,10 +1,6 @@
 package gangway.expression.kernel;
 
-import gangway.columnar.DoubleVector;
 import gangway.columnar.LongVector;
-import gangway.columnar.Vector;
-import gangway.expression.Expression;
-import java.util.Arrays;
 import java.util.function.LongBinaryOperator;
 import java.util.function.LongUnaryOperator;
 
@@ -41,14 +37,6 @@ public final class LongKernels {
             return new LongVector(results, nulls);
         };
     }
-
-
-
-
-
-
-
-
 
     /** Returns a kernel that uses {@code fallback} for a batch in which an argument at {@code dateIndexes} may be infinite. */
     public static Kernel guardInfinity(int[] dateIndexes, Kernel finite, Kernel fallback) {

@@ -60,7 +60,11 @@ final class NumberCastKernels {
                         && value.fitsInLong()
                         && (value.getLow() ^ value.getHigh()) <= max;
         long maxLong = target.kind() == TypeKind.NUMERIC ? Numerics.getMaxUnscaledValue(target) : max;
-        return scale >= Decimal.MAX_SCALE ? boxed : new DecimalKernel(List.of(source), target, function, boxed).setBatchFunction((values, _, rowCount, results) -> DecimalLoops.roundRows(values, scale, maxLong, rowCount, results));
+        return scale >= Decimal.MAX_SCALE
+                ? boxed
+                : new DecimalKernel(List.of(source), target, function, boxed)
+                        .setBatchFunction((values, _, rowCount, results) ->
+                                DecimalLoops.roundRows(values, scale, maxLong, rowCount, results));
     }
 
     private static Kernel createDecimalToDouble(Kernel fallback) {

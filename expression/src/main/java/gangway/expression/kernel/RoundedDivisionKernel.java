@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  * result unless the quotient is very large or near a tie, and such a row is computed exactly.
  */
 public final class RoundedDivisionKernel implements Kernel {
-    
 
     private final int dividendScale;
     private final int divisorScale;

@@ -8,6 +8,7 @@ import gangway.columnar.Interval;
 import gangway.columnar.LongVector;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.columnar.TypeKind;
 import gangway.columnar.Values;
 import gangway.columnar.Vector;
 import gangway.expression.EvaluationContext;
@@ -24,6 +25,7 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +45,7 @@ public final class Row {
     private final EvaluationContext context;
     private final DataType[] types;
     private final Utf8Slice[] texts;
+    private final TextRows[] textRows;
     private final @Nullable Object[] values;
 
     /** For each element of {@link #values}, the last {@link #callCount} at which it is valid. */
@@ -56,6 +59,7 @@ public final class Row {
     private boolean isResultNull;
     private @Nullable ZoneId zone;
     private @Nullable Object cacheKey;
+    private @Nullable Object secondCacheKey;
     private @Nullable Object cacheValue;
 
     public Row(List<Expression> arguments, EvaluationContext context) {
@@ -65,6 +69,7 @@ public final class Row {
         Arrays.setAll(types, index -> arguments.get(index).type());
         texts = new Utf8Slice[arguments.size()];
         Arrays.setAll(texts, _ -> new Utf8Slice());
+        textRows = new TextRows[arguments.size()];
         values = new Object[arguments.size()];
         lastValidCalls = new long[arguments.size()];
         codecs = new TextCodec[arguments.size()];
@@ -72,6 +77,12 @@ public final class Row {
 
     public void setVectors(Vector[] newVectors) {
         vectors = newVectors;
+        for (int index = 0; index < vectors.length; index++) {
+            if (types[index].getRepresentation() == TypeKind.Representation.TEXT) {
+                textRows[index] = TextRows.of(vectors[index]);
+                texts[index].setRange(textRows[index].bytes(), 0, 0);
+            }
+        }
     }
 
     public void moveToRow(int newRowIndex) {
@@ -84,9 +95,12 @@ public final class Row {
 
     /** Makes room for the results of the current batch, which take {@code byteCount} bytes so far. */
     void reserveResults(long byteCount) {
-        if (byteCount <= resultCapacityBytes) {
-            return;
+        if (byteCount > resultCapacityBytes) {
+            growResults(byteCount);
         }
+    }
+
+    private void growResults(long byteCount) {
         if (byteCount > MAX_RESULT_BYTES) {
             throw new SqlException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
@@ -121,10 +135,14 @@ public final class Row {
 
     public @Nullable Object getValue(int index) {
         if (lastValidCalls[index] < callCount) {
-            values[index] = Values.getValue(types[index], vectors[index], rowIndex);
-            lastValidCalls[index] = arguments.get(index) instanceof Expression.Constant ? Long.MAX_VALUE : callCount;
+            boxValue(index);
         }
         return values[index];
+    }
+
+    private void boxValue(int index) {
+        values[index] = Values.getValue(types[index], vectors[index], rowIndex);
+        lastValidCalls[index] = arguments.get(index) instanceof Expression.Constant ? Long.MAX_VALUE : callCount;
     }
 
     /** Returns a copy of all values. */
@@ -170,10 +188,10 @@ public final class Row {
         return index < values.length ? getText(index) : defaultValue;
     }
 
-    /** Returns a view of a string's bytes, which is valid until the next call with the same {@code index}. */
+    /** Returns a view of a string's bytes, which is valid until the next call with the same {@code index}. The caller may narrow it. */
     public Utf8Slice getUtf8(int index) {
-        TextRows rows = TextRows.of(vectors[index]);
-        return texts[index].setRange(rows.bytes(), rows.getStart(rowIndex), rows.getEnd(rowIndex));
+        TextRows rows = textRows[index];
+        return texts[index].setRange(rows.getStart(rowIndex), rows.getEnd(rowIndex));
     }
 
     public Interval getInterval(int index) {
@@ -230,6 +248,17 @@ public final class Row {
         if (cacheValue == null || !key.equals(cacheKey)) {
             cacheValue = compiler.apply(key);
             cacheKey = key;
+        }
+        return (V) cacheValue;
+    }
+
+    /** Like the other overload, for a result that depends on two keys. */
+    @SuppressWarnings("unchecked") // A call site always passes the same compiler.
+    public <V> V getCompiled(String key, String secondKey, BiFunction<String, String, V> compiler) {
+        if (cacheValue == null || !key.equals(cacheKey) || !secondKey.equals(secondCacheKey)) {
+            cacheValue = compiler.apply(key, secondKey);
+            cacheKey = key;
+            secondCacheKey = secondKey;
         }
         return (V) cacheValue;
     }

@@ -13,7 +13,9 @@ final class ScaleAligner {
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             scales[rowIndex] = (byte) Math.max(first.scales()[rowIndex], second.scales()[rowIndex]);
         }
-        return first.fitsInLongs(rowCount) && second.fitsInLongs(rowCount) && extendScales(first, scales, rowCount, getFirstValues(rowCount))
+        return first.fitsInLongs(rowCount)
+                && second.fitsInLongs(rowCount)
+                && extendScales(first, scales, rowCount, getFirstValues(rowCount))
                 && extendScales(second, scales, rowCount, getSecondValues(rowCount));
     }
 

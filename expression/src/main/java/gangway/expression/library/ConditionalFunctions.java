@@ -1,11 +1,10 @@
 package gangway.expression.library;
 
-import gangway.expression.ComparisonOperator;
-import gangway.expression.kernel.ChoiceKernels;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.expression.ComparisonOperator;
 import gangway.expression.Volatility;
-import gangway.expression.kernel.LongKernels;
+import gangway.expression.kernel.ChoiceKernels;
 import gangway.expression.kernel.Row;
 import gangway.expression.text.TextCodec;
 import java.util.concurrent.ThreadLocalRandom;

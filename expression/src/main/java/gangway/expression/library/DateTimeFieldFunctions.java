@@ -1,15 +1,6 @@
 package gangway.expression.library;
 
-import gangway.expression.kernel.CastKernels;
-import gangway.expression.kernel.BoxedKernel;
-import gangway.expression.Expression.Cast;
-import gangway.expression.kernel.DateTimeKernels;
-import gangway.expression.kernel.UnboxedKernels;
-import java.util.function.LongUnaryOperator;
 import gangway.columnar.DataType;
-import gangway.expression.value.ZoneConverter;
-import static gangway.expression.value.DateTimes.MICROS_PER_DAY;
-
 import gangway.columnar.Interval;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -17,10 +8,15 @@ import gangway.columnar.TypeKind;
 import gangway.columnar.Vector;
 import gangway.expression.EvaluationContext;
 import gangway.expression.Expression.Call;
+import gangway.expression.Expression.Cast;
 import gangway.expression.Volatility;
+import gangway.expression.kernel.BoxedKernel;
+import gangway.expression.kernel.CastKernels;
+import gangway.expression.kernel.DateTimeKernels;
 import gangway.expression.kernel.Kernel;
 import gangway.expression.kernel.LongKernels;
 import gangway.expression.kernel.Row;
+import gangway.expression.kernel.UnboxedKernels;
 import gangway.expression.value.DateTimeField;
 import gangway.expression.value.DateTimes;
 import gangway.expression.value.FieldExtraction;
@@ -28,18 +24,17 @@ import gangway.expression.value.FieldTruncation;
 import gangway.expression.value.Floats;
 import gangway.expression.value.Intervals;
 import gangway.expression.value.TimeZones;
+import gangway.expression.value.ZoneConverter;
 import java.math.BigDecimal;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** {@code extract}, {@code date_part}, {@code date_trunc} and {@code date_bin}. */
 final class DateTimeFieldFunctions {
-    
 
     private DateTimeFieldFunctions() {}
 
@@ -70,7 +65,8 @@ final class DateTimeFieldFunctions {
                                     : extractField(row, kind).doubleValue())
                     .setInfinityRule(DateTimeFieldFunctions::extractFromInfinity)
                     .setVolatility(getVolatility(kind))
-                    .setKernel((call, context, boxed) -> createDatePartKernel(call, context, kind).orElse(boxed));
+                    .setKernel((call, context, boxed) ->
+                            createDatePartKernel(call, context, kind).orElse(boxed));
         }
         for (TypeKind kind : List.of(TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ)) {
             library.defineUnboxedLong(
@@ -80,7 +76,10 @@ final class DateTimeFieldFunctions {
                     .setKernel(DateTimeFieldFunctions::createTruncationKernel);
             library.defineUnboxedLong(
                     ArithmeticFunctions.declareFor(kind, "date_bin(interval,T,T) T"),
-                    row -> findBin(row.getCompiled(row.getInterval(0), DateTimeFieldFunctions::getStrideMicros), row.getLong(1), row.getLong(2)));
+                    row -> findBin(
+                            row.getCompiled(row.getInterval(0), DateTimeFieldFunctions::getStrideMicros),
+                            row.getLong(1),
+                            row.getLong(2)));
         }
         library.defineUnboxedLong(
                 "date_trunc(text,timestamptz,text) timestamptz",
@@ -124,15 +123,19 @@ final class DateTimeFieldFunctions {
     }
 
     /** Returns a kernel for {@code extract} if the field is a constant whose unscaled values are longs. */
-    private static Optional<Kernel> createExtractionKernel(Call call, EvaluationContext context, TypeKind kind, Kernel boxed) {
+    private static Optional<Kernel> createExtractionKernel(
+            Call call, EvaluationContext context, TypeKind kind, Kernel boxed) {
         DateTimeField field = findField(call).orElse(null);
         if (field == null) {
             return Optional.empty();
         }
         if (kind == TypeKind.INTERVAL) {
-            return Optional.of(field == DateTimeField.EPOCH
-                    ? DateTimeKernels.createIntervalEpoch(boxed)
-                    : UnboxedKernels.createLongKernel(new Row(call.arguments(), context), row -> FieldExtraction.extractUnscaled(field, row.getInterval(1))));
+            return Optional.of(
+                    field == DateTimeField.EPOCH
+                            ? DateTimeKernels.createIntervalEpoch(boxed)
+                            : UnboxedKernels.createLongKernel(
+                                    new Row(call.arguments(), context),
+                                    row -> FieldExtraction.extractUnscaled(field, row.getInterval(1))));
         }
         if (kind == TypeKind.DATE) {
             return Optional.of(LongKernels.createUnary(1, date -> FieldExtraction.extractFromDate(field, date)));
@@ -142,23 +145,33 @@ final class DateTimeFieldFunctions {
         }
         LongUnaryOperator toLocal = createLocalConversion(kind, context);
         if (field.getTimeUnitMicros() != 0) {
-            return Optional.of(LongKernels.createUnary(1, kind == TypeKind.TIME
-                    ? time -> FieldExtraction.extractUnscaled(field, time)
-                    : timestamp -> FieldExtraction.extractUnscaled(field, DateTimes.getTimeOfDay(toLocal.applyAsLong(timestamp)))));
+            return Optional.of(LongKernels.createUnary(
+                    1,
+                    kind == TypeKind.TIME
+                            ? time -> FieldExtraction.extractUnscaled(field, time)
+                            : timestamp -> FieldExtraction.extractUnscaled(
+                                    field, DateTimes.getTimeOfDay(toLocal.applyAsLong(timestamp)))));
         }
         return field.isCalendarField() && kind != TypeKind.TIME
-                ? Optional.of(LongKernels.createUnary(1, timestamp -> FieldExtraction.extractFromDate(field, DateTimes.getDate(toLocal.applyAsLong(timestamp)))))
+                ? Optional.of(LongKernels.createUnary(
+                        1,
+                        timestamp -> FieldExtraction.extractFromDate(
+                                field, DateTimes.getDate(toLocal.applyAsLong(timestamp)))))
                 : Optional.empty();
     }
 
     private static Optional<Kernel> createDatePartKernel(Call call, EvaluationContext context, TypeKind kind) {
-        return findField(call).filter(field -> kind != TypeKind.DATE || field.isCalendarField()).flatMap(field -> {
-            Call exact = ArithmeticFunctions.withResultScale(call, FieldExtraction.getResultScale(field, kind));
-            Kernel boxed = new BoxedKernel(row -> extractField(row, kind), call.arguments(), exact.type(), context);
-            Kernel cast = CastKernels.createKernel(new Cast(exact, DataType.DOUBLE, false), context);
-            return createExtractionKernel(call, context, kind, boxed)
-                    .map(extraction -> (arguments, rowCount, nulls) -> cast.apply(new Vector[] {extraction.apply(arguments, rowCount, nulls)}, rowCount, nulls));
-        });
+        return findField(call)
+                .filter(field -> kind != TypeKind.DATE || field.isCalendarField())
+                .flatMap(field -> {
+                    Call exact = ArithmeticFunctions.withResultScale(call, FieldExtraction.getResultScale(field, kind));
+                    Kernel boxed =
+                            new BoxedKernel(row -> extractField(row, kind), call.arguments(), exact.type(), context);
+                    Kernel cast = CastKernels.createKernel(new Cast(exact, DataType.DOUBLE, false), context);
+                    return createExtractionKernel(call, context, kind, boxed)
+                            .map(extraction -> (arguments, rowCount, nulls) -> cast.apply(
+                                    new Vector[] {extraction.apply(arguments, rowCount, nulls)}, rowCount, nulls));
+                });
     }
 
     private static LongUnaryOperator createLocalConversion(TypeKind kind, EvaluationContext context) {
@@ -174,7 +187,8 @@ final class DateTimeFieldFunctions {
             return boxed;
         }
         LongUnaryOperator toLocal = createLocalConversion(call.type().kind(), context);
-        return LongKernels.createUnary(1, timestamp -> timestamp - Math.floorMod(toLocal.applyAsLong(timestamp), unitMicros));
+        return LongKernels.createUnary(
+                1, timestamp -> timestamp - Math.floorMod(toLocal.applyAsLong(timestamp), unitMicros));
     }
 
     private static long getStrideMicros(Interval stride) {
@@ -187,9 +201,9 @@ final class DateTimeFieldFunctions {
             throw new SqlException(SqlState.DATETIME_FIELD_OVERFLOW, "stride must be greater than zero");
         }
         return DateTimes.addInterval(0, stride);
-}
+    }
 
-private static long findBin(long strideMicros, long timestamp, long origin) {
+    private static long findBin(long strideMicros, long timestamp, long origin) {
         long offset = Math.floorMod(
                 Math.floorMod(timestamp, strideMicros) - Math.floorMod(origin, strideMicros), strideMicros);
         return DateTimes.addMicros(timestamp, -offset);

@@ -1,7 +1,5 @@
 package gangway.expression.library;
 
-import gangway.expression.value.ZoneConverter;
-import gangway.expression.kernel.DateTimeKernels;
 import static gangway.expression.value.DateTimes.MICROS_PER_DAY;
 import static gangway.expression.value.DateTimes.MICROS_PER_HOUR;
 import static gangway.expression.value.DateTimes.MICROS_PER_MINUTE;
@@ -13,12 +11,14 @@ import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.columnar.TypeKind;
 import gangway.expression.Volatility;
+import gangway.expression.kernel.DateTimeKernels;
 import gangway.expression.kernel.Row;
 import gangway.expression.text.TextCodec;
 import gangway.expression.value.DateTimes;
 import gangway.expression.value.Intervals;
 import gangway.expression.value.TimeZones;
 import gangway.expression.value.ValueErrors;
+import gangway.expression.value.ZoneConverter;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.function.Function;
@@ -88,7 +88,9 @@ final class DateTimeFunctions {
                                 row.getLong(0), Intervals.negate(row.getInterval(1)), zone.apply(row)))
                 .setVolatility(volatility);
         library.define(
-                declare.apply("-(T,T) interval"), row -> DateTimes.subtractTimestamps(row.getLong(0), row.getLong(1))).setKernel((_, _, _) -> DateTimeKernels.createTimestampDifference());
+                        declare.apply("-(T,T) interval"),
+                        row -> DateTimes.subtractTimestamps(row.getLong(0), row.getLong(1)))
+                .setKernel((_, _, _) -> DateTimeKernels.createTimestampDifference());
         library.define(
                         declare.apply("age(T,T) interval"),
                         row -> DateTimes.computeAge(
@@ -186,7 +188,10 @@ final class DateTimeFunctions {
     }
 
     private static ZoneConverter getZoneConverter(Row row) {
-        return row.getCompiled(row.getText(0), name -> new ZoneConverter(TimeZones.parseZone(name, row.getSession().timeZone())));
+        return row.getCompiled(
+                row.getText(0),
+                name -> new ZoneConverter(
+                        TimeZones.parseZone(name, row.getSession().timeZone())));
     }
 
     private static long getOffsetMicros(Row row) {

@@ -10,6 +10,7 @@ import gangway.columnar.SqlState;
 import gangway.expression.Volatility;
 import gangway.expression.kernel.Row;
 import gangway.expression.text.ByteaText;
+import gangway.expression.text.Utf8Slice;
 import gangway.expression.text.Utf8Text;
 import gangway.expression.value.Texts;
 import gangway.expression.value.ValueErrors;
@@ -27,10 +28,12 @@ final class EncodingFunctions {
     private EncodingFunctions() {}
 
     static void defineFunctions(FunctionLibrary library) {
-        library.define(
-                "md5(text) text",
-                row -> HexFormat.of()
-                        .formatHex(computeDigest(row, "MD5", row.getText(0).getBytes(UTF_8))));
+        library.defineUnboxedText("md5(text) text", (row, output) -> {
+            Utf8Slice text = row.getUtf8(0);
+            MessageDigest digest = row.getCompiled("MD5", EncodingFunctions::createDigest);
+            digest.update(text.getBytes(), text.getStart(), text.getByteCount());
+            output.writeUtf8(HexFormat.of().formatHex(digest.digest()));
+        });
         library.define("md5(bytea) text", row -> HexFormat.of().formatHex(computeDigest(row, "MD5", getBytes(row))));
         for (int bitCount : new int[] {224, 256, 384, 512}) {
             library.define(

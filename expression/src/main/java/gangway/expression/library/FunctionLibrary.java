@@ -6,6 +6,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import gangway.expression.Expression;
 import gangway.expression.Expression.Call;
 import gangway.expression.Expression.Constant;
+import gangway.expression.kernel.Kernel;
 import gangway.expression.kernel.LongKernels;
 import gangway.expression.kernel.Row;
 import gangway.expression.kernel.RowFunction;
@@ -46,7 +47,8 @@ final class FunctionLibrary {
     @CanIgnoreReturnValue
     FunctionDefinition defineUnboxedLong(String declaration, ToLongFunction<Row> function) {
         return define(declaration, function::applyAsLong)
-                .setKernel((call, context, _) -> UnboxedKernels.createLongKernel(new Row(call.arguments(), context), function));
+                .setKernel((call, context, _) ->
+                        UnboxedKernels.createLongKernel(new Row(call.arguments(), context), function));
     }
 
     void defineUnboxedDouble(String declaration, ToDoubleFunction<Row> function) {
@@ -56,6 +58,11 @@ final class FunctionLibrary {
     @CanIgnoreReturnValue
     FunctionDefinition defineUnboxedText(String declaration, UnboxedKernels.TextFunction function) {
         return declareFunction(declaration).setUnboxedKernel(row -> UnboxedKernels.createTextKernel(row, function));
+    }
+
+    /** Defines a function that exists only as a kernel, which gets the {@link Row} of its call site. */
+    void defineKernel(String declaration, Function<Row, Kernel> factory) {
+        declareFunction(declaration).setUnboxedKernel(factory);
     }
 
     /** Defines a function whose calls are replaced at resolution. */

@@ -7,22 +7,24 @@ import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.columnar.TypeKind;
+import gangway.expression.Checkpoints;
 import gangway.expression.Expression.Call;
 import gangway.expression.Expression.Cast;
 import gangway.expression.SessionValues;
 import gangway.expression.Volatility;
 import gangway.expression.kernel.Row;
-import gangway.expression.kernel.RowFunction;
 import gangway.expression.text.JsonText;
 import gangway.expression.text.OutputBuffer;
 import gangway.expression.text.TextCodec;
 import gangway.expression.text.Utf8Slice;
+import gangway.expression.value.Texts;
 import gangway.expression.value.ValueErrors;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.StringJoiner;
+import java.util.function.BiPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -45,25 +47,21 @@ final class JsonFunctions {
 
     private static void defineAccessors(FunctionLibrary library, TypeKind kind) {
         UnaryOperator<String> declare = template -> ArithmeticFunctions.declareFor(kind, template);
-        library.defineUnboxedText(declare.apply("->(T,text) T"), (row, output) -> writeField(row, false, output));
-        library.defineUnboxedText(declare.apply("->>(T,text) text"), (row, output) -> writeField(row, true, output));
         defineAccessor(
-                library,
-                kind,
-                "->",
-                "->>",
-                "(T,int4)",
-                row -> findElement(
-                        kind == TypeKind.JSONB ? JsonbFunctions.wrapScalar(row.getText(0)) : row.getText(0),
-                        row.getInt(1)));
-        defineAccessor(library, kind, "#>", "#>>", "(T,text[])", row -> followPath(row.getText(0), row.getArray(1)));
+                library, kind, "->", "->>", "(T,text)", (json, row) -> JsonText.selectField(json, row.getUtf8(1)));
+        defineAccessor(library, kind, "->", "->>", "(T,int4)", (json, row) -> {
+            // A jsonb scalar counts as an array of itself.
+            boolean isScalar = kind == TypeKind.JSONB && "[{".indexOf(json.getBytes()[json.getStart()]) < 0;
+            return isScalar ? row.getInt(1) == 0 || row.getInt(1) == -1 : JsonText.selectElement(json, row.getInt(1));
+        });
+        defineAccessor(library, kind, "#>", "#>>", "(T,text[])", (json, row) -> followPath(json, row.getArray(1)));
         defineAccessor(
                 library,
                 kind,
                 "T_extract_path",
                 "T_extract_path_text",
                 "(T,text...)",
-                row -> followPath(row.getText(0), row.getValues().subList(1, row.getCount())));
+                (json, row) -> followPath(json, row.getValues().subList(1, row.getCount())));
         library.define(declare.apply("T_typeof(T) text"), row -> getTypeName(row.getText(0)));
         library.define(declare.apply("T_array_length(T) int4"), row ->
                 (long) requireMembers(row, "array").size());
@@ -124,18 +122,23 @@ final class JsonFunctions {
                 .setVolatility(Volatility.STABLE);
     }
 
-    /** Defines {@code accessor} twice: returning {@code kind}, and returning text. */
+    /** Defines a function that narrows a document by {@code selector} twice: returning {@code kind}, and returning text. */
     private static void defineAccessor(
             FunctionLibrary library,
             TypeKind kind,
             String jsonName,
             String textName,
             String parameters,
-            RowFunction accessor) {
-        library.define(ArithmeticFunctions.declareFor(kind, jsonName + parameters + " T"), accessor);
-        library.define(
-                ArithmeticFunctions.declareFor(kind, textName + parameters + " text"),
-                row -> convertToText((String) accessor.apply(row)));
+            BiPredicate<Utf8Slice, Row> selector) {
+        library.defineUnboxedText(ArithmeticFunctions.declareFor(kind, jsonName + parameters + " T"), (row, output) -> {
+            Utf8Slice json = row.getUtf8(0);
+            writeResult(row, selector.test(json, row) ? json : null, output);
+        });
+        library.defineUnboxedText(
+                ArithmeticFunctions.declareFor(kind, textName + parameters + " text"), (row, output) -> {
+                    Utf8Slice json = row.getUtf8(0);
+                    writeResult(row, selector.test(json, row) ? JsonText.convertToText(json) : null, output);
+                });
     }
 
     private static List<JsonText.Member> requireMembers(Row row, String expectedType) {
@@ -147,12 +150,7 @@ final class JsonFunctions {
         return JsonText.getMembers(row.getText(0));
     }
 
-    private static void writeField(Row row, boolean convertsToText, OutputBuffer output) {
-        Utf8Slice json = row.getUtf8(0);
-        Utf8Slice result = null;
-        if (JsonText.selectField(json, row.getUtf8(1))) {
-            result = convertsToText ? JsonText.convertToText(json) : json;
-        }
+    private static void writeResult(Row row, @Nullable Utf8Slice result, OutputBuffer output) {
         if (result == null) {
             row.setResultNull();
         } else {
@@ -165,23 +163,27 @@ final class JsonFunctions {
         return JsonText.selectField(field, Utf8Slice.of(key)) ? field.toString() : null;
     }
 
-    private static @Nullable String findElement(String json, int index) {
-        List<JsonText.Member> elements = getTypeName(json).equals("array") ? JsonText.getMembers(json) : List.of();
-        return index >= -elements.size() && index < elements.size()
-                ? elements.get(Math.floorMod(index, elements.size())).value()
-                : null;
-    }
-
-    private static @Nullable String followPath(String json, List<@Nullable Object> path) {
-        String current = json.strip();
-        for (Object step : path) {
-            if (current == null || !(step instanceof String key)) {
-                return null;
-            }
-            Integer index = getTypeName(current).equals("array") ? Ints.tryParse(key) : null;
-            current = index == null ? findField(current, key) : findElement(current, index);
+    private static boolean followPath(Utf8Slice json, List<@Nullable Object> path) {
+        byte[] bytes = json.getBytes();
+        while (Texts.isWhitespace((char) bytes[json.getStart()])) {
+            json.setRange(json.getStart() + 1, json.getEnd());
         }
-        return current;
+        while (Texts.isWhitespace((char) bytes[json.getEnd() - 1])) {
+            json.setRange(json.getStart(), json.getEnd() - 1);
+        }
+        for (Object step : path) {
+            Checkpoints.passIfDue(json.getByteCount());
+            if (!(step instanceof String key)) {
+                return false;
+            }
+            Integer index = bytes[json.getStart()] == '[' ? Ints.tryParse(key) : null;
+            if (!(index == null
+                    ? JsonText.selectField(json, Utf8Slice.of(key))
+                    : JsonText.selectElement(json, index))) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private static @Nullable String convertToText(@Nullable String json) {

@@ -5,8 +5,10 @@ import gangway.columnar.TypeKind;
 import gangway.expression.Expression;
 import gangway.expression.Expression.Call;
 import gangway.expression.Expression.Not;
+import gangway.expression.kernel.Row;
 import gangway.expression.kernel.TextKernels;
 import gangway.expression.pattern.LikePattern;
+import gangway.expression.text.Utf8Slice;
 import java.util.List;
 import java.util.function.Function;
 
@@ -17,32 +19,39 @@ final class LikeFunctions {
     private LikeFunctions() {}
 
     static void defineFunctions(FunctionLibrary library) {
-        library.define(
-                        LIKE + " bool",
-                        row -> row.getCompiled(row.getText(1), LikePattern::new).matches(row.getText(0)))
-                .setKernel((call, _, boxed) ->
+        library.defineUnboxedLong(LIKE + " bool", row -> {
+                    Utf8Slice text = row.getUtf8(0);
+                    return row.getCompiled(row.getText(1), LikePattern::new)
+                                    .matches(text.getBytes(), text.getStart(), text.getEnd())
+                            ? 1
+                            : 0;
+                })
+                .setKernel((call, context, boxed) ->
                         FunctionLibrary.findConstant(call, 1) instanceof String pattern && !pattern.endsWith("\\")
-                                ? TextKernels.createLike(new LikePattern(pattern))
+                                ? TextKernels.createLike(new LikePattern(pattern), new Row(call.arguments(), context))
                                 : boxed);
-        library.define(
-                "~~*(text,text) bool",
-                row -> row.getCompiled(
-                                row.getText(1), pattern -> new LikePattern(StringFunctions.convertToLowerCase(pattern)))
-                        .matches(StringFunctions.convertToLowerCase(row.getText(0))));
         defineVariants(library, "~~");
-        defineVariants(library, "~~*");
+        Function<List<Expression>, Expression> matchLowerCase = operands -> new Call(
+                LIKE,
+                operands.stream()
+                        .<Expression>map(operand -> new Call("lower(text)", List.of(operand), DataType.TEXT))
+                        .toList(),
+                DataType.BOOLEAN);
+        library.defineRewrite("~~*(text,text) bool", call -> matchLowerCase.apply(call.arguments()));
+        defineVariants(library, "~~*", matchLowerCase);
         library.define(
                 "like_escape(text,text) text", row -> LikePattern.normalizeEscapes(row.getText(0), row.getText(1)));
     }
 
     /** Defines the negation of a match operator, and its overloads for {@code character(n)}, which see the padding. */
     static void defineVariants(FunctionLibrary library, String symbol) {
-        Function<Call, Expression> match = call -> new Call(
-                symbol + "(text,text)",
-                List.of(
-                        restorePadding(call.arguments().get(0)),
-                        call.arguments().get(1)),
-                DataType.BOOLEAN);
+        defineVariants(library, symbol, operands -> new Call(symbol + "(text,text)", operands, DataType.BOOLEAN));
+    }
+
+    private static void defineVariants(
+            FunctionLibrary library, String symbol, Function<List<Expression>, Expression> matcher) {
+        Function<Call, Expression> match = call -> matcher.apply(List.of(
+                restorePadding(call.arguments().get(0)), call.arguments().get(1)));
         library.defineRewrite(symbol + "(bpchar,text) bool", match);
         library.defineRewrite("!" + symbol + "(text,text) bool", match.andThen(Not::new));
         library.defineRewrite("!" + symbol + "(bpchar,text) bool", match.andThen(Not::new));

@@ -5,38 +5,36 @@ import gangway.columnar.SqlException;
 import gangway.expression.Checkpoints;
 import gangway.expression.Expression.Call;
 import gangway.expression.kernel.Row;
+import gangway.expression.kernel.TextKernels;
 import gangway.expression.pattern.Regex;
 import gangway.expression.pattern.SimilarPatterns;
+import gangway.expression.text.OutputBuffer;
+import gangway.expression.text.Utf8Slice;
+import gangway.expression.text.Utf8Text;
 import gangway.expression.value.Texts;
 import gangway.expression.value.ValueErrors;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
-import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Regular expression operators and functions. The text is always the first argument, and the pattern the second. */
 final class RegexFunctions {
     private RegexFunctions() {}
 
     static void defineFunctions(FunctionLibrary library) {
-        library.define("~(text,text) bool", row -> getRegex(row, "").hasMatch(row.getText(0)));
-        library.define("~*(text,text) bool", row -> getRegex(row, "i").hasMatch(row.getText(0)));
+        defineMatch(library, "~(text,text) bool", "");
+        defineMatch(library, "~*(text,text) bool", "i");
         LikeFunctions.defineVariants(library, "~");
         LikeFunctions.defineVariants(library, "~*");
         library.define(
                 "similar_to_escape(text,text?) text",
                 row -> SimilarPatterns.convertToRegex(row.getText(0), row.getText(1, "\\")));
-        library.define(
-                "regexp_like(text,text,text?) bool",
-                row -> getRegex(row, row.getText(2, "")).hasMatch(row.getText(0)));
-        library.define(
+        defineMatch(library, "regexp_like(text,text,text?) bool", "");
+        library.defineUnboxedText(
                 "substring(text,text) text",
-                row -> findMatches(row, "", 1)
-                        .findFirst()
-                        .map(match -> match.getCaptures().getFirst())
-                        .orElse(null));
+                (row, output) -> writeGroup(row, findOccurrence(row, "", 1, 1), 1, output));
         library.defineRewrite(
                 "substring(text,text,text) text",
                 call -> new Call(
@@ -48,36 +46,42 @@ final class RegexFunctions {
                                         List.copyOf(call.arguments().subList(1, 3)),
                                         DataType.TEXT)),
                         DataType.TEXT));
-        library.define(
-                "regexp_match(text,text,text?) text[]",
-                row -> findMatches(row, row.getText(2, ""), 1)
-                        .findFirst()
-                        .map(Regex.Match::getCaptures)
-                        .orElse(null));
+        library.define("regexp_match(text,text,text?) text[]", row -> {
+            Regex match = findOccurrence(row, row.getText(2, ""), 1, 1);
+            return match == null ? null : match.getCaptures();
+        });
         library.define("regexp_matches(text,text,text?) text[]", row -> {
                     String options = row.getText(2, "");
-                    return findMatches(row, options.replace("g", ""), 1)
+                    Regex regex = startSearch(row, options.replace("g", ""), 1);
+                    return Stream.iterate(regex, Regex::findNextMatch, UnaryOperator.identity())
                             .limit(options.contains("g") ? Long.MAX_VALUE : 1)
-                            .map(Regex.Match::getCaptures)
+                            .map(Regex::getCaptures)
                             .iterator();
                 })
                 .markSetReturning();
-        library.define(
-                "regexp_count(text,text,int4?,text?) int4",
-                row -> findMatches(row, row.getText(3, ""), row.getInt(2, 1)).count());
-        library.define(
+        library.defineUnboxedLong("regexp_count(text,text,int4?,text?) int4", row -> {
+            Regex regex = startSearch(row, row.getText(3, ""), row.getInt(2, 1));
+            int matchCount = 0;
+            while (regex.findNextMatch()) {
+                matchCount++;
+            }
+            return matchCount;
+        });
+        library.defineUnboxedText(
                 "regexp_substr(text,text,int4?,int4?,text?,int4?) text",
-                row -> findOccurrence(row, row.getText(4, ""))
-                        .map(match -> {
-                            int groupIndex = getGroupIndex(match, row.getInt(5, 0));
-                            return groupIndex < 0 ? null : match.groups().get(groupIndex);
-                        })
-                        .orElse(null));
-        library.define("regexp_instr(text,text,int4?,int4?,int4?,text?,int4?) int4", RegexFunctions::findPosition);
-        library.define("regexp_replace(text,text,text,text?) text", row -> replaceMatches(row, row.getText(3, ""), 1));
-        library.define(
+                (row, output) -> writeGroup(
+                        row,
+                        findOccurrence(row, row.getText(4, ""), row.getInt(2, 1), row.getInt(3, 1)),
+                        row.getInt(5, 0),
+                        output));
+        library.defineUnboxedLong(
+                "regexp_instr(text,text,int4?,int4?,int4?,text?,int4?) int4", RegexFunctions::findPosition);
+        library.defineUnboxedText(
+                "regexp_replace(text,text,text,text?) text",
+                (row, output) -> replaceMatches(row, row.getText(3, ""), 1, output));
+        library.defineUnboxedText(
                 "regexp_replace(text,text,text,int4,int4?,text?) text",
-                row -> replaceMatches(row, row.getText(5, ""), row.getInt(3)));
+                (row, output) -> replaceMatches(row, row.getText(5, ""), row.getInt(3), output));
         library.define("regexp_split_to_array(text,text,text?) text[]", RegexFunctions::splitText);
         library.define(
                         "regexp_split_to_table(text,text,text?) text",
@@ -85,32 +89,62 @@ final class RegexFunctions {
                 .markSetReturning();
     }
 
-    private static Regex getRegex(Row row, String options) {
-        return row.getCompiled(List.of(row.getText(1), options), _ -> new Regex(row.getText(1), options));
+    private static void defineMatch(FunctionLibrary library, String declaration, String defaultOptions) {
+        library.define(
+                        declaration,
+                        row -> getRegex(row, row.getText(2, defaultOptions)).hasMatch(row.getUtf8(0)))
+                .setKernel((call, context, boxed) -> {
+                    Object letters =
+                            call.arguments().size() == 2 ? defaultOptions : FunctionLibrary.findConstant(call, 2);
+                    return FunctionLibrary.findConstant(call, 1) instanceof String pattern
+                                    && letters instanceof String options
+                            ? TextKernels.createRegexMatch(
+                                    () -> new Regex(pattern, options), new Row(call.arguments(), context))
+                            : boxed;
+                });
     }
 
-    private static Stream<Regex.Match> findMatches(Row row, String options, int startPosition) {
-        String text = row.getText(0);
+    private static Regex getRegex(Row row, String options) {
+        return row.getCompiled(row.getText(1), options, Regex::new);
+    }
+
+    private static Regex startSearch(Row row, String options, int startPosition) {
+        Utf8Slice text = row.getUtf8(0);
         Regex regex = getRegex(row, options);
         int skippedCount = requireAtLeast("start", startPosition, 1) - 1;
-        return skippedCount > Texts.getLength(text)
-                ? Stream.empty()
-                : regex.findMatches(text, text.offsetByCodePoints(0, skippedCount));
+        boolean isPastEnd = skippedCount > 0 && skippedCount > text.countCodePoints();
+        regex.startSearch(
+                text,
+                isPastEnd
+                        ? text.getEnd() + 1
+                        : Utf8Text.skipCodePoints(text.getBytes(), text.getStart(), text.getEnd(), skippedCount));
+        return regex;
     }
 
-    private static Optional<Regex.Match> findOccurrence(Row row, String options) {
-        return findMatches(row, options, row.getInt(2, 1))
-                .skip(requireAtLeast("n", row.getInt(3, 1), 1) - 1)
-                .findFirst();
+    /** Returns the regex at the match with the 1-based number {@code occurrence}, or null if there are fewer. */
+    private static @Nullable Regex findOccurrence(Row row, String options, int startPosition, int occurrence) {
+        Regex regex = startSearch(row, options, startPosition);
+        for (int remainingCount = requireAtLeast("n", occurrence, 1); remainingCount > 0; remainingCount--) {
+            if (!regex.findNextMatch()) {
+                return null;
+            }
+        }
+        return regex;
     }
 
     /** Returns the index of a subexpression that took part in {@code match}, or -1. */
-    private static int getGroupIndex(Regex.Match match, int subexpression) {
-        int index = requireAtLeast("subexpr", subexpression, 0) == 1
-                        && match.groups().size() == 1
-                ? 0
-                : subexpression;
-        return index < match.groups().size() && match.groups().get(index) != null ? index : -1;
+    private static int getGroupIndex(Regex match, int subexpression) {
+        int index = requireAtLeast("subexpr", subexpression, 0) == 1 && match.getGroupCount() == 0 ? 0 : subexpression;
+        return match.hasGroup(index) ? index : -1;
+    }
+
+    private static void writeGroup(Row row, @Nullable Regex match, int subexpression, OutputBuffer output) {
+        int groupIndex = match == null ? -1 : getGroupIndex(match, subexpression);
+        if (match == null || groupIndex < 0) {
+            row.setResultNull();
+        } else {
+            row.getUtf8(0).writeRange(match.getStart(groupIndex), match.getEnd(groupIndex), output);
+        }
     }
 
     private static long findPosition(Row row) {
@@ -118,73 +152,67 @@ final class RegexFunctions {
         if (endOption != 0 && endOption != 1) {
             throw createParameterError("endoption", endOption);
         }
-        Regex.Match match = findOccurrence(row, row.getText(5, "")).orElse(null);
-        if (match == null) {
-            return 0;
-        }
-        int groupIndex = getGroupIndex(match, row.getInt(6, 0));
-        return groupIndex < 0
+        Regex match = findOccurrence(row, row.getText(5, ""), row.getInt(2, 1), row.getInt(3, 1));
+        int groupIndex = match == null ? -1 : getGroupIndex(match, row.getInt(6, 0));
+        return match == null || groupIndex < 0
                 ? 0
-                : row.getText(0)
-                                .codePointCount(
-                                        0, endOption == 1 ? match.getEnd(groupIndex) : match.starts()[groupIndex])
+                : row.getUtf8(0)
+                                .countCodePointsBefore(
+                                        endOption == 1 ? match.getEnd(groupIndex) : match.getStart(groupIndex))
                         + 1L;
     }
 
-    private static String replaceMatches(Row row, String options, int startPosition) {
+    private static void replaceMatches(Row row, String options, int startPosition, OutputBuffer output) {
         int occurrence = requireAtLeast("n", row.getInt(4, options.contains("g") ? 0 : 1), 0);
-        Stream<Regex.Match> matches = findMatches(row, options.replace("g", ""), startPosition);
-        Iterator<Regex.Match> replaced =
-                (occurrence == 0 ? matches : matches.skip(occurrence - 1).limit(1)).iterator();
-        String text = row.getText(0);
-        StringBuilder result = new StringBuilder();
-        int position = 0;
+        Regex regex = startSearch(row, options.replace("g", ""), startPosition);
+        Utf8Slice text = row.getUtf8(0);
+        Utf8Slice replacement = row.getUtf8(2);
+        int outputStart = output.getLength();
+        int position = text.getStart();
         int stepCount = 0;
-        while (replaced.hasNext()) {
-            stepCount = Checkpoints.passIfDue(stepCount + row.getText(2).length());
-            Regex.Match match = replaced.next();
-            appendReplacement(row.getText(2), match, result.append(text, position, match.starts()[0]));
-            position = match.getEnd(0);
+        for (int matchCount = 1; (occurrence == 0 || matchCount <= occurrence) && regex.findNextMatch(); matchCount++) {
+            if (matchCount >= occurrence) {
+                stepCount = Checkpoints.passIfDue(stepCount + replacement.getByteCount());
+                text.writeRange(position, regex.getStart(0), output);
+                writeReplacement(replacement, text, regex, output, outputStart);
+                position = regex.getEnd(0);
+            }
         }
-        return result.append(text, position, text.length()).toString();
+        text.writeRange(position, text.getEnd(), output);
     }
 
-    private static void appendReplacement(String replacement, Regex.Match match, StringBuilder result) {
-        int index = 0;
-        while (index < replacement.length()) {
-            char character = replacement.charAt(index++);
-            int groupIndex = character == '\\' && index < replacement.length()
-                    ? "&123456789".indexOf(replacement.charAt(index))
-                    : -1;
-            if (groupIndex >= 0) {
-                result.append(
-                        groupIndex < match.groups().size()
-                                ? Objects.requireNonNullElse(match.groups().get(groupIndex), "")
-                                : "");
-                index++;
-            } else {
-                result.append(character);
-                index += character == '\\' && replacement.startsWith("\\", index) ? 1 : 0;
+    private static void writeReplacement(
+            Utf8Slice replacement, Utf8Slice text, Regex match, OutputBuffer output, int outputStart) {
+        byte[] bytes = replacement.getBytes();
+        int offset = replacement.getStart();
+        while (offset < replacement.getEnd()) {
+            byte character = bytes[offset++];
+            int escaped = character == '\\' && offset < replacement.getEnd() ? bytes[offset] : 0;
+            int groupIndex = escaped <= 0 ? -1 : "&123456789".indexOf(escaped);
+            if (groupIndex < 0) {
+                output.writeByte(character);
+            } else if (match.hasGroup(groupIndex)) {
+                text.writeRange(match.getStart(groupIndex), match.getEnd(groupIndex), output);
             }
-            Texts.checkResultLength(result.length());
+            offset += groupIndex >= 0 || escaped == '\\' ? 1 : 0;
+            Texts.checkResultLength(output.getLength() - outputStart);
         }
     }
 
     private static List<String> splitText(Row row) {
-        String text = row.getText(0);
+        Regex regex = startSearch(row, row.getText(2, ""), 1);
+        Utf8Slice text = row.getUtf8(0);
         List<String> parts = new ArrayList<>();
-        int position = 0;
-        Iterator<Regex.Match> matches = findMatches(row, row.getText(2, ""), 1).iterator();
-        while (matches.hasNext()) {
-            Regex.Match match = matches.next();
+        int position = text.getStart();
+        while (regex.findNextMatch()) {
             Texts.checkElementCount(parts.size());
             // An empty match at either end, or directly after another match, does not split.
-            if (match.getEnd(0) > position && match.starts()[0] < text.length()) {
-                parts.add(text.substring(position, match.starts()[0]));
-                position = match.getEnd(0);
+            if (regex.getEnd(0) > position && regex.getStart(0) < text.getEnd()) {
+                parts.add(text.decodeRange(position, regex.getStart(0)));
+                position = regex.getEnd(0);
             }
         }
-        parts.add(text.substring(position));
+        parts.add(text.decodeRange(position, text.getEnd()));
         return parts;
     }
 

@@ -1,7 +1,6 @@
 package gangway.expression.library;
 
 import com.google.common.base.Ascii;
-import com.google.common.base.CharMatcher;
 import com.google.common.base.Utf8;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
@@ -11,21 +10,24 @@ import gangway.expression.Expression.Call;
 import gangway.expression.Expression.Cast;
 import gangway.expression.Volatility;
 import gangway.expression.kernel.Row;
+import gangway.expression.kernel.TextKernels;
+import gangway.expression.text.CaseConverter;
 import gangway.expression.text.OutputBuffer;
 import gangway.expression.text.Utf8Slice;
 import gangway.expression.text.Utf8Text;
 import gangway.expression.value.Texts;
 import gangway.expression.value.ValueErrors;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.PrimitiveIterator;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 
 /** String functions. Positions count code points from 1, and case mapping is Unicode's one-to-one mapping. */
 final class StringFunctions {
     private static final Utf8Slice EMPTY = Utf8Slice.of("");
+    private static final Utf8Slice SPACE = Utf8Slice.of(" ");
 
     private StringFunctions() {}
 
@@ -34,12 +36,6 @@ final class StringFunctions {
         defineMeasures(library);
 
         defineTransformations(library);
-    }
-
-    static String convertToLowerCase(String text) {
-        return CharMatcher.ascii().matchesAllOf(text)
-                ? Ascii.toLowerCase(text)
-                : mapCodePoints(text, Character::toLowerCase);
     }
 
     private static void defineConcatenation(FunctionLibrary library) {
@@ -70,12 +66,14 @@ final class StringFunctions {
                 .acceptNulls()
                 .setVolatility(Volatility.STABLE);
         library.define("repeat(text,int4) text", row -> repeatText(row.getText(0), Math.max(row.getInt(1), 0)));
-        library.define(
-                "lpad(text,int4,text?) text",
-                row -> createPadding(row) + Texts.getSlice(row.getText(0), 0, row.getInt(1)));
-        library.define(
-                "rpad(text,int4,text?) text",
-                row -> Texts.getSlice(row.getText(0), 0, row.getInt(1)) + createPadding(row));
+        library.defineUnboxedText("lpad(text,int4,text?) text", (row, output) -> {
+            writePadding(row, output);
+            row.getUtf8(0).writeCodePoints(0, row.getLong(1), output);
+        });
+        library.defineUnboxedText("rpad(text,int4,text?) text", (row, output) -> {
+            row.getUtf8(0).writeCodePoints(0, row.getLong(1), output);
+            writePadding(row, output);
+        });
     }
 
     private static void defineMeasures(FunctionLibrary library) {
@@ -88,28 +86,28 @@ final class StringFunctions {
         library.defineUnboxedLong(
                 "bit_length(text) int4", row -> 8L * row.getUtf8(0).getByteCount());
 
-        library.define(
-                "ascii(text) int4",
-                row -> row.getText(0).isEmpty() ? 0L : (long) row.getText(0).codePointAt(0));
+        library.defineUnboxedLong("ascii(text) int4", row -> {
+            Utf8Slice text = row.getUtf8(0);
+            return text.getByteCount() == 0 ? 0 : text.getCodePointAt(text.getStart());
+        });
     }
 
     private static void defineTransformations(FunctionLibrary library) {
-        library.defineUnboxedText(
-                "lower(text) text", (row, output) -> convertCase(row.getUtf8(0), 'A', Character::toLowerCase, output));
-        library.defineUnboxedText(
-                "upper(text) text", (row, output) -> convertCase(row.getUtf8(0), 'a', Character::toUpperCase, output));
-        library.define("initcap(text) text", row -> capitalizeWords(row.getText(0)));
+        library.defineKernel(
+                "lower(text) text", row -> TextKernels.createCaseConversion(CaseConverter.createToLower(), row));
+        library.defineKernel(
+                "upper(text) text", row -> TextKernels.createCaseConversion(CaseConverter.createToUpper(), row));
+        library.defineUnboxedText("initcap(text) text", (row, output) -> capitalizeWords(row.getUtf8(0), output));
         library.define(
                 "reverse(text) text",
                 row -> new StringBuilder(row.getText(0)).reverse().toString());
 
-        library.define(
+        library.defineUnboxedText(
                 "translate(text,text,text) text",
-                row -> mapCodePoints(
-                        row.getText(0),
-                        row.getCompiled(
-                                List.of(row.getText(1), row.getText(2)),
-                                _ -> createTranslation(row.getText(1), row.getText(2)))));
+                (row, output) -> row.getUtf8(0)
+                        .writeMapped(
+                                row.getCompiled(row.getText(1), row.getText(2), StringFunctions::createTranslation),
+                                output));
         library.define("chr(int4) text", row -> convertCodePoint(row.getInt(0)));
     }
 
@@ -128,50 +126,29 @@ final class StringFunctions {
         }
     }
 
-    /** Inverts the case of the 26 letters from {@code firstLetter} in ASCII text, and applies {@code mapper} to other text. */
-    private static void convertCase(Utf8Slice text, char firstLetter, IntUnaryOperator mapper, OutputBuffer output) {
-        int start = output.getLength();
-        text.writeTo(output);
-        if (!Utf8Text.invertAsciiCase(output.getBytes(), start, output.getLength(), firstLetter)) {
-            output.truncate(start);
-            output.writeUtf8(mapCodePoints(text.toString(), mapper));
-        }
-    }
-
     private static String repeatText(String text, int count) {
         Texts.checkResultLength((long) text.length() * count);
         return text.repeat(count);
     }
 
-    private static String createPadding(Row row) {
-        String fill = row.getText(2, " ");
-        long length = row.getLong(1) - Texts.getLength(row.getText(0));
-        return length <= 0 || fill.isEmpty()
-                ? ""
-                : Texts.getSlice(repeatText(fill, Math.ceilDiv((int) length, Texts.getLength(fill))), 0, length);
-    }
-
-    /** Replaces each code point by the result of {@code mapper}, or removes it if that is negative. */
-    private static String mapCodePoints(String text, IntUnaryOperator mapper) {
-        int[] codePoints = new int[text.length()];
-        int count = 0;
-        for (int offset = 0; offset < text.length(); ) {
-            int codePoint = text.codePointAt(offset);
-            offset += Character.charCount(codePoint);
-            codePoints[count] = mapper.applyAsInt(codePoint);
-            count += codePoints[count] >= 0 ? 1 : 0;
+    private static void writePadding(Row row, OutputBuffer output) {
+        Utf8Slice fill = row.getCount() == 2 ? SPACE : row.getUtf8(2);
+        int fillLength = fill.getByteCount() == 1 ? 1 : fill.countCodePoints();
+        long length = fillLength == 0 ? 0 : row.getLong(1) - row.getUtf8(0).countCodePoints();
+        Texts.checkResultLength(length);
+        for (; length > 0; length -= fillLength) {
+            fill.writeCodePoints(0, length, output);
         }
-        return new String(codePoints, 0, count);
     }
 
-    private static String capitalizeWords(String text) {
-        StringBuilder result = new StringBuilder();
+    private static void capitalizeWords(Utf8Slice text, OutputBuffer output) {
         boolean isInWord = false;
-        for (int codePoint : text.codePoints().toArray()) {
-            result.appendCodePoint(isInWord ? Character.toLowerCase(codePoint) : Character.toUpperCase(codePoint));
+        for (int offset = text.getStart(); offset < text.getEnd(); ) {
+            int codePoint = text.getCodePointAt(offset);
+            output.writeCodePoint(isInWord ? Character.toLowerCase(codePoint) : Character.toUpperCase(codePoint));
             isInWord = Character.isLetterOrDigit(codePoint);
+            offset += Utf8Text.getEncodedLength(codePoint);
         }
-        return result.toString();
     }
 
     /** Maps each code point of {@code from} to its counterpart in {@code to}, or to -1 if that is too short. */
@@ -180,7 +157,11 @@ final class StringFunctions {
         PrimitiveIterator.OfInt targets = to.codePoints().iterator();
         from.codePoints()
                 .forEach(source -> replacements.putIfAbsent(source, targets.hasNext() ? targets.nextInt() : -1));
-        return codePoint -> replacements.getOrDefault(codePoint, codePoint);
+        int[] asciiResults = IntStream.rangeClosed(0, Ascii.MAX)
+                .map(codePoint -> replacements.getOrDefault(codePoint, codePoint))
+                .toArray();
+        return codePoint ->
+                codePoint <= Ascii.MAX ? asciiResults[codePoint] : replacements.getOrDefault(codePoint, codePoint);
     }
 
     private static String convertCodePoint(int codePoint) {

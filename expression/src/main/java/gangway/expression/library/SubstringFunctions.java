@@ -114,8 +114,8 @@ final class SubstringFunctions {
         Utf8Slice text = row.getUtf8(0);
         Utf8Slice target = row.getUtf8(1);
         Utf8Slice replacement = row.getUtf8(2);
-        long growth = (long) replacement.countCodePoints() - target.countCodePoints();
-        if (growth > 0) {
+        if ((long) text.getByteCount() * replacement.getByteCount() > Texts.MAX_RESULT_LENGTH) {
+            long growth = Math.max(replacement.countCodePoints() - target.countCodePoints(), 0);
             Texts.checkResultLength(text.countCodePoints() + growth * (countParts(text, target) - 1));
         }
         int start = text.getStart();

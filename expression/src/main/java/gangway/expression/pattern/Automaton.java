@@ -1,10 +1,16 @@
 package gangway.expression.pattern;
 
+import com.google.common.primitives.Ints;
+import gangway.columnar.Buffers;
 import gangway.expression.pattern.RegexNode.Preference;
 import gangway.expression.pattern.RegexProgram.Check;
 import gangway.expression.pattern.RegexProgram.Consume;
 import gangway.expression.pattern.RegexProgram.Fork;
+import gangway.expression.text.Utf8Slice;
+import gangway.expression.text.Utf8Text;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
@@ -13,13 +19,20 @@ import java.util.Map;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** A deterministic automaton whose states are built when a text first reaches them. Positions are char indexes. */
+/** A deterministic automaton whose states are built when a text first reaches them. Positions are byte offsets.
+ *
+ * <p>Transitions on ASCII characters inside a text are also kept in a flat table, so that most bytes cost one load. */
 final class Automaton {
     static final int NO_MATCH = -1;
 
     private static final int ASCII_SIZE = 128;
-    private static final int STATE_BYTES = 768;
+    private static final int STATE_BYTES = 1280;
     private static final int TRANSITION_BYTES = 64;
+
+    /** Set in an element of {@link #transitions} if its state accepts, and in {@link #UNKNOWN}. */
+    private static final int ACCEPTING_BIT = 1;
+
+    private static final int UNKNOWN = -1;
 
     enum Direction {
         FORWARD,
@@ -32,13 +45,15 @@ final class Automaton {
     /** The input symbol of a state is the result of its pending check (0 or 1) if it has one, and else a code point. */
     private static final class State {
         final Closure closure;
+        final int index;
         final @Nullable Check pendingCheck;
         final boolean isAccepting;
         final boolean isDead;
         final @Nullable State[] asciiSuccessors = new State[ASCII_SIZE];
         final Map<Integer, State> otherSuccessors = new HashMap<>();
 
-        State(Closure closure, @Nullable Check pendingCheck) {
+        State(Closure closure, int index, @Nullable Check pendingCheck) {
+            this.index = index;
             this.closure = closure;
             this.pendingCheck = pendingCheck;
             isAccepting = closure.reachedIndexes().get(RegexProgram.ACCEPT_INDEX);
@@ -50,7 +65,14 @@ final class Automaton {
     private final boolean isForward;
     private final AutomatonCache cache;
     private final Map<Closure, State> states = new HashMap<>();
+    private final List<State> statesByIndex = new ArrayList<>();
     private @Nullable State startState;
+
+    /** For the offset of a state's row plus a character, the offset of the successor's row. It omits dead successors. */
+    private int[] transitions = {};
+
+    /** For each distance from the origin of the last complete scan up to its result, whether a match ends there. */
+    private byte[] endFlags = {};
 
     Automaton(RegexNode node, Direction direction, AutomatonCache cache) {
         program = new RegexProgram(node, direction, cache);
@@ -59,48 +81,113 @@ final class Automaton {
     }
 
     /** Returns whether a match extends from {@code origin} in this automaton's direction. */
-    boolean matchesFrom(String text, int origin) {
-        return findEnd(text, origin, isForward ? text.length() : 0, Preference.SHORTEST, _ -> true) != NO_MATCH;
+    boolean matchesFrom(Utf8Slice text, int origin) {
+        return findEnd(text, origin, isForward ? text.getEnd() : text.getStart(), Preference.SHORTEST) != NO_MATCH;
     }
 
-    /** Returns the set of the positions up to {@code limit} at which a match from {@code origin} can end. */
-    IntPredicate findAllEnds(String text, int origin, int limit) {
-        BitSet lengths = new BitSet();
-        findEnd(text, origin, limit, Preference.LONGEST, position -> {
-            lengths.set(Math.abs(position - origin));
-            return true;
-        });
-        return position -> lengths.get(Math.abs(position - origin));
+    /** Returns the positions up to {@code limit} at which a match from {@code origin} can end, valid until the next complete scan. */
+    IntPredicate findAllEnds(Utf8Slice text, int origin, int limit) {
+        int end = findEnd(text, origin, limit, Preference.LONGEST);
+        int maxDistance = end == NO_MATCH ? -1 : Math.abs(end - origin);
+        return position -> Math.abs(position - origin) <= maxDistance && endFlags[Math.abs(position - origin)] != 0;
+    }
+
+    /** Like the other overload for a forward automaton, among the matches whose end satisfies {@code isAllowedEnd}. */
+    int findEnd(Utf8Slice text, int origin, int limit, Preference preference, IntPredicate isAllowedEnd) {
+        int lastEnd = findEnd(text, origin, limit, Preference.LONGEST);
+        for (int index = 0; index <= lastEnd - origin; index++) {
+            int end = preference == Preference.SHORTEST ? origin + index : lastEnd - index;
+            if (endFlags[end - origin] != 0 && isAllowedEnd.test(end)) {
+                return end;
+            }
+        }
+        return NO_MATCH;
     }
 
     /**
-     * Reads from {@code origin} toward {@code limit}, and returns the end of the preferred match among those whose end
-     * satisfies {@code isAllowedEnd}, or {@link #NO_MATCH}. Without a preference, that is the longest.
+     * Reads from {@code origin} toward {@code limit}, and returns the end of the preferred match, or {@link #NO_MATCH}.
+     * Unless the shortest is preferred, the scan is complete and returns the longest.
      */
-    int findEnd(String text, int origin, int limit, Preference preference, IntPredicate isAllowedEnd) {
+    int findEnd(Utf8Slice text, int origin, int limit, Preference preference) {
+        boolean isComplete = preference != Preference.SHORTEST;
+        if (isComplete) {
+            endFlags = Buffers.ensureCapacity(endFlags, Math.abs(limit - origin) + 1);
+        }
+        byte[] bytes = text.getBytes();
+        int step = isForward ? 1 : -1;
         int end = NO_MATCH;
         int position = origin;
-        State state = getStartState();
+        State state = resolveChecks(getStartState(), text, position);
         while (!state.isDead) {
-            cache.countSteps(1);
-            if (state.pendingCheck != null) {
-                state = getSuccessor(state, state.pendingCheck.predicate().holdsAt(text, position) ? 1 : 0);
-                continue;
+            end = state.isAccepting ? position : end;
+            if (isComplete) {
+                endFlags[(position - origin) * step] = (byte) (state.isAccepting ? 1 : 0);
             }
-            if (state.isAccepting && isAllowedEnd.test(position)) {
-                end = position;
-            }
-            if (position == limit || (end != NO_MATCH && preference == Preference.SHORTEST)) {
+            if (position == limit || (state.isAccepting && !isComplete)) {
                 break;
             }
-            int codePoint = isForward ? text.codePointAt(position) : text.codePointBefore(position);
-            position += isForward ? Character.charCount(codePoint) : -Character.charCount(codePoint);
-            state = getSuccessor(state, codePoint);
+            int[] table = transitions;
+            int row = state.index * ASCII_SIZE;
+            for (int lastPosition = limit - step; position != lastPosition; ) {
+                byte character = bytes[position + (step >> 1)];
+                int successor = character < 0 ? UNKNOWN : table[row + character];
+                if (successor == UNKNOWN || (!isComplete && (successor & ACCEPTING_BIT) != 0)) {
+                    break;
+                }
+                position += step;
+                row = successor & ~ACCEPTING_BIT;
+                if (isComplete) {
+                    endFlags[(position - origin) * step] = (byte) (successor & ACCEPTING_BIT);
+                    end = successor == row ? end : position;
+                }
+            }
+            int codePoint = text.getCodePointAt(isForward ? position : Utf8Text.findPreviousCodePoint(bytes, position));
+            for (int count = Utf8Text.getEncodedLength(codePoint); count > 0; count--) {
+                position += step;
+                if (isComplete) {
+                    endFlags[(position - origin) * step] = 0;
+                }
+            }
+            state = takeTransition(statesByIndex.get(row / ASCII_SIZE), codePoint, text, position);
         }
+        cache.countSteps(Math.abs(position - origin) + 1);
         return end;
     }
 
+    /** Returns the state at {@code position} after {@code codePoint}, and adds the transition to the table if it is the same everywhere. */
+    private State takeTransition(State source, int codePoint, Utf8Slice text, int position) {
+        State state = getSuccessor(source, codePoint);
+        if (codePoint < ASCII_SIZE && position != text.getStart() && position != text.getEnd()) {
+            while (state.pendingCheck != null && state.pendingCheck.predicate() instanceof RegexNode.TextBoundary) {
+                state = getSuccessor(state, 0);
+            }
+            if (state.pendingCheck == null && !state.isDead && isCurrent(source) && isCurrent(state)) {
+                transitions[source.index * ASCII_SIZE + codePoint] =
+                        state.index * ASCII_SIZE + (state.isAccepting ? ACCEPTING_BIT : 0);
+            }
+        }
+        return resolveChecks(state, text, position);
+    }
+
+    /** Returns a current state without a pending check. */
+    private State resolveChecks(State unresolved, Utf8Slice text, int position) {
+        State state = unresolved;
+        while (state.pendingCheck != null) {
+            cache.countSteps(1);
+            state = getSuccessor(state, state.pendingCheck.predicate().holdsAt(text, position) ? 1 : 0);
+        }
+        return isCurrent(state) ? state : internState(state.closure);
+    }
+
+    /** Returns false for a state from before the last {@link #discardStates}, which can happen during a scan. */
+    private boolean isCurrent(State state) {
+        return state.index < statesByIndex.size()
+                && statesByIndex.get(state.index).equals(state);
+    }
+
     void discardStates() {
+        statesByIndex.clear();
+        transitions = new int[0];
         states.clear();
         startState = null;
     }
@@ -167,8 +254,19 @@ final class Automaton {
                 states.containsKey(closure)
                         ? TRANSITION_BYTES
                         : STATE_BYTES + (reachedIndexes.size() + pendingIndexes.size()) / Byte.SIZE);
-        Check pendingCheck =
-                pendingIndexes.isEmpty() ? null : (Check) program.getInstruction(pendingIndexes.nextSetBit(0));
-        return states.computeIfAbsent(closure, _ -> new State(closure, pendingCheck));
+        return internState(closure);
+    }
+
+    private State internState(Closure closure) {
+        return states.computeIfAbsent(closure, _ -> {
+            int checkIndex = closure.pendingIndexes().nextSetBit(0);
+            State state = new State(
+                    closure, statesByIndex.size(), checkIndex < 0 ? null : (Check) program.getInstruction(checkIndex));
+            statesByIndex.add(state);
+            int row = state.index * ASCII_SIZE;
+            transitions = Ints.ensureCapacity(transitions, row + ASCII_SIZE, row);
+            Arrays.fill(transitions, row, row + ASCII_SIZE, UNKNOWN);
+            return state;
+        });
     }
 }

@@ -9,6 +9,7 @@ import gangway.expression.pattern.RegexNode.Group;
 import gangway.expression.pattern.RegexNode.Preference;
 import gangway.expression.pattern.RegexNode.Repetition;
 import gangway.expression.pattern.RegexNode.Sequence;
+import gangway.expression.text.Utf8Slice;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -24,7 +25,7 @@ final class CaptureCompiler {
     /** Finds the captures of a node that is known to match {@code text} from {@code start} to {@code end}. */
     @FunctionalInterface
     interface Capturer {
-        void findCaptures(String text, int start, int end, GroupConsumer groups);
+        void findCaptures(Utf8Slice text, int start, int end, GroupConsumer groups);
     }
 
     @FunctionalInterface
@@ -44,7 +45,7 @@ final class CaptureCompiler {
             Preference preference,
             boolean isUniform,
             @Nullable Capturer capturer) {
-        void findCaptures(String text, int start, int end, GroupConsumer groups) {
+        void findCaptures(Utf8Slice text, int start, int end, GroupConsumer groups) {
             if (capturer != null) {
                 capturer.findCaptures(text, start, end, groups);
             }

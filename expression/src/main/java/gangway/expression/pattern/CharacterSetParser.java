@@ -7,6 +7,7 @@ import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import gangway.columnar.SqlException;
 import gangway.expression.Checkpoints;
+import gangway.expression.pattern.RegexNode.CharacterSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -31,21 +32,24 @@ final class CharacterSetParser {
         this.options = options;
     }
 
-    IntPredicate parseSet() {
+    CharacterSet parseSet() {
         if (cursor.acceptText(".")) {
-            return negateSet(_ -> false);
+            return new CharacterSet(negateSet(_ -> false));
         }
         if (cursor.acceptText("[")) {
-            return cursor.acceptText("^") ? negateSet(parseBracketItems()) : parseBracketItems();
+            return new CharacterSet(cursor.acceptText("^") ? negateSet(parseBracketItems()) : parseBracketItems());
         }
         IntPredicate characterClass = acceptClassEscape();
-        return characterClass != null ? characterClass : createLiteral(parseCharacter());
+        return characterClass != null ? new CharacterSet(characterClass) : createLiteral(parseCharacter());
     }
 
-    IntPredicate createLiteral(int literal) {
+    CharacterSet createLiteral(int literal) {
         int lower = options.ignoresCase() ? Character.toLowerCase(literal) : literal;
         int upper = options.ignoresCase() ? Character.toUpperCase(literal) : literal;
-        return codePoint -> codePoint == lower || codePoint == upper;
+        boolean hasOneForm =
+                Character.isValidCodePoint(lower) && (!options.ignoresCase() || Character.toLowerCase(upper) == lower);
+        return new CharacterSet(
+                codePoint -> codePoint == lower || codePoint == upper, hasOneForm ? lower : CharacterSet.NO_LITERAL);
     }
 
     private IntPredicate negateSet(IntPredicate set) {

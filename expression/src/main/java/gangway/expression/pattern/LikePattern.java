@@ -137,14 +137,18 @@ public final class LikePattern {
         return escape.isEmpty() ? -1 : escape.codePointAt(0);
     }
 
+    /** Returns whether matching reads more than the ends of most texts, in which case contiguous rows are searched at once. */
+    public boolean searchesText() {
+        return (leadingBytes.mask | trailingBytes.mask) == 0 && middleLiteral.length > 0;
+    }
+
     public boolean matches(String text) {
         byte[] bytes = text.getBytes(UTF_8);
         return matches(bytes, 0, bytes.length);
     }
 
-    /** Writes 1 to {@code results} for each of the first {@code rowCount} rows that matches, and 0 for the others. */
-    public void matchRows(TextRows rows, int rowCount, long[] results) {
-        Arrays.fill(results, 0, rowCount, 0);
+    /** Writes 1 to {@code results} for each of the first {@code rowCount} rows that matches. */
+    public void markMatches(TextRows rows, int rowCount, long[] results) {
         for (int rowIndex = findCandidate(rows, 0, rowCount);
                 rowIndex < rowCount;
                 rowIndex = findCandidate(rows, rowIndex + 1, rowCount)) {

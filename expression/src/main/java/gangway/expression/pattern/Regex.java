@@ -2,41 +2,36 @@ package gangway.expression.pattern;
 
 import gangway.expression.pattern.Automaton.Direction;
 import gangway.expression.pattern.RegexNode.Sequence;
+import gangway.expression.text.Utf8Slice;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A compiled PostgreSQL regular expression. It is confined to one thread. */
+/** A compiled PostgreSQL regular expression, with the state of one search. It is confined to one thread. */
 public final class Regex {
     private static final int MAX_SOURCE_LENGTH = 100_000;
     private static final Pattern EMBEDDED_OPTIONS = Pattern.compile("\\(\\?(\\p{L}+)\\)");
 
-    /** One match. {@code groups} holds the whole match and then each group, or null if the group did not take part. */
-    public record Match(int[] starts, List<@Nullable String> groups) {
-        /** Returns the {@code char} index at which a group ends, or -1 if it did not take part. */
-        public int getEnd(int groupIndex) {
-            String group = groups.get(groupIndex);
-            return group == null ? -1 : starts[groupIndex] + group.length();
-        }
-
-        /** Returns the groups, or the whole match if the pattern has none. */
-        public List<@Nullable String> getCaptures() {
-            return groups.size() == 1 ? groups : new ArrayList<@Nullable String>(groups.subList(1, groups.size()));
-        }
-    }
-
     private final int groupCount;
+    private final boolean ignoresCase;
+    private final boolean isAnchored;
+    private final List<LikePattern> prefilters;
     private final CaptureCompiler.Part root;
     private final Supplier<Automaton> searchAutomaton;
     private final Supplier<Automaton> startAutomaton;
     private final Supplier<Automaton> endAutomaton;
+    private final int[] groupStarts;
+    private final int[] groupEnds;
+    private final CaptureCompiler.GroupConsumer groupRecorder;
+    private Utf8Slice text = new Utf8Slice();
+    private IntPredicate matchStarts = _ -> false;
+    private int nextStart;
+    private boolean hasCaptures;
 
     /** Compiles {@code source} with PostgreSQL's option letters. */
     public Regex(String source, String optionLetters) {
@@ -47,43 +42,98 @@ public final class Regex {
         RegexParser parser = createParser(source, optionLetters, automata);
         RegexNode pattern = parser.parsePattern();
         groupCount = parser.getGroupCount();
+        groupStarts = new int[groupCount + 1];
+        groupEnds = new int[groupCount + 1];
+        groupRecorder = (groupIndex, start, end) -> {
+            groupStarts[groupIndex] = start;
+            groupEnds[groupIndex] = end;
+        };
+        ignoresCase = parser.ignoresCase();
+        isAnchored = pattern instanceof Sequence(List<RegexNode> items)
+                && items.indexOf(new RegexNode.Assertion(RegexNode.TextBoundary.START)) == 0;
+        prefilters = isAnchored ? List.of() : RequiredLiterals.createPrefilters(pattern);
         root = new CaptureCompiler(automata).compileNode(new RegexNode.Group(pattern, 0));
         searchAutomaton = automata.compileLazily(new Sequence(List.of(RegexNode.ANY_TEXT, pattern)), Direction.FORWARD);
         startAutomaton = automata.compileLazily(new Sequence(List.of(pattern, RegexNode.ANY_TEXT)), Direction.BACKWARD);
         endAutomaton = automata.compileLazily(pattern, Direction.FORWARD);
     }
 
-    public boolean hasMatch(String text) {
-        return searchAutomaton.get().matchesFrom(text, 0);
+    public boolean ignoresCase() {
+        return ignoresCase;
     }
 
-    /** Returns, lazily, the non-overlapping matches from the {@code char} index {@code start} on. */
-    public Stream<Match> findMatches(String text, int start) {
-        IntPredicate matchStarts = startAutomaton.get().findAllEnds(text, text.length(), start);
-        return Stream.iterate(findMatch(text, matchStarts, start), Optional::isPresent, previous -> {
-                    Match match = previous.orElseThrow();
-                    return findMatch(text, matchStarts, Math.max(match.getEnd(0), match.starts()[0] + 1));
-                })
-                .map(Optional::orElseThrow);
+    /** Unless this is empty, a text with a match satisfies one of these, after conversion to lower case if {@link #ignoresCase}. */
+    public List<LikePattern> getPrefilters() {
+        return prefilters;
     }
 
-    private Optional<Match> findMatch(String text, IntPredicate matchStarts, int minStart) {
-        int start = minStart;
-        while (start <= text.length() && !matchStarts.test(start)) {
+    public int getGroupCount() {
+        return groupCount;
+    }
+
+    public boolean hasMatch(Utf8Slice searchedText) {
+        return (isAnchored ? endAutomaton : searchAutomaton).get().matchesFrom(searchedText, searchedText.getStart());
+    }
+
+    /** Starts a search from the byte offset {@code start}. {@code newText} must not change during it. */
+    public void startSearch(Utf8Slice newText, int start) {
+        text = newText;
+        nextStart = passesPrefilters() ? start : text.getEnd() + 1;
+        if (!isAnchored && nextStart <= text.getEnd()) {
+            matchStarts = startAutomaton.get().findAllEnds(text, text.getEnd(), start);
+        }
+    }
+
+    /** Moves to the next non-overlapping match, or returns false if there is none. */
+    public boolean findNextMatch() {
+        int start = nextStart;
+        while (!isAnchored && start <= text.getEnd() && !matchStarts.test(start)) {
             start++;
         }
-        if (start > text.length()) {
-            return Optional.empty();
+        if (start > (isAnchored ? text.getStart() : text.getEnd())) {
+            return false;
         }
-        int end = endAutomaton.get().findEnd(text, start, text.length(), root.preference(), _ -> true);
-        int[] starts = new int[groupCount + 1];
-        Arrays.fill(starts, -1);
-        List<@Nullable String> groups = Arrays.<@Nullable String>asList(new String[starts.length]);
-        root.findCaptures(text, start, end, (groupIndex, groupStart, groupEnd) -> {
-            starts[groupIndex] = groupStart;
-            groups.set(groupIndex, text.substring(groupStart, groupEnd));
-        });
-        return Optional.of(new Match(starts, groups));
+        groupRecorder.acceptGroup(0, start, endAutomaton.get().findEnd(text, start, text.getEnd(), root.preference()));
+        nextStart = Math.max(groupEnds[0], start + 1);
+        hasCaptures = false;
+        return groupEnds[0] != Automaton.NO_MATCH;
+    }
+
+    /** Returns whether a group exists and took part in the current match. Group 0 is the whole match. */
+    public boolean hasGroup(int groupIndex) {
+        if (groupIndex > 0 && !hasCaptures) {
+            hasCaptures = true;
+            Arrays.fill(groupStarts, 1, groupStarts.length, -1);
+            root.findCaptures(text, groupStarts[0], groupEnds[0], groupRecorder);
+        }
+        return groupIndex <= groupCount && groupStarts[groupIndex] >= 0;
+    }
+
+    /** Returns the byte offset of group 0, or of one for which {@link #hasGroup} has returned true. */
+    public int getStart(int groupIndex) {
+        return groupStarts[groupIndex];
+    }
+
+    public int getEnd(int groupIndex) {
+        return groupEnds[groupIndex];
+    }
+
+    /** Returns the groups of the current match, or the whole match if the pattern has none. */
+    public List<@Nullable String> getCaptures() {
+        List<@Nullable String> captures = new ArrayList<>();
+        for (int index = Math.min(1, groupCount); index <= groupCount; index++) {
+            captures.add(hasGroup(index) ? text.decodeRange(groupStarts[index], groupEnds[index]) : null);
+        }
+        return captures;
+    }
+
+    private boolean passesPrefilters() {
+        for (LikePattern prefilter : prefilters) {
+            if (ignoresCase || prefilter.matches(text.getBytes(), text.getStart(), text.getEnd())) {
+                return true;
+            }
+        }
+        return prefilters.isEmpty();
     }
 
     /** Applies the prefixes of {@code source} that set options. */

@@ -1,5 +1,6 @@
 package gangway.expression.pattern;
 
+import gangway.expression.text.Utf8Slice;
 import java.util.List;
 import java.util.function.IntPredicate;
 
@@ -15,14 +16,35 @@ sealed interface RegexNode {
         SHORTEST
     }
 
-    /** A condition on the {@code char} index {@code position}, which is between two characters of {@code text}. */
+    /** A condition on the byte offset {@code position}, which is between two characters of {@code text}. */
     @FunctionalInterface
     interface PositionPredicate {
-        boolean holdsAt(String text, int position);
+        boolean holdsAt(Utf8Slice text, int position);
     }
 
-    /** One code point that satisfies {@code predicate}. */
-    record CharacterSet(IntPredicate predicate) implements RegexNode {}
+    /**
+     * One code point that satisfies {@code predicate}.
+     *
+     * @param literal the only such code point, after conversion to lower case if the pattern ignores case; or {@link #NO_LITERAL}
+     */
+    record CharacterSet(IntPredicate predicate, int literal) implements RegexNode {
+        static final int NO_LITERAL = -1;
+
+        CharacterSet(IntPredicate predicate) {
+            this(predicate, NO_LITERAL);
+        }
+    }
+
+    /** The conditions that never hold inside a text. */
+    enum TextBoundary implements PositionPredicate {
+        START,
+        END;
+
+        @Override
+        public boolean holdsAt(Utf8Slice text, int position) {
+            return position == (this == START ? text.getStart() : text.getEnd());
+        }
+    }
 
     /** An anchor, word boundary, lookahead or lookbehind. It matches no text. */
     record Assertion(PositionPredicate predicate) implements RegexNode {}

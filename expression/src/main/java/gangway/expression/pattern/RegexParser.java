@@ -5,12 +5,13 @@ import static gangway.expression.pattern.RegexCursor.createError;
 import gangway.expression.pattern.Automaton.Direction;
 import gangway.expression.pattern.RegexNode.Alternation;
 import gangway.expression.pattern.RegexNode.Assertion;
-import gangway.expression.pattern.RegexNode.CharacterSet;
 import gangway.expression.pattern.RegexNode.Group;
 import gangway.expression.pattern.RegexNode.PositionPredicate;
 import gangway.expression.pattern.RegexNode.Preference;
 import gangway.expression.pattern.RegexNode.Repetition;
 import gangway.expression.pattern.RegexNode.Sequence;
+import gangway.expression.text.Utf8Slice;
+import gangway.expression.text.Utf8Text;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.MatchResult;
@@ -48,7 +49,7 @@ final class RegexParser {
         if (options.isLiteral()) {
             List<RegexNode> characters = new ArrayList<>();
             while (!cursor.isAtEnd()) {
-                characters.add(new CharacterSet(setParser.createLiteral(cursor.readCodePoint())));
+                characters.add(setParser.createLiteral(cursor.readCodePoint()));
             }
             return new Sequence(characters);
         }
@@ -57,6 +58,10 @@ final class RegexParser {
             throw createError("parentheses () not balanced");
         }
         return pattern;
+    }
+
+    boolean ignoresCase() {
+        return options.ignoresCase();
     }
 
     int getGroupCount() {
@@ -89,7 +94,7 @@ final class RegexParser {
             throw createError("quantifier operand invalid");
         }
         if (!cursor.acceptText("(")) {
-            return new CharacterSet(setParser.parseSet());
+            return setParser.parseSet();
         }
         if (cursor.acceptText("?:") || lookaroundDepth > 0) {
             return parseGroupBody();
@@ -171,10 +176,16 @@ final class RegexParser {
     private PositionPredicate createAnchor(String symbol) {
         boolean isMultiline = options.isMultiline();
         return switch (symbol) {
-            case "^" -> (text, position) -> position == 0 || (isMultiline && text.charAt(position - 1) == '\n');
-            case "$" -> (text, position) -> position == text.length() || (isMultiline && text.charAt(position) == '\n');
-            case "\\A" -> (_, position) -> position == 0;
-            case "\\Z" -> (text, position) -> position == text.length();
+            case "^" ->
+                isMultiline
+                        ? (text, position) -> position == text.getStart() || text.getBytes()[position - 1] == '\n'
+                        : RegexNode.TextBoundary.START;
+            case "$" ->
+                isMultiline
+                        ? (text, position) -> position == text.getEnd() || text.getBytes()[position] == '\n'
+                        : RegexNode.TextBoundary.END;
+            case "\\A" -> RegexNode.TextBoundary.START;
+            case "\\Z" -> RegexNode.TextBoundary.END;
             case "\\y" -> (text, position) -> followsWord(text, position) != precedesWord(text, position);
             case "\\Y" -> (text, position) -> followsWord(text, position) == precedesWord(text, position);
             case "\\m", "[[:<:]]" -> (text, position) -> !followsWord(text, position) && precedesWord(text, position);
@@ -182,11 +193,13 @@ final class RegexParser {
         };
     }
 
-    private static boolean followsWord(String text, int position) {
-        return position > 0 && CharacterClasses.isWordCharacter(text.codePointBefore(position));
+    private static boolean followsWord(Utf8Slice text, int position) {
+        return position > text.getStart()
+                && CharacterClasses.isWordCharacter(
+                        text.getCodePointAt(Utf8Text.findPreviousCodePoint(text.getBytes(), position)));
     }
 
-    private static boolean precedesWord(String text, int position) {
-        return position < text.length() && CharacterClasses.isWordCharacter(text.codePointAt(position));
+    private static boolean precedesWord(Utf8Slice text, int position) {
+        return position < text.getEnd() && CharacterClasses.isWordCharacter(text.getCodePointAt(position));
     }
 }

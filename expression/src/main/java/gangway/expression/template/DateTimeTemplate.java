@@ -18,7 +18,7 @@ public final class DateTimeTemplate {
 
     private static final Pattern TIME_KEYWORDS = Pattern.compile("[AP][.]?M[.]?|FF.|HH.*|MI|MS|US|SS+|OF|TZ.?");
 
-/** A token with its modifiers. {@code keyword} is in upper case, and empty for a literal. */
+    /** A token with its modifiers. {@code keyword} is in upper case, and empty for a literal. */
     record Item(
             TemplateToken token,
             String keyword,
@@ -54,7 +54,8 @@ public final class DateTimeTemplate {
 
     /** Returns whether the text of a timestamp depends only on its date. */
     public boolean usesOnlyDate() {
-        return items.stream().noneMatch(item -> TIME_KEYWORDS.matcher(item.keyword).matches());
+        return items.stream()
+                .noneMatch(item -> TIME_KEYWORDS.matcher(item.keyword).matches());
     }
 
     /** Returns the number of digits of a numeric field, or 0 if {@code keyword} is not one. */

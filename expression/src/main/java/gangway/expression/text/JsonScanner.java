@@ -1,5 +1,8 @@
 package gangway.expression.text;
 
+import static gangway.columnar.ByteWords.LANE_ONES;
+
+import gangway.columnar.ByteWords;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -8,6 +11,7 @@ import java.util.HexFormat;
 /** Validates one UTF-8 JSON document, and reports the byte ranges of its top-level members. */
 final class JsonScanner {
     private static final int MAX_DEPTH = 500;
+    private static final long WHITESPACE_BITS = (1L << ' ') | (1L << '\n') | (1L << '\t') | (1L << '\r');
 
     /** Receives a member of an object, whose key range includes the quotes, or an element of an array, whose key range is empty. */
     @FunctionalInterface
@@ -97,11 +101,19 @@ final class JsonScanner {
     }
 
     private void skipUnescapedText() {
-        int offset = position;
-        while (offset < end && bytes[offset] != '"' && bytes[offset] != '\\' && (bytes[offset] & 0xFF) >= ' ') {
-            offset++;
+        for (; position < end; position += Long.BYTES) {
+            long word = ByteWords.readWord(bytes, position);
+            // A subtraction borrows in the first byte that is a quote, a backslash or a control character.
+            long borrows = ((word ^ ('"' * LANE_ONES)) - LANE_ONES)
+                    | ((word ^ ('\\' * LANE_ONES)) - LANE_ONES)
+                    | (word - ' ' * LANE_ONES);
+            long stops = borrows & ~word & (LANE_ONES << 7);
+            if (stops != 0) {
+                position += Long.numberOfTrailingZeros(stops) / Byte.SIZE;
+                break;
+            }
         }
-        position = offset;
+        position = Math.min(position, end);
     }
 
     private void scanKeyword(String keyword) {
@@ -134,7 +146,7 @@ final class JsonScanner {
     }
 
     private void skipWhitespace() {
-        for (int next = peekByte(); next == ' ' || next == '\n' || next == '\t' || next == '\r'; next = peekByte()) {
+        for (int next = peekByte(); next <= ' ' && ((WHITESPACE_BITS >>> next) & 1) != 0; next = peekByte()) {
             position++;
         }
     }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes JSON apart. Values stay source text, because the json type preserves white space, key order and duplicate keys. */
 public final class JsonText {
+    private static final Utf8Slice BACKSLASH = Utf8Slice.of("\\");
     private static final String ESCAPE_LETTERS = "\"\\bfnrt";
     private static final String ESCAPED_CHARACTERS = "\"\\\b\f\n\r\t";
 
@@ -50,8 +51,23 @@ public final class JsonText {
             if (keyEnd - keyStart >= key.getByteCount() + 2) {
                 Utf8Slice name = unquoteString(candidate.setRange(bytes, keyStart, keyEnd));
                 if (name.getByteCount() == key.getByteCount() && name.hasTextAt(key, name.getStart())) {
-                    json.setRange(bytes, valueStart, valueEnd);
+                    json.setRange(valueStart, valueEnd);
                 }
+            }
+        });
+        return json.getStart() != documentStart;
+    }
+
+    /** Narrows an array to its element at {@code index}, which counts from the end if negative, or returns false if there is none. */
+    public static boolean selectElement(Utf8Slice json, int index) {
+        int documentStart = json.getStart();
+        int[] remainingCount = {index};
+        if (index < 0) {
+            JsonScanner.scanDocument(json, (_, _, _, _) -> remainingCount[0]++);
+        }
+        JsonScanner.scanDocument(json, (keyStart, keyEnd, valueStart, valueEnd) -> {
+            if (keyStart == keyEnd && remainingCount[0]-- == 0) {
+                json.setRange(valueStart, valueEnd);
             }
         });
         return json.getStart() != documentStart;
@@ -123,11 +139,8 @@ public final class JsonText {
     }
 
     private static Utf8Slice unquoteString(Utf8Slice literal) {
-        for (int offset = literal.getStart(); offset < literal.getEnd(); offset++) {
-            if (literal.getBytes()[offset] == '\\') {
-                return Utf8Slice.of(unquoteString(literal.toString()));
-            }
-        }
-        return literal.setRange(literal.getBytes(), literal.getStart() + 1, literal.getEnd() - 1);
+        return literal.findText(BACKSLASH, literal.getStart()) < 0
+                ? literal.setRange(literal.getStart() + 1, literal.getEnd() - 1)
+                : Utf8Slice.of(unquoteString(literal.toString()));
     }
 }

@@ -53,6 +53,16 @@ public final class OutputBuffer {
         writeBytes(text.getBytes(UTF_8));
     }
 
+    public void writeCodePoint(int codePoint) {
+        reserveBytes(Integer.BYTES);
+        if (codePoint < 0x80) {
+            bytes[length++] = (byte) codePoint;
+        } else {
+            Utf8Text.encodeCodePoint(codePoint, bytes, length);
+            length += Utf8Text.getEncodedLength(codePoint);
+        }
+    }
+
     public void writeShort(int value) {
         writeByte(value >> 8);
         writeByte(value);

@@ -3,8 +3,10 @@ package gangway.expression.text;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import gangway.columnar.simd.ByteMasks;
 import gangway.expression.Checkpoints;
 import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
 
 /** A reusable view of one well-formed UTF-8 string. All offsets index {@link #getBytes}. Not thread-safe. */
 public final class Utf8Slice {
@@ -20,6 +22,12 @@ public final class Utf8Slice {
     @CanIgnoreReturnValue
     public Utf8Slice setRange(byte[] newBytes, int newStart, int newEnd) {
         bytes = newBytes;
+        return setRange(newStart, newEnd);
+    }
+
+    /** Keeps the array, which avoids the garbage collector's write barrier. */
+    @CanIgnoreReturnValue
+    public Utf8Slice setRange(int newStart, int newEnd) {
         start = newStart;
         end = newEnd;
         return this;
@@ -54,15 +62,20 @@ public final class Utf8Slice {
         if (target.start == target.end) {
             return fromOffset;
         }
-        byte firstByte = target.bytes[target.start];
-        int lastOffset = end - target.getByteCount();
+        int lastIndex = target.getByteCount() - 1;
         int stepCount = 0;
-        for (int offset = fromOffset; offset <= lastOffset; offset++) {
-            if (bytes[offset] == firstByte) {
-                if (hasTextAt(target, offset)) {
+        for (int window = fromOffset; window < end - lastIndex; window += ByteMasks.WINDOW_LENGTH) {
+            long candidates = ByteMasks.findEqual(bytes, window, target.bytes[target.start])
+                    & ByteMasks.getPrefixMask(end - lastIndex - window);
+            if (lastIndex > 0) {
+                candidates &= ByteMasks.findEqual(bytes, window + lastIndex, target.bytes[target.end - 1]);
+            }
+            for (; candidates != 0; candidates &= candidates - 1) {
+                int offset = window + Long.numberOfTrailingZeros(candidates);
+                if (lastIndex <= 1 || hasTextAt(target, offset)) {
                     return offset;
                 }
-                stepCount = Checkpoints.passIfDue(stepCount + target.getByteCount());
+                stepCount = Checkpoints.passIfDue(stepCount + lastIndex);
             }
         }
         return -1;
@@ -76,6 +89,9 @@ public final class Utf8Slice {
 
     /** Returns whether this string contains the code point that starts at {@code sourceOffset} of {@code source}. */
     public boolean containsCodePoint(Utf8Slice source, int sourceOffset) {
+        if (end - start == 1) {
+            return bytes[start] == source.bytes[sourceOffset];
+        }
         int sourceEnd = sourceOffset + Utf8Text.getSequenceLength(source.bytes[sourceOffset]);
         return findText(new Utf8Slice().setRange(source.bytes, sourceOffset, sourceEnd), start) >= 0;
     }
@@ -95,8 +111,26 @@ public final class Utf8Slice {
         writeRange(fromOffset, Utf8Text.skipCodePoints(bytes, fromOffset, end, toIndex - skippedCount), output);
     }
 
+    /** Writes the result of {@code mapper} for each code point in turn, unless it is negative. */
+    public void writeMapped(IntUnaryOperator mapper, OutputBuffer output) {
+        for (int offset = start; offset < end; offset += Utf8Text.getSequenceLength(bytes[offset])) {
+            int codePoint = mapper.applyAsInt(getCodePointAt(offset));
+            if (codePoint >= 0) {
+                output.writeCodePoint(codePoint);
+            }
+        }
+    }
+
+    public int getCodePointAt(int offset) {
+        return bytes[offset] >= 0 ? bytes[offset] : Utf8Text.decodeCodePoint(bytes, offset);
+    }
+
     @Override
     public String toString() {
-        return new String(bytes, start, end - start, UTF_8);
+        return decodeRange(start, end);
+    }
+
+    public String decodeRange(int fromOffset, int toOffset) {
+        return new String(bytes, fromOffset, toOffset - fromOffset, UTF_8);
     }
 }

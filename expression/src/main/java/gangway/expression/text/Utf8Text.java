@@ -6,18 +6,13 @@ import com.google.common.base.Utf8;
 import gangway.columnar.ByteWords;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
+import gangway.columnar.simd.ByteMasks;
 import java.util.HexFormat;
 
 /** Validation and traversal of UTF-8 byte ranges. */
 public final class Utf8Text {
-    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
-    private static final long LOW_BITS = 0x0101_0101_0101_0101L;
-    private static final long HIGH_BITS = LOW_BITS << 7;
-    private static final int LETTER_COUNT = 26;
-    private static final int CASE_BIT = 0x20;
+    /** As signed values, the continuation bytes are less than all others. */
+    private static final byte LEAST_LEAD_BYTE = (byte) 0xC0;
 
     private Utf8Text() {}
 
@@ -55,49 +50,63 @@ public final class Utf8Text {
     }
 
     public static int countCodePoints(byte[] bytes, int start, int end) {
-        int count = end - start;
-        int offset = start;
-        for (; offset <= end - Long.BYTES; offset += Long.BYTES) {
-            long word = (long) WORDS.get(bytes, offset);
-            count -= Long.bitCount(word & ~(word << 1) & HIGH_BITS);
-        }
-        for (; offset < end; offset++) {
-            count -= isContinuationByte(bytes[offset]) ? 1 : 0;
+        int count = 0;
+        for (int offset = start; offset < end; offset += ByteMasks.WINDOW_LENGTH) {
+            count += Long.bitCount(findLeadBytes(bytes, offset, end));
         }
         return count;
     }
 
     /** Returns the offset that is {@code count} code points after {@code start}, or {@code end} if there are fewer. */
     public static int skipCodePoints(byte[] bytes, int start, int end, long count) {
-        if (count >= end - start) {
-            return end;
+        if (count <= 0 || count >= end - start) {
+            return count <= 0 ? start : end;
         }
-        int offset = start;
-        for (long index = 0; index < count && offset < end; index++) {
-            offset += getSequenceLength(bytes[offset]);
+        long remainingCount = count;
+        for (int offset = start; offset < end; offset += ByteMasks.WINDOW_LENGTH) {
+            long leadBytes = findLeadBytes(bytes, offset, end);
+            if (remainingCount < Long.bitCount(leadBytes)) {
+                return offset + Long.numberOfTrailingZeros(Long.expand(1L << remainingCount, leadBytes));
+            }
+            remainingCount -= Long.bitCount(leadBytes);
         }
-        return offset;
+        return end;
     }
 
-    /** Inverts the case of the 26 letters from {@code firstLetter} in place. Returns false, with undefined bytes, unless the range is ASCII. */
-    public static boolean invertAsciiCase(byte[] bytes, int start, int end, char firstLetter) {
-        long allBits = 0;
-        int offset = start;
-        for (; offset <= end - Long.BYTES; offset += Long.BYTES) {
-            long word = (long) WORDS.get(bytes, offset);
-            // A byte's high bit is set in the first sum from firstLetter on, and in the second after the last letter.
-            long sum = word + LOW_BITS * (0x80 - firstLetter);
-            long letterBits = sum & ~(sum - LOW_BITS * LETTER_COUNT) & HIGH_BITS;
-            WORDS.set(bytes, offset, word ^ (letterBits >>> 2));
-            allBits |= word;
+    /** Returns the code point that starts at {@code offset}. */
+    public static int decodeCodePoint(byte[] bytes, int offset) {
+        int length = getSequenceLength(bytes[offset]);
+        int codePoint = bytes[offset] & (0xFF >> length);
+        for (int index = 1; index < length; index++) {
+            codePoint = (codePoint << 6) | (bytes[offset + index] & 0x3F);
         }
-        for (; offset < end; offset++) {
-            byte value = bytes[offset];
-            bytes[offset] =
-                    (byte) (Integer.compareUnsigned(value - firstLetter, LETTER_COUNT) < 0 ? value ^ CASE_BIT : value);
-            allBits |= value;
+        return codePoint;
+    }
+
+    /** Writes the {@link #getEncodedLength} bytes of {@code codePoint} at {@code offset}. */
+    public static void encodeCodePoint(int codePoint, byte[] bytes, int offset) {
+        int length = getEncodedLength(codePoint);
+        int bits = codePoint;
+        for (int index = length - 1; index > 0; index--, bits >>= 6) {
+            bytes[offset + index] = (byte) (0x80 | (bits & 0x3F));
         }
-        return (allBits & HIGH_BITS) == 0;
+        bytes[offset] = (byte) (length == 1 ? bits : (0xF00 >> length) | bits);
+    }
+
+    public static int getEncodedLength(int codePoint) {
+        if (codePoint < 0x800) {
+            return codePoint < 0x80 ? 1 : 2;
+        }
+        return Character.isBmpCodePoint(codePoint) ? 3 : 4;
+    }
+
+    /** Returns the offset of the code point that ends at {@code offset}. */
+    public static int findPreviousCodePoint(byte[] bytes, int offset) {
+        int previous = offset - 1;
+        while (isContinuationByte(bytes[previous])) {
+            previous--;
+        }
+        return previous;
     }
 
     public static boolean isContinuationByte(byte value) {
@@ -107,5 +116,14 @@ public final class Utf8Text {
     /** Returns the byte length of the code point that starts with {@code leadByte}. */
     public static int getSequenceLength(byte leadByte) {
         return leadByte >= 0 ? 1 : Math.min(Integer.numberOfLeadingZeros(~leadByte << 24), 4);
+    }
+
+    /** Returns the window of {@link ByteMasks} with the first byte of each sequence of two or more. */
+    static long findMultibyteSequences(byte[] bytes, int offset, int end) {
+        return findLeadBytes(bytes, offset, end) & ByteMasks.findLess(bytes, offset, (byte) 0);
+    }
+
+    private static long findLeadBytes(byte[] bytes, int offset, int end) {
+        return ~ByteMasks.findLess(bytes, offset, LEAST_LEAD_BYTE) & ByteMasks.getPrefixMask(end - offset);
     }
 }

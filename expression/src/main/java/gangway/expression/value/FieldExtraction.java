@@ -105,7 +105,8 @@ public final class FieldExtraction {
             return BigDecimal.valueOf(extractUnscaled(field, interval), getResultScale(field, TypeKind.INTERVAL));
         }
         long days = (long) (interval.months() % 12) * Interval.DAYS_PER_MONTH + interval.days();
-        return BigDecimal.valueOf(interval.months() / 12 * SECONDS_PER_JULIAN_YEAR + days * SECONDS_PER_DAY).add(BigDecimal.valueOf(interval.micros(), 6));
+        return BigDecimal.valueOf(interval.months() / 12 * SECONDS_PER_JULIAN_YEAR + days * SECONDS_PER_DAY)
+                .add(BigDecimal.valueOf(interval.micros(), 6));
     }
 
     /** Converts an astronomical count of years or centuries to one in which 1 BC is -1. */

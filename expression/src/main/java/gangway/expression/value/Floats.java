@@ -8,12 +8,11 @@ import gangway.columnar.VectorBuilder;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
-import java.util.stream.DoubleStream;
 
 /** Floating-point range checks: PostgreSQL reports overflow and underflow where IEEE 754 gives infinity and zero. */
 public final class Floats {
     /** The greatest power of ten that a double holds exactly. */
-private static final int MAX_EXACT_EXPONENT = 22;
+    private static final int MAX_EXACT_EXPONENT = 22;
 
     private static final int SIGNIFICAND_BIT_COUNT = 53;
 
@@ -70,8 +69,7 @@ private static final int MAX_EXACT_EXPONENT = 22;
     public static double convertFromDecimal(Decimal value) {
         int sign = value.getSign();
         value.removeSign();
-        if (value.getScale() <= MAX_EXACT_EXPONENT
-                && value.getHigh() >> (2 * SIGNIFICAND_BIT_COUNT - Long.SIZE) == 0) {
+        if (value.getScale() <= MAX_EXACT_EXPONENT && value.getHigh() >> (2 * SIGNIFICAND_BIT_COUNT - Long.SIZE) == 0) {
             // The unscaled value is exactly upper + lower.
             double upper = 0x1p53
                     * (double) ((value.getHigh() << (Long.SIZE - SIGNIFICAND_BIT_COUNT))

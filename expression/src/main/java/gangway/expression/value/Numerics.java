@@ -62,7 +62,8 @@ public final class Numerics {
         if (divisor.getSign() == 0) {
             return false;
         }
-        int dividendWeight = getWeight(dividend.countDigits(), dividend.getScale()); int divisorWeight = getWeight(divisor.countDigits(), divisor.getScale());
+        int dividendWeight = getWeight(dividend.countDigits(), dividend.getScale());
+        int divisorWeight = getWeight(divisor.countDigits(), divisor.getScale());
         int scale = getQuotientScale(
                 dividendWeight - divisorWeight,
                 getLeadingGroup(dividend, dividendWeight),
@@ -152,7 +153,7 @@ public final class Numerics {
 
     private static int countDigits(long magnitude) {
         int exponent = Decimal.estimateExponent(Long.SIZE - Long.numberOfLeadingZeros(magnitude));
-return exponent + (int) ((POWERS_OF_TEN[exponent] - 1 - magnitude) >>> 63);
+        return exponent + (int) ((POWERS_OF_TEN[exponent] - 1 - magnitude) >>> 63);
     }
 
     static BigDecimal computeSquareRoot(BigDecimal value, int scale) {
@@ -185,8 +186,9 @@ return exponent + (int) ((POWERS_OF_TEN[exponent] - 1 - magnitude) >>> 63);
     }
 
     private static int dropDigits(long digits, int digitCount) {
-        return Math.abs(
-                (int) (digits * POWERS_OF_TEN[Math.max(-digitCount, 0)] / POWERS_OF_TEN[Math.min(Math.max(digitCount, 0), MAX_LONG_EXPONENT)]));
+        return Math.abs((int) (digits
+                * POWERS_OF_TEN[Math.max(-digitCount, 0)]
+                / POWERS_OF_TEN[Math.min(Math.max(digitCount, 0), MAX_LONG_EXPONENT)]));
     }
 
     private static void checkDivisor(BigDecimal divisor) {

@@ -1,12 +1,14 @@
 package gangway.expression.value;
 
-import java.time.Duration;
-import java.time.Instant;
-import java.util.Arrays;
-import java.time.zone.ZoneOffsetTransition;
-import java.time.ZoneId;
 import static gangway.expression.value.DateTimes.MICROS_PER_DAY;
 import static gangway.expression.value.DateTimes.MICROS_PER_SECOND;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.zone.ZoneOffsetTransition;
+import java.util.Arrays;
+
 /** Converts like {@link TimeZones}, with a direct-mapped cache of the days that are far from any transition. Not thread-safe. */
 public final class ZoneConverter {
     private static final int SLOT_COUNT = 1024;
@@ -27,7 +29,9 @@ public final class ZoneConverter {
 
     public long convertToLocal(long utcTimestamp) {
         int offsetSeconds = findOffsetSeconds(utcTimestamp);
-        return offsetSeconds == NEAR_TRANSITION ? TimeZones.convertToLocal(utcTimestamp, zone) : utcTimestamp + offsetSeconds * MICROS_PER_SECOND;
+        return offsetSeconds == NEAR_TRANSITION
+                ? TimeZones.convertToLocal(utcTimestamp, zone)
+                : utcTimestamp + offsetSeconds * MICROS_PER_SECOND;
     }
 
     public long convertToUtc(long localTimestamp) {

@@ -1,16 +1,11 @@
 package gangway.expression.evaluation;
 
-import gangway.expression.Expression.IsNull;
-import gangway.expression.Expression.Not;
-import java.util.stream.LongStream;
-import gangway.expression.Expression.And;
-import gangway.expression.Expression.Cast;
-import gangway.columnar.Interval;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gangway.columnar.Batch;
 import gangway.columnar.DataType;
+import gangway.columnar.Interval;
 import gangway.columnar.LongVector;
 import gangway.columnar.RowSelection;
 import gangway.columnar.SqlException;
@@ -19,12 +14,16 @@ import gangway.columnar.Vector;
 import gangway.expression.ComparisonOperator;
 import gangway.expression.EvaluationContext;
 import gangway.expression.Expression;
+import gangway.expression.Expression.And;
 import gangway.expression.Expression.Case;
+import gangway.expression.Expression.Cast;
 import gangway.expression.Expression.Coalesce;
 import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expression.Comparison;
 import gangway.expression.Expression.Constant;
 import gangway.expression.Expression.InList;
+import gangway.expression.Expression.IsNull;
+import gangway.expression.Expression.Not;
 import gangway.expression.Expression.Parameter;
 import gangway.expression.SessionValues;
 import gangway.expression.function.FunctionRegistry;
@@ -38,6 +37,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -156,8 +156,11 @@ class EvaluatorTest {
     void evaluatesAFunctionOfADateOncePerValue() {
         List<Object> names = new ArrayList<>();
         Expression date = new Cast(new ColumnReference(0, DataType.TIMESTAMP), DataType.DATE, true);
-        long[] timestamps = new Random(1).longs(Batch.MAX_ROW_COUNT, 0, 2 * Interval.MICROS_PER_DAY).toArray();
-        Evaluator.compile(createSettingLookup(date), createRecordingContext(names)).evaluate(new Batch(timestamps.length, new LongVector(timestamps, null)));
+        long[] timestamps = new Random(1)
+                .longs(Batch.MAX_ROW_COUNT, 0, 2 * Interval.MICROS_PER_DAY)
+                .toArray();
+        Evaluator.compile(createSettingLookup(date), createRecordingContext(names))
+                .evaluate(new Batch(timestamps.length, new LongVector(timestamps, null)));
         assertThat(names).containsExactlyInAnyOrder("1970-01-01", "1970-01-02");
     }
 
@@ -170,7 +173,8 @@ class EvaluatorTest {
         Batch batch = new Batch(1, new LongVector(values, null));
         evaluator.evaluateAll(batch);
         values[0] = 2;
-        assertThat(evaluator.evaluateAll(batch).toRows(List.of(DataType.TEXT, DataType.TEXT))).containsExactly(List.of("2", "2"));
+        assertThat(evaluator.evaluateAll(batch).toRows(List.of(DataType.TEXT, DataType.TEXT)))
+                .containsExactly(List.of("2", "2"));
         assertThat(names).containsExactly("1", "2");
     }
 
@@ -181,7 +185,9 @@ class EvaluatorTest {
         Expression flag = new ColumnReference(1, DataType.BOOLEAN);
         long[] ids = LongStream.range(0, Batch.MAX_ROW_COUNT).toArray();
         long[] flags = Arrays.stream(ids).map(value -> value == 1000 ? 1 : 0).toArray();
-        RowSelection selection = Filter.compile(new And(List.of(new Not(new IsNull(createSettingLookup(id))), flag)), createRecordingContext(names))
+        RowSelection selection = Filter.compile(
+                        new And(List.of(new Not(new IsNull(createSettingLookup(id))), flag)),
+                        createRecordingContext(names))
                 .selectRows(new Batch(ids.length, new LongVector(ids, null), new LongVector(flags, null)));
         assertThat(selection.getCount()).isOne();
         assertThat(names).contains("1000").hasSizeLessThan(ids.length / 10);

@@ -8,6 +8,7 @@ import com.google.common.base.Utf8;
 import gangway.columnar.DataType;
 import gangway.columnar.VectorBuilder;
 import gangway.expression.text.TextRows;
+import gangway.expression.text.Utf8Slice;
 import java.util.Random;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -15,6 +16,20 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PatternTest {
+    /** The pattern has thousands of states, so they are discarded several times during one scan. */
+    @Test
+    void matchesWhileTheAutomatonIsRebuilt() {
+        Random random = new Random(1);
+        Regex regex = new Regex("a[abé]{11}c$", "");
+        for (int index = 0; index < 20; index++) {
+            String text = random.ints(3000, 0, 3)
+                            .mapToObj(letter -> "abé".substring(letter, letter + 1))
+                            .collect(Collectors.joining())
+                    + "c";
+            assertThat(regex.hasMatch(Utf8Slice.of(text))).isEqualTo(text.charAt(text.length() - 13) == 'a');
+        }
+    }
+
     @Test
     void likeAgreesWithEquivalentRegularExpression() {
         Random random = new Random(1);
@@ -27,7 +42,7 @@ class PatternTest {
             int[] offsets = {padding.length(), padding.length() + Utf8.encodedLength(text)};
             long[] results = new long[1];
 
-            new LikePattern(pattern).matchRows(new TextRows(bytes, offsets, null), 1, results);
+            new LikePattern(pattern).markMatches(new TextRows(bytes, offsets, null), 1, results);
 
             assertThat(results[0] == 1)
                     .as("%s LIKE %s", text, pattern)
@@ -39,13 +54,13 @@ class PatternTest {
     void finishesPatternsThatAreExponentialForBacktracking() {
         String text = "a".repeat(20_000);
 
-        assertThat(new Regex("^(a+)+b", "").hasMatch(text)).isFalse();
+        assertThat(new Regex("^(a+)+b", "").hasMatch(Utf8Slice.of(text))).isFalse();
         assertThat(new LikePattern("%a".repeat(50) + "%b%").matches(text)).isFalse();
     }
 
     @Test
     void refusesBoundsThatExpandToHugeAutomaton() {
-        assertThatThrownBy(() -> new Regex("((a{255}){255}){255}", "").hasMatch("a"))
+        assertThatThrownBy(() -> new Regex("((a{255}){255}){255}", "").hasMatch(Utf8Slice.of("a")))
                 .hasMessageContaining("too complex");
     }
 
@@ -70,7 +85,7 @@ class PatternTest {
         }
         long[] results = new long[expected.length];
 
-        pattern.matchRows(TextRows.of(rows.build()), results.length, results);
+        pattern.markMatches(TextRows.of(rows.build()), results.length, results);
 
         assertThat(results).contains(0, 1).isEqualTo(expected);
     }

@@ -1,25 +1,25 @@
 package gangway.expression.value;
 
-import gangway.expression.Expression.Constant;
-import gangway.expression.Expression.Cast;
-import gangway.expression.Expression;
-import gangway.expression.function.FunctionRegistry;
-import gangway.columnar.Batch;
-import gangway.expression.evaluation.Evaluator;
-import gangway.expression.kernel.ArithmeticOperator;
-import gangway.expression.Expression.ColumnReference;
-import gangway.expression.SessionValues;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gangway.columnar.Batch;
 import gangway.columnar.DataType;
 import gangway.columnar.Decimal;
 import gangway.columnar.TypeKind;
 import gangway.columnar.Values;
 import gangway.columnar.VectorBuilder;
+import gangway.expression.Expression;
+import gangway.expression.Expression.Cast;
+import gangway.expression.Expression.ColumnReference;
+import gangway.expression.Expression.Constant;
+import gangway.expression.SessionValues;
+import gangway.expression.evaluation.Evaluator;
+import gangway.expression.function.FunctionRegistry;
+import gangway.expression.kernel.ArithmeticOperator;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
+import java.util.List;
 import java.util.Random;
 import java.util.function.BiPredicate;
 import java.util.function.BinaryOperator;
@@ -79,11 +79,19 @@ class DecimalArithmeticTest {
             if (row.getLast().signum() == 0) {
                 continue;
             }
-            List<DataType> types = row.stream().map(value -> random.nextInt(4) == 0 ? DataType.NUMERIC : Constant.ofNumeric(value).type()).toList();
-            Expression call = FunctionRegistry.resolveOperator(operator.getSymbol(), new ColumnReference(0, types.getFirst()), new ColumnReference(1, types.getLast()));
+            List<DataType> types = row.stream()
+                    .map(value -> random.nextInt(4) == 0
+                            ? DataType.NUMERIC
+                            : Constant.ofNumeric(value).type())
+                    .toList();
+            Expression call = FunctionRegistry.resolveOperator(
+                    operator.getSymbol(),
+                    new ColumnReference(0, types.getFirst()),
+                    new ColumnReference(1, types.getLast()));
             Expression rounded = new Cast(call, DataType.ofNumeric(DataType.UNSPECIFIED, random.nextInt(8)), true);
             BigDecimal expected = operator.applyToNumerics(row.getFirst(), row.getLast());
-            Batch results = Evaluator.compileAll(List.of(call, rounded), () -> SessionValues.DEFAULT).evaluateAll(Batch.fromRows(types, List.of(row)));
+            Batch results = Evaluator.compileAll(List.of(call, rounded), () -> SessionValues.DEFAULT)
+                    .evaluateAll(Batch.fromRows(types, List.of(row)));
             assertThat(results.toRows(List.of(call.type(), rounded.type())).getFirst())
                     .as("%s", row)
                     .containsExactly(expected, Numerics.applyModifiers(expected, rounded.type()));

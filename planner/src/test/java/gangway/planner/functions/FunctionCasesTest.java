@@ -106,10 +106,10 @@ class FunctionCasesTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "strpos(repeat('a', 30000), repeat('a', 1000) || 'b')",
-                "replace(repeat('a', 30000), repeat('a', 1000) || 'b', '')",
-                "split_part(repeat('a', 30000), repeat('a', 1000) || 'b', 1)",
-                "string_to_array(repeat('a', 30000), repeat('a', 1000) || 'b')",
+                "strpos(repeat('a', 30000), repeat('a', 1000) || 'ba')",
+                "replace(repeat('a', 30000), repeat('a', 1000) || 'ba', '')",
+                "split_part(repeat('a', 30000), repeat('a', 1000) || 'ba', 1)",
+                "string_to_array(repeat('a', 30000), repeat('a', 1000) || 'ba')",
                 "gcd(factorial(3000) + 1, repeat('7', 9000)::numeric)",
                 "ltrim(repeat('a', 30000), repeat('b', 1000) || 'a')",
                 "rtrim(repeat('a', 30000), repeat('b', 1000) || 'a')",
