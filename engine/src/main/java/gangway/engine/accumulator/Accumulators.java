@@ -55,9 +55,9 @@ public final class Accumulators {
         return switch (type.getRepresentation()) {
             case LONG -> new ExactSumAccumulator(type);
             case NUMERIC ->
-                type.hasFixedScale() ? new ExactSumAccumulator(type) : ExactSumAccumulator.createBoxedSum(type);
+                type.hasFixedScale() ? new ExactSumAccumulator(type) : new DecimalAccumulator(type, DecimalAccumulator.Operation.SUM);
             case DOUBLE -> new FloatSumAccumulator(type);
-            case OBJECT -> new FoldAccumulator(type, (left, right) -> Intervals.add((Interval) left, (Interval) right));
+            case OBJECT -> new IntervalSumAccumulator();
             case TEXT -> throw new IllegalArgumentException("sum cannot have type " + type);
         };
     }
@@ -66,10 +66,10 @@ public final class Accumulators {
         return switch (type.getRepresentation()) {
             case LONG, DOUBLE -> new PrimitiveExtremumAccumulator(type, isMaximum);
             case TEXT -> new TextExtremumAccumulator(type, isMaximum);
-            case NUMERIC, OBJECT ->
-                type.hasFixedScale()
-                        ? new PrimitiveExtremumAccumulator(type, isMaximum)
-                        : PrimitiveExtremumAccumulator.createBoxedExtremum(type, isMaximum);
+            case NUMERIC -> type.hasFixedScale()
+                    ? new PrimitiveExtremumAccumulator(type, isMaximum)
+                    : new DecimalAccumulator(type, isMaximum ? DecimalAccumulator.Operation.MAX : DecimalAccumulator.Operation.MIN);
+            case OBJECT -> PrimitiveExtremumAccumulator.createBoxedExtremum(type, isMaximum);
         };
     }
 }

@@ -1,5 +1,13 @@
 package gangway.engine.accumulator;
 
+import gangway.columnar.TypeKind;
+import gangway.expression.Expression.ColumnReference;
+import gangway.expression.function.FunctionRegistry;
+import gangway.expression.function.TypeCoercion;
+import gangway.expression.function.CoercionContext;
+import gangway.expression.evaluation.Evaluator;
+import gangway.expression.SessionValues;
+import gangway.expression.Expression;
 import gangway.columnar.DataType;
 import gangway.columnar.Values;
 import gangway.columnar.Vector;
@@ -18,6 +26,13 @@ abstract class CompositeAccumulator implements MergeableAccumulator {
     CompositeAccumulator(AggregateCall call, MergeableAccumulator... parts) {
         this.call = call;
         this.parts = parts;
+    }
+
+    /** Compiles a numeric operator on two columns of integers or numerics. */
+    static Evaluator compileOperator(DataType leftType, String symbol, DataType rightType, DataType resultType) {
+        Expression left = new ColumnReference(0, leftType.kind() == TypeKind.NUMERIC ? leftType : DataType.ofNumeric(DataType.UNSPECIFIED, 0));
+        Expression result = FunctionRegistry.resolveOperator(symbol, left, new ColumnReference(1, rightType));
+        return Evaluator.compile(TypeCoercion.coerce(result, resultType, CoercionContext.EXPLICIT), () -> SessionValues.DEFAULT);
     }
 
     /** Returns the result for the boxed {@code states} of a group that has at least one value. */
@@ -52,7 +67,7 @@ abstract class CompositeAccumulator implements MergeableAccumulator {
     }
 
     @Override
-    public final Vector getResults(int startGroup, int count) {
+    public Vector getResults(int startGroup, int count) {
         Vector[] states = getStates(startGroup, count);
         List<DataType> stateTypes = call.getStateTypes();
         VectorBuilder results = new VectorBuilder(call.resultType());

@@ -8,11 +8,11 @@ import gangway.columnar.Vector;
 import gangway.expression.value.ValueErrors;
 import java.math.BigDecimal;
 
-/** Sums integers or fixed-scale numerics in 64 bits. Whatever exceeds 64 bits is carried exactly in a boxed sum. */
+/** Sums integers or fixed-scale numerics in 64 bits. Whatever exceeds 64 bits is carried in a {@link DecimalAccumulator}. */
 final class ExactSumAccumulator extends PrimitiveAccumulator {
     private final DataType resultType;
     private final int scale;
-    private final FoldAccumulator excess;
+    private final DecimalAccumulator excess;
     /** The magnitude that can still be added to any 64-bit sum without an overflow. */
     private long headroom = Long.MAX_VALUE;
 
@@ -20,11 +20,13 @@ final class ExactSumAccumulator extends PrimitiveAccumulator {
         super(0);
         this.resultType = resultType;
         scale = Math.max(resultType.scale(), 0);
-        excess = createBoxedSum(DataType.ofNumeric(DataType.UNSPECIFIED, scale));
+        excess = new DecimalAccumulator(DataType.ofNumeric(DataType.UNSPECIFIED, scale), DecimalAccumulator.Operation.SUM);
     }
 
-    static FoldAccumulator createBoxedSum(DataType type) {
-        return new FoldAccumulator(type, (left, right) -> ((BigDecimal) left).add((BigDecimal) right));
+    @Override
+public void growGroups(int groupCount) {
+super.growGroups(groupCount);
+excess.growGroups(groupCount);
     }
 
     @Override
@@ -74,7 +76,7 @@ final class ExactSumAccumulator extends PrimitiveAccumulator {
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             int group = groups[rowIndex];
             if (isOverflow(sums[group], values[rowIndex])) {
-                excess.addValue(group, BigDecimal.valueOf(sums[group], scale));
+                excess.addValue(group, sums[group] >> 63, sums[group], scale);
                 sums[group] = 0;
             }
             sums[group] += values[rowIndex];

@@ -1,5 +1,6 @@
 package gangway.engine.accumulator;
 
+import static java.util.Objects.requireNonNull;
 import gangway.columnar.DataType;
 import gangway.columnar.Values;
 import gangway.columnar.Vector;
@@ -57,6 +58,19 @@ final class FoldAccumulator implements MergeableAccumulator {
         VectorBuilder builder = new VectorBuilder(type);
         for (int index = 0; index < count; index++) {
             builder.appendValue(combineValue(startGroup + index, Values.getValue(type, otherResults, index)));
+        }
+        return builder.build();
+    }
+
+    /** Combines the rows of two vectors of results. */
+    Vector combineVectors(Vector first, Vector second, int count) {
+        VectorBuilder builder = new VectorBuilder(type);
+        for (int index = 0; index < count; index++) {
+            if (first.isNull(index) || second.isNull(index)) {
+                builder.appendRow(first.isNull(index) ? second : first, index);
+            } else {
+                builder.appendValue(operator.apply(requireNonNull(Values.getValue(type, first, index)), requireNonNull(Values.getValue(type, second, index))));
+            }
         }
         return builder.build();
     }

@@ -1,5 +1,7 @@
 package gangway.engine.accumulator;
 
+import gangway.columnar.Batch;
+import gangway.expression.evaluation.Evaluator;
 import gangway.columnar.DataType;
 import gangway.columnar.LongVector;
 import gangway.columnar.Values;
@@ -15,8 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Computes the variance or standard deviation of numerics from their exact count, sum and sum of squares. */
 final class NumericVarianceAccumulator extends CompositeAccumulator {
     private final AggregateFunction function;
-    private final DataType argumentType;
-    private final VectorBuilder squares;
+    private final Evaluator squares;
 
     NumericVarianceAccumulator(AggregateCall call) {
         super(
@@ -25,32 +26,18 @@ final class NumericVarianceAccumulator extends CompositeAccumulator {
                 Accumulators.createSum(call.getStateTypes().get(1)),
                 Accumulators.createSum(call.getStateTypes().get(2)));
         function = call.function();
-        squares = new VectorBuilder(call.getStateTypes().get(2));
-        argumentType = call.argumentTypes().getFirst();
+        DataType argumentType = call.argumentTypes().getFirst();
+squares = compileOperator(argumentType, "*", argumentType, call.getStateTypes().get(2));
     }
 
     @Override
     public void addValues(int[] groups, Vector[] arguments, int rowCount) {
         parts[0].addValues(groups, arguments, rowCount);
         parts[1].addValues(groups, arguments, rowCount);
-        parts[2].addValues(groups, new Vector[] {computeSquares(arguments[0], rowCount)}, rowCount);
+        parts[2].addValues(groups, new Vector[] {squares.evaluate(new Batch(rowCount, arguments[0], arguments[0]))}, rowCount);
     }
 
-    private Vector computeSquares(Vector values, int rowCount) {
-        squares.clear();
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            if (values instanceof LongVector(long[] unscaled, boolean[] _)
-                    && unscaled[rowIndex] == (int) unscaled[rowIndex]) {
-                squares.appendLong(unscaled[rowIndex] * unscaled[rowIndex]);
-            } else {
-                squares.appendValue(
-                        Values.getValue(argumentType, values, rowIndex) instanceof BigDecimal value
-                                ? value.multiply(value)
-                                : null);
-            }
-        }
-        return squares.build().withNulls(values.nulls());
-    }
+
 
     @Override
     @Nullable

@@ -19,7 +19,7 @@ final class PrimitiveExtremumAccumulator extends PrimitiveAccumulator {
     private final DataType type;
     private final long inversion;
     /** Receives the batches of numerics that do not fit in 64 bits. */
-    private final FoldAccumulator boxedExtrema;
+    private final DecimalAccumulator wideExtrema;
 
     private long[] floatImages = {};
     private double[] floatResults = {};
@@ -28,7 +28,7 @@ final class PrimitiveExtremumAccumulator extends PrimitiveAccumulator {
         super(Long.MIN_VALUE);
         this.type = type;
         inversion = isMaximum ? 0 : -1;
-        boxedExtrema = createBoxedExtremum(type, isMaximum);
+        wideExtrema = new DecimalAccumulator(type, isMaximum ? DecimalAccumulator.Operation.MAX : DecimalAccumulator.Operation.MIN);
     }
 
     static FoldAccumulator createBoxedExtremum(DataType type, boolean isMaximum) {
@@ -37,6 +37,12 @@ final class PrimitiveExtremumAccumulator extends PrimitiveAccumulator {
     }
 
     @Override
+public void growGroups(int groupCount) {
+super.growGroups(groupCount);
+wideExtrema.growGroups(groupCount);
+}
+
+@Override
     public void addValues(int[] groups, Vector[] arguments, int rowCount) {
         if (arguments[0] instanceof LongVector longs) {
             addImages(groups, longs.values(), longs.nulls(), rowCount);
@@ -47,7 +53,7 @@ final class PrimitiveExtremumAccumulator extends PrimitiveAccumulator {
             }
             addImages(groups, floatImages, doubles.nulls(), rowCount);
         } else {
-            boxedExtrema.addValues(groups, arguments, rowCount);
+            wideExtrema.addValues(groups, arguments, rowCount);
         }
     }
 
@@ -63,7 +69,7 @@ final class PrimitiveExtremumAccumulator extends PrimitiveAccumulator {
             images[index] &= Selections.getValueMask(nulls[index]);
         }
         if (type.getRepresentation() != TypeKind.Representation.DOUBLE) {
-            return boxedExtrema.combineResults(startGroup, count, new LongVector(images, nulls));
+            return wideExtrema.combineResults(startGroup, count, new LongVector(images, nulls));
         }
         floatResults = Buffers.ensureCapacity(floatResults, count);
         for (int index = 0; index < count; index++) {
@@ -75,12 +81,12 @@ final class PrimitiveExtremumAccumulator extends PrimitiveAccumulator {
     @Override
     public void clear() {
         super.clear();
-        boxedExtrema.clear();
+        wideExtrema.clear();
     }
 
     @Override
     public long getRetainedBytes() {
-        return super.getRetainedBytes() + boxedExtrema.getRetainedBytes();
+        return super.getRetainedBytes() + wideExtrema.getRetainedBytes();
     }
 
     private void addImages(int[] groups, long[] images, boolean @Nullable [] nulls, int rowCount) {

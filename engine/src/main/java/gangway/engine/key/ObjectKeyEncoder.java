@@ -1,5 +1,8 @@
 package gangway.engine.key;
 
+import gangway.columnar.Decimal;
+import gangway.columnar.DecimalVector;
+import gangway.expression.value.Numerics;
 import gangway.columnar.Buffers;
 import gangway.columnar.DataType;
 import gangway.columnar.KeyHash;
@@ -14,12 +17,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Numbers boxed values upward from {@code Long.MIN_VALUE}. A fixed-scale numeric whose unscaled value is a long above
- * that range is its own code, whichever vector class holds it.
+ * that range is its own code, whichever vector class holds it. Another numeric of up to 16 digits has
+ * those digits and its scale as its code.
  */
 final class ObjectKeyEncoder implements KeyEncoder {
     private static final long UNSEEN_CODE = Long.MIN_VALUE;
     private static final long MAX_ASSIGNED_CODE = UNSEEN_CODE + Integer.MAX_VALUE;
-    private static final int ESTIMATED_ENTRY_BYTES = 144;
+    private static final int SCALE_BIT_COUNT = Integer.bitCount(Decimal.MAX_SCALE);
+private static final int ESTIMATED_ENTRY_BYTES = 144;
 
     /** Gives a boxed value SQL's equality, under which 1.0 equals 1.00. */
     private record SqlValue(Object value) {
@@ -37,7 +42,8 @@ final class ObjectKeyEncoder implements KeyEncoder {
     private final DataType type;
     private final Map<SqlValue, Long> codeByValue;
     private final boolean isReadOnly;
-    private long[] codes = {};
+    private final Decimal decimal = new Decimal();
+private long[] codes = {};
 
     ObjectKeyEncoder(DataType type) {
         this(type, new HashMap<>(), false);
@@ -56,8 +62,12 @@ final class ObjectKeyEncoder implements KeyEncoder {
         }
         codes = Buffers.ensureCapacity(codes, rowCount);
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            Object value = Values.getValue(type, values, rowIndex);
-            codes[rowIndex] = value == null ? 0 : encodeValue(value);
+            long code = values instanceof DecimalVector decimals ? encodeDecimal(decimal.loadRow(decimals, rowIndex)) : UNSEEN_CODE;
+            if (code == UNSEEN_CODE) {
+                Object value = Values.getValue(type, values, rowIndex);
+                code = value == null ? 0 : encodeValue(value);
+            }
+            codes[rowIndex] = code;
         }
         return new LongVector(codes, values.nulls());
     }
@@ -73,16 +83,30 @@ final class ObjectKeyEncoder implements KeyEncoder {
     }
 
     private long encodeValue(Object value) {
-        if (type.hasFixedScale()) {
-            BigInteger unscaled = ((BigDecimal) value).setScale(type.scale()).unscaledValue();
-            if (unscaled.bitLength() < Long.SIZE && unscaled.longValue() > MAX_ASSIGNED_CODE) {
-                return unscaled.longValue();
+        if (value instanceof BigDecimal number) {
+            BigDecimal canonical = type.hasFixedScale() ? number.movePointRight(type.scale()).setScale(0) : Numerics.normalize(number.stripTrailingZeros());
+            long code = decimal.setValue(canonical) ? encodeDecimal(decimal) : UNSEEN_CODE;
+            if (code != UNSEEN_CODE) {
+                return code;
             }
         }
         SqlValue key = new SqlValue(value);
         return isReadOnly
                 ? codeByValue.getOrDefault(key, UNSEEN_CODE)
                 : codeByValue.computeIfAbsent(key, _ -> UNSEEN_CODE + 1 + codeByValue.size());
+    }
+
+    /** Returns {@link #UNSEEN_CODE} unless the code follows from the value's digits. */
+    private long encodeDecimal(Decimal value) {
+        long digits = value.getLow();
+        if (!value.fitsInLong() || type.hasFixedScale()) {
+            return value.fitsInLong() && digits > MAX_ASSIGNED_CODE ? digits : UNSEEN_CODE;
+        }
+        int scale = value.getScale();
+        for (; scale > 0 && digits % 10 == 0; scale--) {
+            digits /= 10;
+        }
+        return Long.numberOfLeadingZeros(digits ^ (digits >> 63)) > SCALE_BIT_COUNT + 1 ? (digits << SCALE_BIT_COUNT) | scale : UNSEEN_CODE;
     }
 
     private static long findMinimum(long[] values, int rowCount) {
