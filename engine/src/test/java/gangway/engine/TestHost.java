@@ -236,12 +236,7 @@ class TestHost implements TaskContext {
     }
 
     private static boolean containsValue(ValueDomain domain, Object value) {
-        return switch (domain) {
-            case ValueDomain.OnlyNull _ -> value == null;
-            case ValueDomain.AnyOf anyOf -> value != null && anyOf.members().contains(value);
-            case ValueDomain.Range range ->
-                Values.compareValues(range.lower(), value) <= 0 && Values.compareValues(value, range.upper()) <= 0;
-        };
+return domain.toPredicate().test(value);
     }
 
     private static boolean mayContainKey(KeyFilter keys, DataType type, Object value) {

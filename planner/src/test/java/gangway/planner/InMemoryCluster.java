@@ -82,18 +82,8 @@ final class InMemoryCluster {
         return inboxes.get(new Inbox(plan.getRootStage().id(), Stage.COORDINATOR));
     }
 
-    private static boolean containsValue(ValueDomain domain, @Nullable Object value) {
-        return switch (domain) {
-            case ValueDomain.OnlyNull _ -> value == null;
-            case ValueDomain.AnyOf anyOf ->
-                anyOf.members().stream().anyMatch(member -> Values.compareValues(member, value) == 0);
-            case ValueDomain.Range range ->
-                value != null
-                        && (range.lower() == null
-                                || Values.compareValues(value, range.lower()) >= (range.includesLower() ? 0 : 1))
-                        && (range.upper() == null
-                                || Values.compareValues(range.upper(), value) >= (range.includesUpper() ? 0 : 1));
-        };
+    private static boolean containsValue(ValueDomain domain, Object value) {
+return domain.toPredicate().test(value);
     }
 
     /** Gives one task its inputs, one driver and unlimited memory. */

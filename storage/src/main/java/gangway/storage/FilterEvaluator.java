@@ -1,5 +1,7 @@
 package gangway.storage;
 
+import java.util.List;
+import gangway.columnar.LongVector;
 import gangway.columnar.DataType;
 import gangway.columnar.Dictionary;
 import gangway.columnar.RowSelection;
@@ -16,6 +18,7 @@ final class FilterEvaluator {
     private final ValueDomain domain;
     private final ColumnReader reader;
     private final IntegerFilter integerFilter;
+private final @Nullable RangeUnion rangeUnion;
     private @Nullable Chunk currentChunk;
     private @Nullable IntegerDomain integerDomain;
     /** The dictionary or the scale for which {@link #integerDomain} was computed, if the chunk has one. */
@@ -25,6 +28,7 @@ final class FilterEvaluator {
         this.filter = filter;
         this.reader = reader;
         domain = filter.domain();
+rangeUnion = RangeUnion.fromDomain(domain);
         integerFilter = new IntegerFilter(reader.getIntegerReader());
     }
 
@@ -45,7 +49,7 @@ final class FilterEvaluator {
         if (domain instanceof ValueDomain.OnlyNull || !chunk.payloads().isEmpty()) {
             return ZoneMatch.UNKNOWN;
         }
-        ZoneMatch match = translateDomain(chunk).matchZone(chunk.minimum(), chunk.maximum());
+        ZoneMatch match = matchZone(chunk, chunk.minimum(), chunk.maximum());
         return match == ZoneMatch.ALL && chunk.hasNulls() ? ZoneMatch.UNKNOWN : match;
     }
 
@@ -76,7 +80,7 @@ final class FilterEvaluator {
         }
         ZoneMatch match = switch (chunk.encoding()) {
             case INTEGER, FLOAT, DECIMAL, DICTIONARY ->
-                translateDomain(chunk).matchZone(block.minimum(), block.maximum());
+                matchZone(chunk, block.minimum(), block.maximum());
             case TEXT -> {
                 Payload payload = chunk.payloads().get(blockIndex);
                 yield filter.strings().get().matchZone(payload.lowerBound(), payload.upperBound());
@@ -94,6 +98,10 @@ final class FilterEvaluator {
             integerFilter.filterNulls(range, block, selection);
             return;
         }
+        if (rangeUnion != null) {
+            filterByRanges(rangeUnion, range, block, selection);
+            return;
+        }
         switch (chunk.encoding()) {
             case INTEGER, FLOAT, DECIMAL, DICTIONARY ->
                 integerFilter.filterRows(range, block, translateDomain(chunk), selection);
@@ -108,6 +116,20 @@ final class FilterEvaluator {
                 selection.retainIf(index -> filter.boxedPredicate().get().test(Values.getValue(type, values, index)));
             }
         }
+    }
+
+    private void filterByRanges(RangeUnion union, RowRange range, IntegerBlock block, RowSelection selection) {
+        List<IntegerDomain> overlaps = union.findOverlaps(block.minimum(), block.maximum());
+        if (overlaps.size() == 1) {
+            integerFilter.filterRows(range, block, overlaps.getFirst(), selection);
+        } else {
+            long[] values = ((LongVector) reader.readVector(range, selection)).values();
+            selection.retainIf(index -> union.matchZone(values[index], values[index]) == ZoneMatch.ALL);
+        }
+    }
+
+    private ZoneMatch matchZone(Chunk chunk, long minimum, long maximum) {
+        return rangeUnion == null ? translateDomain(chunk).matchZone(minimum, maximum) : rangeUnion.matchZone(minimum, maximum);
     }
 
     private IntegerDomain translateDomain(Chunk chunk) {

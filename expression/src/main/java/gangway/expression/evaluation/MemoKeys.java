@@ -20,7 +20,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the expressions that are worth a {@link MemoizingNode}, and their keys. */
-final class MemoKeys {
+public final class MemoKeys {
     /** On numbers and dates, these cost less than a lookup. */
     private static final ImmutableSet<String> CHEAP_FUNCTIONS =
             ImmutableSet.of("+", "-", "*", "/", "%", "abs", "greatest", "least", "nullif");
@@ -43,6 +43,13 @@ final class MemoKeys {
         }
         // The key is evaluated for every row, whatever the conditions around it.
         return RowFailures.canFail(key) && Expressions.containsNode(function, Expressions::isConditional) ? null : key;
+    }
+
+    /** Returns an expression of {@code column} alone as a function of that column's date at index 0, or null if it uses the time. */
+    public static @Nullable Expression findDateFunction(Expression expression, ColumnReference column) {
+        Expression date = column.type().kind() == TypeKind.DATE ? column : new Cast(column, DataType.DATE, true);
+        Expression function = replaceKey(Expressions.rewriteBottomUp(expression, MemoKeys::exposeDate), date);
+        return Expressions.containsNode(function, node -> node instanceof ColumnReference && node.type().kind() != TypeKind.DATE) ? null : function;
     }
 
     /** Returns {@code expression} as a function of the column at index 0. */

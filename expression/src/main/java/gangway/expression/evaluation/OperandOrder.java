@@ -78,12 +78,12 @@ final class OperandOrder {
                 new ArrayList<>(IntStream.range(0, ranks.length).boxed().toList());
         operands = new Operand[ranks.length];
         for (int position = 0; position < operands.length; position++) {
-            Integer best = remaining.getFirst();
-            for (Integer index : remaining) {
-                best = !canFail[index] && ranks[index] < ranks[best] ? index : best;
+            int best = 0;
+            for (int candidate = 1; candidate < remaining.size(); candidate++) {
+                int index = remaining.get(candidate);
+                best = !canFail[index] && ranks[index] < ranks[remaining.get(best)] ? candidate : best;
             }
-            remaining.remove(best);
-            operands[position] = writtenOperands[best];
+            operands[position] = writtenOperands[remaining.remove(/* index */ best)];
         }
     }
 }

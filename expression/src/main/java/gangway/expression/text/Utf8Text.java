@@ -14,7 +14,9 @@ public final class Utf8Text {
     /** As signed values, the continuation bytes are less than all others. */
     private static final byte LEAST_LEAD_BYTE = (byte) 0xC0;
 
-    private Utf8Text() {}
+    private static final long HIGH_BITS = ByteWords.LANE_ONES << 7;
+
+private Utf8Text() {}
 
     /** Returns the string of the bytes from {@code start} up to {@code end}, after {@link #validate}. */
     public static String decode(byte[] bytes, int start, int end) {

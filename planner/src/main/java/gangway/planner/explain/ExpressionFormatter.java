@@ -85,6 +85,9 @@ final class ExpressionFormatter {
                         column.type().elementType());
         List<Expression> conjuncts = new ArrayList<>();
         switch (domain) {
+            case ValueDomain.AnyRange(List<ValueDomain.Range> ranges) -> {
+                return ranges.stream().map(range -> formatDomain(column, range)).collect(joining(" OR ", "(", ")"));
+            }
             case ValueDomain.OnlyNull _ -> conjuncts.add(new IsNull(column));
             case ValueDomain.AnyOf anyOf ->
                 conjuncts.add(

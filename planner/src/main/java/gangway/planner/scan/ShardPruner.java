@@ -77,7 +77,7 @@ public final class ShardPruner {
                     case ValueDomain.AnyOf anyOf ->
                         anyOf.members().stream().mapToLong(KeyHash::hashValue).toArray();
                     case ValueDomain.OnlyNull _ -> new long[] {KeyHash.NULL_HASH};
-                    case ValueDomain.Range _ -> null;
+                    case ValueDomain.Range _, ValueDomain.AnyRange _ -> null;
                 };
             }
         }

@@ -1,5 +1,6 @@
 package gangway.planner.template;
 
+import gangway.planner.scan.DateDomains;
 import gangway.columnar.Batch;
 import gangway.columnar.TypeKind;
 import gangway.expression.Expression;
@@ -26,7 +27,7 @@ import java.util.Map;
 public record ScanTemplate(int scanId, TableDefinition table, List<ScanColumn> columns, Expression predicate) {
     /** Derives the domains, the shards and the estimates of one execution. */
     public BoundScan bindValues(Bindings bindings, DataLayout layout) {
-        SplitPredicate split = SplitPredicate.split(bindings.foldConstants(predicate));
+        SplitPredicate split = DateDomains.deriveDomains(SplitPredicate.split(bindings.foldConstants(predicate)), bindings.context());
         if (split.isContradiction()) {
             return new BoundScan(this, List.of(), List.of(), new BitSet(), 1, 0);
         }

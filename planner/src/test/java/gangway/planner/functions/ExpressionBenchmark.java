@@ -1,5 +1,6 @@
 package gangway.planner.functions;
 
+import gangway.planner.TestExpressions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
@@ -136,25 +137,13 @@ final class ExpressionBenchmark {
                         (THREADS.getCurrentThreadAllocatedBytes() - startBytes) / rowCount);
     }
 
-    /** Analyzes the columns as parameters, which needs no table. */
+    
     private static Expression analyzeExpression(String sql) {
-        String query = "SELECT " + sql;
+        String query = sql;
         for (int index = 0; index < COLUMNS.size(); index++) {
             query = query.replaceAll("\\b" + COLUMNS.get(index).name + "\\b", "\\$" + (index + 1));
         }
-        QueryNode tree = Analyzer.analyzeStatement(
-                        SqlParser.parseStatement(query),
-                        null,
-                        Lists.transform(COLUMNS, Column::type),
-                        new EmptyCatalog(),
-                        List.of())
-                .tree();
-        Expression expression = Expressions.rewriteBottomUp(
-                QueryNodes.getExpressions(tree).getFirst(),
-                node -> node instanceof Expression.Parameter(int index, DataType type)
-                        ? new Expression.ColumnReference(index, type)
-                        : node);
-        return ConstantFolder.foldConstants(expression, List.of(), CONTEXT);
+        return TestExpressions.analyzeExpression(query, Lists.transform(COLUMNS, Column::type), CONTEXT);
     }
 
     /** The last column has a dictionary of eight entries. */
@@ -181,15 +170,5 @@ final class ExpressionBenchmark {
                 .collect(Collectors.joining(" "));
     }
 
-    private static final class EmptyCatalog implements RelationResolver {
-        @Override
-        public boolean hasSchema(String schema) {
-            return false;
-        }
 
-        @Override
-        public Relation findRelation(QualifiedName name) {
-            return null;
-        }
-    }
 }

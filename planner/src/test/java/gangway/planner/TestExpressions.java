@@ -1,0 +1,45 @@
+package gangway.planner;
+
+import gangway.plan.catalog.Relation;
+import gangway.expression.Expressions;
+import gangway.columnar.DataType;
+import java.util.List;
+import gangway.planner.analysis.Analyzer;
+import gangway.planner.algebra.QueryNode;
+import gangway.plan.catalog.RelationResolver;
+import gangway.expression.EvaluationContext;
+import gangway.planner.syntax.SqlParser;
+import gangway.expression.evaluation.ConstantFolder;
+import gangway.planner.algebra.QueryNodes;
+import gangway.expression.SessionValues;
+import gangway.expression.Expression;
+import gangway.plan.catalog.QualifiedName;
+/** Builds folded expressions from SQL text without a table. */
+public final class TestExpressions {
+    private TestExpressions() {}
+
+    /** In {@code sql}, {@code $1} stands for the first column. */
+    public static Expression analyzeExpression(String sql, List<DataType> columnTypes, EvaluationContext context) {
+        QueryNode tree = Analyzer.analyzeStatement(SqlParser.parseStatement("SELECT " + sql), null, columnTypes, new EmptyCatalog(), List.of()).tree();
+        Expression expression = Expressions.rewriteBottomUp(
+                QueryNodes.getExpressions(tree).getFirst(),
+                node -> node instanceof Expression.Parameter(int index, DataType type) ? new Expression.ColumnReference(index, type) : node);
+        return ConstantFolder.foldConstants(expression, List.of(), context);
+    }
+
+    public static SessionValues createSession(String timeZone) {
+        return new SessionValues(timeZone, 0, 0, "admin", "admin", List.of(), 0);
+    }
+
+    private static final class EmptyCatalog implements RelationResolver {
+        @Override
+        public boolean hasSchema(String schema) {
+            return false;
+        }
+
+        @Override
+        public Relation findRelation(QualifiedName name) {
+            return null;
+        }
+    }
+}
