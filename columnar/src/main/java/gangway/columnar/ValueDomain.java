@@ -16,8 +16,9 @@ public sealed interface ValueDomain {
         return switch (this) {
             case OnlyNull() -> value -> value == null;
             case Range range -> value -> value != null && range.containsValue(value);
-            case AnyRange(List<Range> ranges) -> value -> value != null && ranges.stream().anyMatch(range -> range.containsValue(value));
-case AnyOf(List<Object> members) -> {
+            case AnyRange(List<Range> ranges) ->
+                value -> value != null && ranges.stream().anyMatch(range -> range.containsValue(value));
+            case AnyOf(List<Object> members) -> {
                 Set<Object> sortedMembers = new TreeSet<>(Values::compareValues);
                 sortedMembers.addAll(members);
                 yield value -> value != null && sortedMembers.contains(value);
@@ -43,8 +44,8 @@ case AnyOf(List<Object> members) -> {
     record AnyOf(List<Object> members) implements ValueDomain {}
 
     /** The dates or timestamps in any of a few disjoint {@code ranges}. */
-record AnyRange(List<Range> ranges) implements ValueDomain {}
+    record AnyRange(List<Range> ranges) implements ValueDomain {}
 
-/** NULL alone. */
+    /** NULL alone. */
     record OnlyNull() implements ValueDomain {}
 }

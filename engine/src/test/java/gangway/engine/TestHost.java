@@ -10,7 +10,6 @@ import gangway.columnar.LongVector;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.columnar.ValueDomain;
-import gangway.columnar.Values;
 import gangway.engine.context.BatchReader;
 import gangway.engine.context.BatchSink;
 import gangway.engine.context.BatchSource;
@@ -236,7 +235,7 @@ class TestHost implements TaskContext {
     }
 
     private static boolean containsValue(ValueDomain domain, Object value) {
-return domain.toPredicate().test(value);
+        return domain.toPredicate().test(value);
     }
 
     private static boolean mayContainKey(KeyFilter keys, DataType type, Object value) {

@@ -10,7 +10,6 @@ import com.google.common.collect.MoreCollectors;
 import com.google.common.primitives.Ints;
 import gangway.columnar.Batch;
 import gangway.columnar.ValueDomain;
-import gangway.columnar.Values;
 import gangway.engine.MaterializedResults;
 import gangway.engine.TaskExecution;
 import gangway.engine.context.BatchSource;
@@ -83,7 +82,7 @@ final class InMemoryCluster {
     }
 
     private static boolean containsValue(ValueDomain domain, Object value) {
-return domain.toPredicate().test(value);
+        return domain.toPredicate().test(value);
     }
 
     /** Gives one task its inputs, one driver and unlimited memory. */

@@ -1,29 +1,34 @@
 package gangway.planner;
 
-import gangway.plan.catalog.Relation;
-import gangway.expression.Expressions;
 import gangway.columnar.DataType;
-import java.util.List;
-import gangway.planner.analysis.Analyzer;
-import gangway.planner.algebra.QueryNode;
-import gangway.plan.catalog.RelationResolver;
 import gangway.expression.EvaluationContext;
-import gangway.planner.syntax.SqlParser;
-import gangway.expression.evaluation.ConstantFolder;
-import gangway.planner.algebra.QueryNodes;
-import gangway.expression.SessionValues;
 import gangway.expression.Expression;
+import gangway.expression.Expressions;
+import gangway.expression.SessionValues;
+import gangway.expression.evaluation.ConstantFolder;
 import gangway.plan.catalog.QualifiedName;
+import gangway.plan.catalog.Relation;
+import gangway.plan.catalog.RelationResolver;
+import gangway.planner.algebra.QueryNode;
+import gangway.planner.algebra.QueryNodes;
+import gangway.planner.analysis.Analyzer;
+import gangway.planner.syntax.SqlParser;
+import java.util.List;
+
 /** Builds folded expressions from SQL text without a table. */
 public final class TestExpressions {
     private TestExpressions() {}
 
     /** In {@code sql}, {@code $1} stands for the first column. */
     public static Expression analyzeExpression(String sql, List<DataType> columnTypes, EvaluationContext context) {
-        QueryNode tree = Analyzer.analyzeStatement(SqlParser.parseStatement("SELECT " + sql), null, columnTypes, new EmptyCatalog(), List.of()).tree();
+        QueryNode tree = Analyzer.analyzeStatement(
+                        SqlParser.parseStatement("SELECT " + sql), null, columnTypes, new EmptyCatalog(), List.of())
+                .tree();
         Expression expression = Expressions.rewriteBottomUp(
                 QueryNodes.getExpressions(tree).getFirst(),
-                node -> node instanceof Expression.Parameter(int index, DataType type) ? new Expression.ColumnReference(index, type) : node);
+                node -> node instanceof Expression.Parameter(int index, DataType type)
+                        ? new Expression.ColumnReference(index, type)
+                        : node);
         return ConstantFolder.foldConstants(expression, List.of(), context);
     }
 

@@ -1,14 +1,14 @@
 package gangway.storage;
 
-import java.util.List;
-import gangway.columnar.LongVector;
 import gangway.columnar.DataType;
 import gangway.columnar.Dictionary;
+import gangway.columnar.LongVector;
 import gangway.columnar.RowSelection;
 import gangway.columnar.TextVector;
 import gangway.columnar.ValueDomain;
 import gangway.columnar.Values;
 import gangway.columnar.Vector;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +18,7 @@ final class FilterEvaluator {
     private final ValueDomain domain;
     private final ColumnReader reader;
     private final IntegerFilter integerFilter;
-private final @Nullable RangeUnion rangeUnion;
+    private final @Nullable RangeUnion rangeUnion;
     private @Nullable Chunk currentChunk;
     private @Nullable IntegerDomain integerDomain;
     /** The dictionary or the scale for which {@link #integerDomain} was computed, if the chunk has one. */
@@ -28,7 +28,7 @@ private final @Nullable RangeUnion rangeUnion;
         this.filter = filter;
         this.reader = reader;
         domain = filter.domain();
-rangeUnion = RangeUnion.fromDomain(domain);
+        rangeUnion = RangeUnion.fromDomain(domain);
         integerFilter = new IntegerFilter(reader.getIntegerReader());
     }
 
@@ -79,8 +79,7 @@ rangeUnion = RangeUnion.fromDomain(domain);
             return block.hasNulls() ? ZoneMatch.UNKNOWN : ZoneMatch.NONE;
         }
         ZoneMatch match = switch (chunk.encoding()) {
-            case INTEGER, FLOAT, DECIMAL, DICTIONARY ->
-                matchZone(chunk, block.minimum(), block.maximum());
+            case INTEGER, FLOAT, DECIMAL, DICTIONARY -> matchZone(chunk, block.minimum(), block.maximum());
             case TEXT -> {
                 Payload payload = chunk.payloads().get(blockIndex);
                 yield filter.strings().get().matchZone(payload.lowerBound(), payload.upperBound());
@@ -129,7 +128,9 @@ rangeUnion = RangeUnion.fromDomain(domain);
     }
 
     private ZoneMatch matchZone(Chunk chunk, long minimum, long maximum) {
-        return rangeUnion == null ? translateDomain(chunk).matchZone(minimum, maximum) : rangeUnion.matchZone(minimum, maximum);
+        return rangeUnion == null
+                ? translateDomain(chunk).matchZone(minimum, maximum)
+                : rangeUnion.matchZone(minimum, maximum);
     }
 
     private IntegerDomain translateDomain(Chunk chunk) {

@@ -80,7 +80,7 @@ record IntegerDomain(long lower, long upper, long @Nullable [] members) {
     private static IntegerDomain translateDomain(ValueDomain domain, Function<Object, EqualKeys> keyFinder) {
         return switch (domain) {
             case ValueDomain.AnyRange _ -> throw new IllegalArgumentException("domain needs a RangeUnion: " + domain);
-case ValueDomain.OnlyNull() -> EMPTY;
+            case ValueDomain.OnlyNull() -> EMPTY;
             case ValueDomain.AnyOf(List<Object> values) -> translateMembers(values, keyFinder);
             case ValueDomain.Range range -> {
                 BigInteger lower = LEAST_KEY;

@@ -19,7 +19,7 @@ final class TextDomain {
     TextDomain(ValueDomain domain) {
         boundaries = switch (domain) {
             case ValueDomain.AnyRange _ -> throw new IllegalArgumentException("domain is not for text: " + domain);
-case ValueDomain.OnlyNull() -> new byte[0][];
+            case ValueDomain.OnlyNull() -> new byte[0][];
             case ValueDomain.AnyOf(List<Object> members) ->
                 members.stream()
                         .distinct()

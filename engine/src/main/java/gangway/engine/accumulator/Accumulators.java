@@ -1,9 +1,7 @@
 package gangway.engine.accumulator;
 
 import gangway.columnar.DataType;
-import gangway.columnar.Interval;
 import gangway.columnar.TypeKind;
-import gangway.expression.value.Intervals;
 import gangway.plan.node.AggregateCall;
 
 /** Chooses the accumulator of a call. {@code DISTINCT}, {@code FILTER} and {@code ORDER BY} are left to the caller. */
@@ -55,7 +53,9 @@ public final class Accumulators {
         return switch (type.getRepresentation()) {
             case LONG -> new ExactSumAccumulator(type);
             case NUMERIC ->
-                type.hasFixedScale() ? new ExactSumAccumulator(type) : new DecimalAccumulator(type, DecimalAccumulator.Operation.SUM);
+                type.hasFixedScale()
+                        ? new ExactSumAccumulator(type)
+                        : new DecimalAccumulator(type, DecimalAccumulator.Operation.SUM);
             case DOUBLE -> new FloatSumAccumulator(type);
             case OBJECT -> new IntervalSumAccumulator();
             case TEXT -> throw new IllegalArgumentException("sum cannot have type " + type);
@@ -66,9 +66,11 @@ public final class Accumulators {
         return switch (type.getRepresentation()) {
             case LONG, DOUBLE -> new PrimitiveExtremumAccumulator(type, isMaximum);
             case TEXT -> new TextExtremumAccumulator(type, isMaximum);
-            case NUMERIC -> type.hasFixedScale()
-                    ? new PrimitiveExtremumAccumulator(type, isMaximum)
-                    : new DecimalAccumulator(type, isMaximum ? DecimalAccumulator.Operation.MAX : DecimalAccumulator.Operation.MIN);
+            case NUMERIC ->
+                type.hasFixedScale()
+                        ? new PrimitiveExtremumAccumulator(type, isMaximum)
+                        : new DecimalAccumulator(
+                                type, isMaximum ? DecimalAccumulator.Operation.MAX : DecimalAccumulator.Operation.MIN);
             case OBJECT -> PrimitiveExtremumAccumulator.createBoxedExtremum(type, isMaximum);
         };
     }

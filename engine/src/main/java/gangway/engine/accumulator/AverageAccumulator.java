@@ -1,19 +1,17 @@
 package gangway.engine.accumulator;
 
-import gangway.columnar.TypeKind;
-import java.util.function.Supplier;
-import gangway.columnar.DataType;
-import gangway.columnar.Batch;
 import com.google.common.base.Suppliers;
-import gangway.columnar.Vector;
-import org.jspecify.annotations.Nullable;
-import gangway.expression.evaluation.Evaluator;
+import gangway.columnar.Batch;
+import gangway.columnar.DataType;
 import gangway.columnar.Interval;
+import gangway.columnar.TypeKind;
+import gangway.columnar.Vector;
+import gangway.expression.evaluation.Evaluator;
 import gangway.expression.value.Intervals;
-import gangway.expression.value.Numerics;
 import gangway.plan.node.AggregateCall;
-import java.math.BigDecimal;
 import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Computes avg from a sum and a count. */
 final class AverageAccumulator extends CompositeAccumulator {
@@ -22,13 +20,16 @@ final class AverageAccumulator extends CompositeAccumulator {
     AverageAccumulator(AggregateCall call, MergeableAccumulator sum) {
         super(call, sum, new CountAccumulator());
         numericDivision = call.resultType().kind() == TypeKind.NUMERIC
-                ? Suppliers.memoize(() -> compileOperator(call.getStateTypes().getFirst(), "/", DataType.BIGINT, call.resultType()))
+                ? Suppliers.memoize(
+                        () -> compileOperator(call.getStateTypes().getFirst(), "/", DataType.BIGINT, call.resultType()))
                 : null;
     }
 
     @Override
     public Vector getResults(int startGroup, int count) {
-        return numericDivision == null ? super.getResults(startGroup, count) : numericDivision.get().evaluate(new Batch(count, getStates(startGroup, count)));
+        return numericDivision == null
+                ? super.getResults(startGroup, count)
+                : numericDivision.get().evaluate(new Batch(count, getStates(startGroup, count)));
     }
 
     @Override

@@ -1,17 +1,17 @@
 package gangway.engine.accumulator;
 
-import gangway.columnar.TypeKind;
-import gangway.expression.Expression.ColumnReference;
-import gangway.expression.function.FunctionRegistry;
-import gangway.expression.function.TypeCoercion;
-import gangway.expression.function.CoercionContext;
-import gangway.expression.evaluation.Evaluator;
-import gangway.expression.SessionValues;
-import gangway.expression.Expression;
 import gangway.columnar.DataType;
+import gangway.columnar.TypeKind;
 import gangway.columnar.Values;
 import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
+import gangway.expression.Expression;
+import gangway.expression.Expression.ColumnReference;
+import gangway.expression.SessionValues;
+import gangway.expression.evaluation.Evaluator;
+import gangway.expression.function.CoercionContext;
+import gangway.expression.function.FunctionRegistry;
+import gangway.expression.function.TypeCoercion;
 import gangway.plan.node.AggregateCall;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,9 +30,11 @@ abstract class CompositeAccumulator implements MergeableAccumulator {
 
     /** Compiles a numeric operator on two columns of integers or numerics. */
     static Evaluator compileOperator(DataType leftType, String symbol, DataType rightType, DataType resultType) {
-        Expression left = new ColumnReference(0, leftType.kind() == TypeKind.NUMERIC ? leftType : DataType.ofNumeric(DataType.UNSPECIFIED, 0));
+        Expression left = new ColumnReference(
+                0, leftType.kind() == TypeKind.NUMERIC ? leftType : DataType.ofNumeric(DataType.UNSPECIFIED, 0));
         Expression result = FunctionRegistry.resolveOperator(symbol, left, new ColumnReference(1, rightType));
-        return Evaluator.compile(TypeCoercion.coerce(result, resultType, CoercionContext.EXPLICIT), () -> SessionValues.DEFAULT);
+        return Evaluator.compile(
+                TypeCoercion.coerce(result, resultType, CoercionContext.EXPLICIT), () -> SessionValues.DEFAULT);
     }
 
     /** Returns the result for the boxed {@code states} of a group that has at least one value. */

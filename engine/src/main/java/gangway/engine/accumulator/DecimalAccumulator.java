@@ -1,12 +1,13 @@
 package gangway.engine.accumulator;
 
 import gangway.columnar.DataType;
-import java.math.BigDecimal;
-import gangway.columnar.VectorBuilder;
 import gangway.columnar.Decimal;
 import gangway.columnar.DecimalVector;
 import gangway.columnar.Vector;
+import gangway.columnar.VectorBuilder;
+import java.math.BigDecimal;
 import java.util.Arrays;
+
 /** Computes sum, min or max of numerics in 128 bits. Whatever exceeds that is carried exactly in a boxed accumulator. */
 final class DecimalAccumulator implements MergeableAccumulator {
     enum Operation {
@@ -23,7 +24,6 @@ final class DecimalAccumulator implements MergeableAccumulator {
 
     private static final int MAX_HIGH_BIT_COUNT = 20;
 
-    private final DataType type;
     private final Operation operation;
     private final FoldAccumulator excess;
     private final VectorBuilder results;
@@ -36,7 +36,7 @@ final class DecimalAccumulator implements MergeableAccumulator {
     private int initializedCount;
 
     DecimalAccumulator(DataType type, Operation operation) {
-        this.type = type;
+
         this.operation = operation;
         excess = operation == Operation.SUM
                 ? new FoldAccumulator(type, (left, right) -> ((BigDecimal) left).add((BigDecimal) right))
@@ -66,11 +66,13 @@ final class DecimalAccumulator implements MergeableAccumulator {
             long high = values.highs()[rowIndex];
             long low = values.lows()[rowIndex];
             int exponent = states.scales()[group] - values.scales()[rowIndex];
-            long excessBits = ((high ^ (high >> 63)) >> MAX_HIGH_BIT_COUNT) | ((highs[group] ^ (highs[group] >> 63)) >> 61);
+            long excessBits =
+                    ((high ^ (high >> 63)) >> MAX_HIGH_BIT_COUNT) | ((highs[group] ^ (highs[group] >> 63)) >> 61);
             if (operation == Operation.SUM && exponent >= 0 && exponent <= MAX_ADDED_DIGIT_COUNT && excessBits == 0) {
                 long factor = Decimal.getPowerLow(exponent);
                 lows[group] += low * factor;
-                highs[group] += Decimal.multiplyHigh(high, low, 0, factor) + Decimal.getBorrow(lows[group], low * factor);
+                highs[group] +=
+                        Decimal.multiplyHigh(high, low, 0, factor) + Decimal.getBorrow(lows[group], low * factor);
             } else {
                 addValue(group, high, low, values.scales()[rowIndex]);
             }

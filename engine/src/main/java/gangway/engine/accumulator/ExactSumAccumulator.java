@@ -6,7 +6,6 @@ import gangway.columnar.LongVector;
 import gangway.columnar.TypeKind;
 import gangway.columnar.Vector;
 import gangway.expression.value.ValueErrors;
-import java.math.BigDecimal;
 
 /** Sums integers or fixed-scale numerics in 64 bits. Whatever exceeds 64 bits is carried in a {@link DecimalAccumulator}. */
 final class ExactSumAccumulator extends PrimitiveAccumulator {
@@ -20,13 +19,14 @@ final class ExactSumAccumulator extends PrimitiveAccumulator {
         super(0);
         this.resultType = resultType;
         scale = Math.max(resultType.scale(), 0);
-        excess = new DecimalAccumulator(DataType.ofNumeric(DataType.UNSPECIFIED, scale), DecimalAccumulator.Operation.SUM);
+        excess = new DecimalAccumulator(
+                DataType.ofNumeric(DataType.UNSPECIFIED, scale), DecimalAccumulator.Operation.SUM);
     }
 
     @Override
-public void growGroups(int groupCount) {
-super.growGroups(groupCount);
-excess.growGroups(groupCount);
+    public void growGroups(int groupCount) {
+        super.growGroups(groupCount);
+        excess.growGroups(groupCount);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package gangway.engine.accumulator;
 
 import static java.util.Objects.requireNonNull;
+
 import gangway.columnar.DataType;
 import gangway.columnar.Values;
 import gangway.columnar.Vector;
@@ -69,7 +70,9 @@ final class FoldAccumulator implements MergeableAccumulator {
             if (first.isNull(index) || second.isNull(index)) {
                 builder.appendRow(first.isNull(index) ? second : first, index);
             } else {
-                builder.appendValue(operator.apply(requireNonNull(Values.getValue(type, first, index)), requireNonNull(Values.getValue(type, second, index))));
+                builder.appendValue(operator.apply(
+                        requireNonNull(Values.getValue(type, first, index)),
+                        requireNonNull(Values.getValue(type, second, index))));
             }
         }
         return builder.build();

@@ -1,9 +1,10 @@
 package gangway.engine.accumulator;
 
-import gangway.expression.value.ValueErrors;
-import gangway.columnar.Vector;
 import gangway.columnar.IntervalVector;
+import gangway.columnar.Vector;
 import gangway.expression.value.Intervals;
+import gangway.expression.value.ValueErrors;
+
 /** Sums intervals by field. The inherited state holds the microseconds. */
 final class IntervalSumAccumulator extends PrimitiveAccumulator {
     private final LongStates months = new LongStates(0);
@@ -45,7 +46,9 @@ final class IntervalSumAccumulator extends PrimitiveAccumulator {
         results = results.ensureCapacity(count);
         for (int index = 0; index < count; index++) {
             int group = startGroup + index;
-            results.setInterval(index, Intervals.create(months.getValues()[group], days.getValues()[group], states.getValues()[group]));
+            results.setInterval(
+                    index,
+                    Intervals.create(months.getValues()[group], days.getValues()[group], states.getValues()[group]));
         }
         return results.withNulls(presence.getNulls(startGroup, count));
     }

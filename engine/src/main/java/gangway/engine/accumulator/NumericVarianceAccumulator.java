@@ -1,13 +1,10 @@
 package gangway.engine.accumulator;
 
 import gangway.columnar.Batch;
-import gangway.expression.evaluation.Evaluator;
 import gangway.columnar.DataType;
-import gangway.columnar.LongVector;
-import gangway.columnar.Values;
 import gangway.columnar.Vector;
-import gangway.columnar.VectorBuilder;
 import gangway.expression.AggregateFunction;
+import gangway.expression.evaluation.Evaluator;
 import gangway.expression.value.Numerics;
 import gangway.plan.node.AggregateCall;
 import java.math.BigDecimal;
@@ -27,17 +24,17 @@ final class NumericVarianceAccumulator extends CompositeAccumulator {
                 Accumulators.createSum(call.getStateTypes().get(2)));
         function = call.function();
         DataType argumentType = call.argumentTypes().getFirst();
-squares = compileOperator(argumentType, "*", argumentType, call.getStateTypes().get(2));
+        squares = compileOperator(
+                argumentType, "*", argumentType, call.getStateTypes().get(2));
     }
 
     @Override
     public void addValues(int[] groups, Vector[] arguments, int rowCount) {
         parts[0].addValues(groups, arguments, rowCount);
         parts[1].addValues(groups, arguments, rowCount);
-        parts[2].addValues(groups, new Vector[] {squares.evaluate(new Batch(rowCount, arguments[0], arguments[0]))}, rowCount);
+        parts[2].addValues(
+                groups, new Vector[] {squares.evaluate(new Batch(rowCount, arguments[0], arguments[0]))}, rowCount);
     }
-
-
 
     @Override
     @Nullable

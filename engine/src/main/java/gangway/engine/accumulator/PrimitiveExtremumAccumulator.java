@@ -28,7 +28,8 @@ final class PrimitiveExtremumAccumulator extends PrimitiveAccumulator {
         super(Long.MIN_VALUE);
         this.type = type;
         inversion = isMaximum ? 0 : -1;
-        wideExtrema = new DecimalAccumulator(type, isMaximum ? DecimalAccumulator.Operation.MAX : DecimalAccumulator.Operation.MIN);
+        wideExtrema = new DecimalAccumulator(
+                type, isMaximum ? DecimalAccumulator.Operation.MAX : DecimalAccumulator.Operation.MIN);
     }
 
     static FoldAccumulator createBoxedExtremum(DataType type, boolean isMaximum) {
@@ -37,12 +38,12 @@ final class PrimitiveExtremumAccumulator extends PrimitiveAccumulator {
     }
 
     @Override
-public void growGroups(int groupCount) {
-super.growGroups(groupCount);
-wideExtrema.growGroups(groupCount);
-}
+    public void growGroups(int groupCount) {
+        super.growGroups(groupCount);
+        wideExtrema.growGroups(groupCount);
+    }
 
-@Override
+    @Override
     public void addValues(int[] groups, Vector[] arguments, int rowCount) {
         if (arguments[0] instanceof LongVector longs) {
             addImages(groups, longs.values(), longs.nulls(), rowCount);

@@ -1,16 +1,15 @@
 package gangway.engine.key;
 
-import gangway.columnar.Decimal;
-import gangway.columnar.DecimalVector;
-import gangway.expression.value.Numerics;
 import gangway.columnar.Buffers;
 import gangway.columnar.DataType;
+import gangway.columnar.Decimal;
+import gangway.columnar.DecimalVector;
 import gangway.columnar.KeyHash;
 import gangway.columnar.LongVector;
 import gangway.columnar.Values;
 import gangway.columnar.Vector;
+import gangway.expression.value.Numerics;
 import java.math.BigDecimal;
-import java.math.BigInteger;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +23,7 @@ final class ObjectKeyEncoder implements KeyEncoder {
     private static final long UNSEEN_CODE = Long.MIN_VALUE;
     private static final long MAX_ASSIGNED_CODE = UNSEEN_CODE + Integer.MAX_VALUE;
     private static final int SCALE_BIT_COUNT = Integer.bitCount(Decimal.MAX_SCALE);
-private static final int ESTIMATED_ENTRY_BYTES = 144;
+    private static final int ESTIMATED_ENTRY_BYTES = 144;
 
     /** Gives a boxed value SQL's equality, under which 1.0 equals 1.00. */
     private record SqlValue(Object value) {
@@ -43,7 +42,7 @@ private static final int ESTIMATED_ENTRY_BYTES = 144;
     private final Map<SqlValue, Long> codeByValue;
     private final boolean isReadOnly;
     private final Decimal decimal = new Decimal();
-private long[] codes = {};
+    private long[] codes = {};
 
     ObjectKeyEncoder(DataType type) {
         this(type, new HashMap<>(), false);
@@ -62,7 +61,9 @@ private long[] codes = {};
         }
         codes = Buffers.ensureCapacity(codes, rowCount);
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            long code = values instanceof DecimalVector decimals ? encodeDecimal(decimal.loadRow(decimals, rowIndex)) : UNSEEN_CODE;
+            long code = values instanceof DecimalVector decimals
+                    ? encodeDecimal(decimal.loadRow(decimals, rowIndex))
+                    : UNSEEN_CODE;
             if (code == UNSEEN_CODE) {
                 Object value = Values.getValue(type, values, rowIndex);
                 code = value == null ? 0 : encodeValue(value);
@@ -84,7 +85,9 @@ private long[] codes = {};
 
     private long encodeValue(Object value) {
         if (value instanceof BigDecimal number) {
-            BigDecimal canonical = type.hasFixedScale() ? number.movePointRight(type.scale()).setScale(0) : Numerics.normalize(number.stripTrailingZeros());
+            BigDecimal canonical = type.hasFixedScale()
+                    ? number.movePointRight(type.scale()).setScale(0)
+                    : Numerics.normalize(number.stripTrailingZeros());
             long code = decimal.setValue(canonical) ? encodeDecimal(decimal) : UNSEEN_CODE;
             if (code != UNSEEN_CODE) {
                 return code;
@@ -106,7 +109,9 @@ private long[] codes = {};
         for (; scale > 0 && digits % 10 == 0; scale--) {
             digits /= 10;
         }
-        return Long.numberOfLeadingZeros(digits ^ (digits >> 63)) > SCALE_BIT_COUNT + 1 ? (digits << SCALE_BIT_COUNT) | scale : UNSEEN_CODE;
+        return Long.numberOfLeadingZeros(digits ^ (digits >> 63)) > SCALE_BIT_COUNT + 1
+                ? (digits << SCALE_BIT_COUNT) | scale
+                : UNSEEN_CODE;
     }
 
     private static long findMinimum(long[] values, int rowCount) {

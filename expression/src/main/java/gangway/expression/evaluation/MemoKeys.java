@@ -49,7 +49,11 @@ public final class MemoKeys {
     public static @Nullable Expression findDateFunction(Expression expression, ColumnReference column) {
         Expression date = column.type().kind() == TypeKind.DATE ? column : new Cast(column, DataType.DATE, true);
         Expression function = replaceKey(Expressions.rewriteBottomUp(expression, MemoKeys::exposeDate), date);
-        return Expressions.containsNode(function, node -> node instanceof ColumnReference && node.type().kind() != TypeKind.DATE) ? null : function;
+        return Expressions.containsNode(
+                        function,
+                        node -> node instanceof ColumnReference && node.type().kind() != TypeKind.DATE)
+                ? null
+                : function;
     }
 
     /** Returns {@code expression} as a function of the column at index 0. */

@@ -25,11 +25,11 @@ public final class SetEvaluator {
                 .map(argument -> Evaluator.compile(argument, context))
                 .toArray(Evaluator[]::new);
         vectors = new Vector[arguments.length];
-        row.setVectors(vectors);
     }
 
     public void evaluateArguments(Batch batch) {
         Arrays.setAll(vectors, index -> arguments[index].evaluate(batch));
+        row.setVectors(vectors);
     }
 
     /** Returns the boxed rows for one row of the last batch, lazily. They are valid until the next call. */

@@ -7,7 +7,6 @@ import gangway.columnar.TypeKind;
 import gangway.expression.Volatility;
 import gangway.expression.kernel.Row;
 import gangway.expression.text.TextCodec;
-import gangway.expression.text.Utf8Slice;
 import gangway.expression.value.Texts;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -211,16 +210,16 @@ final class ArrayFunctions {
 
     private static List<@Nullable Object> splitText(Row row) {
         List<@Nullable Object> elements = new ArrayList<>();
-        if (row.isNull(0) || row.getText(0).isEmpty()) {
+        if (row.isNull(0) || row.getUtf8(0).getByteCount() == 0) {
             return elements;
         }
-        String text = row.getText(0);
         List<String> parts;
         if (row.isNull(1)) {
+            String text = row.getText(0);
             Texts.checkElementCount(Texts.getLength(text));
             parts = text.codePoints().mapToObj(Character::toString).toList();
         } else {
-            parts = SubstringFunctions.splitText(Utf8Slice.of(text), Utf8Slice.of(row.getText(1)));
+            parts = SubstringFunctions.splitText(row.getUtf8(0), row.getUtf8(1));
         }
         for (String part : parts) {
             elements.add(row.getCount() > 2 && part.equals(row.getValue(2)) ? null : part);

@@ -16,7 +16,7 @@ public final class Utf8Text {
 
     private static final long HIGH_BITS = ByteWords.LANE_ONES << 7;
 
-private Utf8Text() {}
+    private Utf8Text() {}
 
     /** Returns the string of the bytes from {@code start} up to {@code end}, after {@link #validate}. */
     public static String decode(byte[] bytes, int start, int end) {

@@ -65,7 +65,12 @@ public final class Selectivity {
     public static double estimateDomain(ColumnEstimate column, ValueDomain domain) {
         return switch (domain) {
             case ValueDomain.OnlyNull _ -> 0;
-case ValueDomain.AnyRange(List<ValueDomain.Range> ranges) -> Math.min(1, ranges.stream().mapToDouble(range -> estimateDomain(column, range)).sum());
+            case ValueDomain.AnyRange(List<ValueDomain.Range> ranges) ->
+                Math.min(
+                        1,
+                        ranges.stream()
+                                .mapToDouble(range -> estimateDomain(column, range))
+                                .sum());
             case ValueDomain.AnyOf anyOf -> Math.min(1, anyOf.members().size() / column.distinctCount());
             case ValueDomain.Range range
             when column.hasRange() -> {

@@ -1,22 +1,22 @@
 package gangway.planner.scan;
 
-import java.util.Set;
-import gangway.expression.Expression.And;
-import java.util.List;
-import gangway.expression.Expressions;
-import java.util.stream.Stream;
-import java.util.LinkedHashSet;
-import java.util.Map;
-import gangway.expression.Expression.ColumnReference;
-import gangway.expression.EvaluationContext;
-import gangway.columnar.ValueDomain;
-import org.jspecify.annotations.Nullable;
-import java.util.ArrayList;
-import gangway.expression.value.DateTimes;
-import gangway.expression.Expression;
-import java.util.LinkedHashMap;
-import com.google.common.collect.Range;
 import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.Range;
+import gangway.columnar.ValueDomain;
+import gangway.expression.EvaluationContext;
+import gangway.expression.Expression;
+import gangway.expression.Expression.And;
+import gangway.expression.Expression.ColumnReference;
+import gangway.expression.Expressions;
+import gangway.expression.value.DateTimes;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Turns conditions on functions of a date or timestamp column, and disjunctions of its ranges, into domains that prune. */
 public final class DateDomains {
@@ -40,25 +40,29 @@ public final class DateDomains {
     public static SplitPredicate deriveDomains(SplitPredicate split, EvaluationContext context) {
         Set<ColumnReference> columns = new LinkedHashSet<>();
         Expressions.visitNodes(new And(split.residual()), node -> {
-            if (node instanceof ColumnReference column && DateTimes.hasInfinity(column.type().kind())) {
+            if (node instanceof ColumnReference column
+                    && DateTimes.hasInfinity(column.type().kind())) {
                 columns.add(column);
             }
         });
-        SplitPredicate result = new SplitPredicate(new LinkedHashMap<>(split.domains()), new ArrayList<>(split.residual()));
+        SplitPredicate result =
+                new SplitPredicate(new LinkedHashMap<>(split.domains()), new ArrayList<>(split.residual()));
         columns.forEach(column -> new DateDomains(column, context, result).restrictColumn());
         return result;
     }
 
     private void restrictColumn() {
         if (!(domains.getOrDefault(column.index(), ValueDomain.Range.NOT_NULL) instanceof ValueDomain.Range range)
-                || Stream.of(range.lower(), range.upper()).anyMatch(bound -> bound instanceof Long value && DateTimes.isInfinite(value))) {
+                || Stream.of(range.lower(), range.upper())
+                        .anyMatch(bound -> bound instanceof Long value && DateTimes.isInfinite(value))) {
             return;
         }
         if (range.lower() instanceof Long lower) {
             values = values.subRangeSet(Range.atLeast(range.includesLower() ? lower : lower + 1));
         }
         if (range.upper() instanceof Long upper) {
-            values = values.intersection(ImmutableRangeSet.of(Range.lessThan(range.includesUpper() ? upper + 1 : upper)));
+            values = values.intersection(
+                    ImmutableRangeSet.of(Range.lessThan(range.includesUpper() ? upper + 1 : upper)));
         }
         residual.removeIf(conjunct -> applyPreimage(finder.findPreimage(conjunct)));
         residual.removeIf(conjunct -> applyPreimage(finder.testDays(conjunct, values)));
@@ -66,18 +70,25 @@ public final class DateDomains {
 
     /** Narrows the column's domain, and returns whether the domain now implies the condition of {@code preimage}. */
     private boolean applyPreimage(@Nullable Preimage preimage) {
-        if (preimage == null || values.intersection(preimage.values()).asRanges().size() > MAX_RANGE_COUNT) {
+        if (preimage == null
+                || values.intersection(preimage.values()).asRanges().size() > MAX_RANGE_COUNT) {
             return false;
         }
         values = values.intersection(preimage.values());
         List<ValueDomain.Range> ranges = values.asRanges().stream()
-                .map(range -> new ValueDomain.Range(range.hasLowerBound() ? range.lowerEndpoint() : null, true, range.hasUpperBound() ? range.upperEndpoint() : null, false))
+                .map(range -> new ValueDomain.Range(
+                        range.hasLowerBound() ? range.lowerEndpoint() : null,
+                        true,
+                        range.hasUpperBound() ? range.upperEndpoint() : null,
+                        false))
                 .toList();
-        domains.put(column.index(), switch (ranges.size()) {
-            case 0 -> new ValueDomain.AnyOf(List.of());
-            case 1 -> ranges.getFirst();
-            default -> new ValueDomain.AnyRange(ranges);
-        });
+        domains.put(
+                column.index(),
+                switch (ranges.size()) {
+                    case 0 -> new ValueDomain.AnyOf(List.of());
+                    case 1 -> ranges.getFirst();
+                    default -> new ValueDomain.AnyRange(ranges);
+                });
         return preimage.isExact();
     }
 }

@@ -1,30 +1,30 @@
 package gangway.planner.scan;
 
-import gangway.columnar.DataType;
-import java.util.List;
+import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Range;
 import com.google.common.collect.Sets;
 import gangway.columnar.Batch;
-import com.google.common.collect.ImmutableSet;
-import gangway.expression.Expression.Constant;
-import org.jspecify.annotations.Nullable;
-import gangway.expression.Expression;
-import gangway.columnar.TypeKind;
-import gangway.expression.value.Integers;
-import gangway.expression.Expression.Call;
-import gangway.columnar.Vector;
-import gangway.columnar.LongVector;
-import gangway.expression.evaluation.Evaluator;
-import gangway.columnar.Values;
-import gangway.expression.Expressions;
-import gangway.expression.Expression.ColumnReference;
-import gangway.expression.Expression.Cast;
-import gangway.expression.value.DateTimeField;
-import gangway.expression.ComparisonOperator;
+import gangway.columnar.DataType;
 import gangway.columnar.Interval;
+import gangway.columnar.LongVector;
+import gangway.columnar.TypeKind;
+import gangway.columnar.Values;
+import gangway.columnar.Vector;
+import gangway.expression.ComparisonOperator;
 import gangway.expression.EvaluationContext;
+import gangway.expression.Expression;
+import gangway.expression.Expression.Call;
+import gangway.expression.Expression.Cast;
+import gangway.expression.Expression.ColumnReference;
+import gangway.expression.Expression.Constant;
+import gangway.expression.Expressions;
+import gangway.expression.evaluation.Evaluator;
+import gangway.expression.value.DateTimeField;
 import gangway.expression.value.DateTimes;
-import com.google.common.collect.Range;
-import com.google.common.collect.ImmutableRangeSet;
+import gangway.expression.value.Integers;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An expression that never decreases, or never increases, as its date or timestamp column grows. It is inverted by a search
@@ -32,7 +32,12 @@ import com.google.common.collect.ImmutableRangeSet;
  */
 final class MonotonicFunction {
     private static final ImmutableSet<DateTimeField> GROWING_FIELDS = Sets.immutableEnumSet(
-            DateTimeField.YEAR, DateTimeField.ISOYEAR, DateTimeField.DECADE, DateTimeField.CENTURY, DateTimeField.MILLENNIUM, DateTimeField.EPOCH);
+            DateTimeField.YEAR,
+            DateTimeField.ISOYEAR,
+            DateTimeField.DECADE,
+            DateTimeField.CENTURY,
+            DateTimeField.MILLENNIUM,
+            DateTimeField.EPOCH);
 
     /** The search stays far from the limits of the types, at which functions fail. */
     private static final long FIRST_DATE = DateTimes.createDate(1000, 1, 1);
@@ -44,7 +49,8 @@ final class MonotonicFunction {
     private final long unitsPerDay;
     private final Evaluator evaluator;
 
-    private MonotonicFunction(Expression expression, boolean isDecreasing, long unitsPerDay, EvaluationContext context) {
+    private MonotonicFunction(
+            Expression expression, boolean isDecreasing, long unitsPerDay, EvaluationContext context) {
         this.expression = expression;
         this.isDecreasing = isDecreasing;
         this.unitsPerDay = unitsPerDay;
@@ -52,16 +58,21 @@ final class MonotonicFunction {
     }
 
     /** Returns null unless {@code expression} is monotonic, apart from the hours around a change of a time zone's offset. */
-    static @Nullable MonotonicFunction fromExpression(Expression expression, long unitsPerDay, EvaluationContext context) {
+    static @Nullable MonotonicFunction fromExpression(
+            Expression expression, long unitsPerDay, EvaluationContext context) {
         boolean isDecreasing = false;
         Expression node = expression;
         while (!(node instanceof ColumnReference)) {
             List<Expression> children = Expressions.getChildren(node);
-            List<Expression> variables = children.stream().filter(child -> !(child instanceof Constant)).toList();
+            List<Expression> variables = children.stream()
+                    .filter(child -> !(child instanceof Constant))
+                    .toList();
             if (variables.size() != 1 || !isMonotonic(node, variables.getFirst())) {
                 return null;
             }
-            isDecreasing ^= node instanceof Call call && call.getName().equals("-") && !(children.getLast() instanceof Constant);
+            isDecreasing ^= node instanceof Call call
+                    && call.getName().equals("-")
+                    && !(children.getLast() instanceof Constant);
             node = variables.getFirst();
         }
         return new MonotonicFunction(expression, isDecreasing, unitsPerDay, context);
@@ -106,17 +117,31 @@ final class MonotonicFunction {
         TypeKind variableKind = variable.type().kind();
         if (node instanceof Cast) {
             TypeKind kind = node.type().kind();
-            return DateTimes.hasInfinity(variableKind) ? DateTimes.hasInfinity(kind) : Integers.isInteger(kind) || kind == TypeKind.NUMERIC || kind == TypeKind.DOUBLE;
+            return DateTimes.hasInfinity(variableKind)
+                    ? DateTimes.hasInfinity(kind)
+                    : Integers.isInteger(kind) || kind == TypeKind.NUMERIC || kind == TypeKind.DOUBLE;
         }
-        return node instanceof Call call && switch (call.getName()) {
-            case "date_trunc", "date_bin", "timezone" -> call.arguments().indexOf(variable) == 1 && DateTimes.hasInfinity(variableKind);
-            case "extract", "date_part" -> DateTimes.hasInfinity(variableKind)
-                    && call.arguments().getFirst() instanceof Constant(String name, DataType _)
-                    && DateTimeField.findByName(name).filter(GROWING_FIELDS::contains).isPresent();
-            // Adding a month maps the last days of a longer month to one day, and keeps their times.
-            case "+", "-" -> call.type().kind() != TypeKind.TIME && (variableKind == TypeKind.DATE
-                    || (variableKind != TypeKind.INTERVAL && call.arguments().stream().noneMatch(argument -> argument instanceof Constant(Interval interval, DataType _) && interval.months() != 0)));
-            default -> false;
-        };
+        return node instanceof Call call
+                && switch (call.getName()) {
+                    case "date_trunc", "date_bin", "timezone" ->
+                        call.arguments().indexOf(variable) == 1 && DateTimes.hasInfinity(variableKind);
+                    case "extract", "date_part" ->
+                        DateTimes.hasInfinity(variableKind)
+                                && call.arguments().getFirst() instanceof Constant(String name, DataType _)
+                                && DateTimeField.findByName(name)
+                                        .filter(GROWING_FIELDS::contains)
+                                        .isPresent();
+                    // Adding a month maps the last days of a longer month to one day, and keeps their times.
+                    case "+", "-" ->
+                        call.type().kind() != TypeKind.TIME
+                                && (variableKind == TypeKind.DATE
+                                        || (variableKind != TypeKind.INTERVAL
+                                                && call.arguments().stream()
+                                                        .noneMatch(argument -> argument
+                                                                        instanceof
+                                                                        Constant(Interval interval, DataType _)
+                                                                && interval.months() != 0)));
+                    default -> false;
+                };
     }
 }

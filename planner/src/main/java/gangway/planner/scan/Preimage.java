@@ -1,7 +1,7 @@
 package gangway.planner.scan;
 
-import com.google.common.collect.Range;
 import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.Range;
 
 /**
  * The values of a date or timestamp column for which a condition can be true. NULL is never among them.
@@ -22,8 +22,13 @@ record Preimage(ImmutableRangeSet<Long> values, boolean isExact) {
     Preimage addMargin(long margin) {
         return new Preimage(
                 ImmutableRangeSet.unionOf(values.asRanges().stream()
-                        .map(range -> (range.hasLowerBound() ? Range.atLeast(range.lowerEndpoint() - margin) : Range.<Long>all())
-                                .intersection(range.hasUpperBound() ? Range.lessThan(range.upperEndpoint() + margin) : Range.all()))
+                        .map(range -> (range.hasLowerBound()
+                                        ? Range.atLeast(range.lowerEndpoint() - margin)
+                                        : Range.<Long>all())
+                                .intersection(
+                                        range.hasUpperBound()
+                                                ? Range.lessThan(range.upperEndpoint() + margin)
+                                                : Range.all()))
                         .toList()),
                 false);
     }

@@ -1,40 +1,40 @@
 package gangway.planner.scan;
 
-import java.util.Objects;
-import gangway.expression.Expression.And;
-import gangway.columnar.DataType;
-import java.util.List;
-import java.util.BitSet;
+import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import gangway.columnar.Batch;
-import gangway.expression.Expression.Constant;
-import gangway.expression.value.TimeZones;
-import org.jspecify.annotations.Nullable;
-import gangway.expression.Expression;
+import gangway.columnar.DataType;
+import gangway.columnar.LongVector;
 import gangway.columnar.SqlException;
 import gangway.columnar.TypeKind;
-import gangway.expression.function.FunctionRegistry;
-import com.google.common.collect.RangeSet;
-import gangway.expression.Expression.Call;
-import java.time.ZoneId;
-import gangway.columnar.LongVector;
-import gangway.expression.evaluation.Evaluator;
-import gangway.expression.function.RowFailures;
-import java.time.ZoneOffset;
-import gangway.expression.Expression.Comparison;
-import gangway.expression.Expressions;
-import gangway.expression.Expression.InList;
-import gangway.expression.Expression.ColumnReference;
-import gangway.expression.evaluation.MemoKeys;
-import com.google.common.collect.Lists;
-import java.util.stream.LongStream;
-import gangway.expression.Expression.Or;
 import gangway.expression.ComparisonOperator;
-import java.util.function.Supplier;
-import com.google.common.collect.TreeRangeSet;
 import gangway.expression.EvaluationContext;
+import gangway.expression.Expression;
+import gangway.expression.Expression.And;
+import gangway.expression.Expression.Call;
+import gangway.expression.Expression.ColumnReference;
+import gangway.expression.Expression.Comparison;
+import gangway.expression.Expression.Constant;
+import gangway.expression.Expression.InList;
+import gangway.expression.Expression.Or;
+import gangway.expression.Expressions;
+import gangway.expression.evaluation.Evaluator;
+import gangway.expression.evaluation.MemoKeys;
+import gangway.expression.function.FunctionRegistry;
+import gangway.expression.function.RowFailures;
 import gangway.expression.value.DateTimes;
-import com.google.common.collect.Range;
-import com.google.common.collect.ImmutableRangeSet;
+import gangway.expression.value.TimeZones;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the {@link Preimage} of folded conditions on one date or timestamp column. */
 final class PreimageFinder {
@@ -60,15 +60,21 @@ final class PreimageFinder {
                 Preimage start = new Preimage(ImmutableRangeSet.of(Range.all()), preimages.size() == operands.size());
                 yield preimages.isEmpty() ? null : preimages.stream().reduce(start, Preimage::intersect);
             }
-            case Or(List<Expression> operands) when operands.size() <= MAX_DISJUNCT_COUNT -> {
+            case Or(List<Expression> operands)
+            when operands.size() <= MAX_DISJUNCT_COUNT -> {
                 List<Preimage> preimages = findPreimages(operands);
-                yield preimages.size() < operands.size() ? null : preimages.stream().reduce(Preimage::unite).orElse(null);
+                yield preimages.size() < operands.size()
+                        ? null
+                        : preimages.stream().reduce(Preimage::unite).orElse(null);
             }
             case InList(Expression operand, List<Expression> members) ->
-                findPreimage(new Or(Lists.transform(members, member -> new Comparison(ComparisonOperator.EQUAL, operand, member))));
-            case Comparison(ComparisonOperator operator, Expression left, Constant(Object bound, DataType _)) when bound != null ->
-                solveComparison(left, operator, bound);
-            case Call call when call.getName().equals("~~") && call.arguments().getLast() instanceof Constant(String pattern, DataType _) ->
+                findPreimage(new Or(
+                        Lists.transform(members, member -> new Comparison(ComparisonOperator.EQUAL, operand, member))));
+            case Comparison(ComparisonOperator operator, Expression left, Constant(Object bound, DataType _))
+            when bound != null -> solveComparison(left, operator, bound);
+            case Call call
+            when call.getName().equals("~~")
+                    && call.arguments().getLast() instanceof Constant(String pattern, DataType _) ->
                 solveComparison(call.arguments().getFirst(), ComparisonOperator.EQUAL, pattern);
             default -> null;
         };
@@ -80,19 +86,24 @@ final class PreimageFinder {
      */
     @Nullable
     Preimage testDays(Expression condition, ImmutableRangeSet<Long> candidates) {
-        List<Range<Long>> bounded = candidates.asRanges().stream().filter(range -> range.hasLowerBound() && range.hasUpperBound()).toList();
+        List<Range<Long>> bounded = candidates.asRanges().stream()
+                .filter(range -> range.hasLowerBound() && range.hasUpperBound())
+                .toList();
         if (bounded.isEmpty() || !isFunctionOfColumn(condition)) {
             return null;
         }
         Expression function = MemoKeys.findDateFunction(condition, column);
         long margin = hasLocalDays() ? 1 : 0;
         long[] days = bounded.stream()
-                .flatMapToLong(range -> LongStream.rangeClosed(Math.floorDiv(range.lowerEndpoint(), unitsPerDay) - margin, Math.floorDiv(range.upperEndpoint() - 1, unitsPerDay) + margin))
+                .flatMapToLong(range -> LongStream.rangeClosed(
+                        Math.floorDiv(range.lowerEndpoint(), unitsPerDay) - margin,
+                        Math.floorDiv(range.upperEndpoint() - 1, unitsPerDay) + margin))
                 .limit(MAX_TESTED_DAY_COUNT + 1L)
                 .toArray();
         LongVector results = function == null || days.length > MAX_TESTED_DAY_COUNT
                 ? null
-                : evaluateIfPossible(() -> (LongVector) Evaluator.compile(function, context).evaluate(new Batch(days.length, new LongVector(days, null))));
+                : evaluateIfPossible(() -> (LongVector) Evaluator.compile(function, context)
+                        .evaluate(new Batch(days.length, new LongVector(days, null))));
         if (results == null) {
             return null;
         }
@@ -101,14 +112,18 @@ final class PreimageFinder {
         boolean isExact = accepted.isEmpty() && margin == 0;
         for (int index = 0; index < days.length; index++) {
             if (!results.isNull(index) && results.values()[index] != 0) {
-                accepted.add(Range.closedOpen((days[index] - margin) * unitsPerDay, (days[index] + 1 + margin) * unitsPerDay));
+                accepted.add(Range.closedOpen(
+                        (days[index] - margin) * unitsPerDay, (days[index] + 1 + margin) * unitsPerDay));
             }
         }
         return new Preimage(ImmutableRangeSet.copyOf(accepted), isExact);
     }
 
     private List<Preimage> findPreimages(List<Expression> conditions) {
-        return conditions.stream().map(this::findPreimage).filter(Objects::nonNull).toList();
+        return conditions.stream()
+                .map(this::findPreimage)
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     private @Nullable Preimage solveComparison(Expression left, ComparisonOperator operator, Object bound) {
@@ -126,8 +141,11 @@ final class PreimageFinder {
         if (values == null) {
             return null;
         }
-        // Local time repeats or skips up to a day when an offset changes, and a function may convert in both directions.
-        return mayCrossOffsetChange(left) ? new Preimage(values, false).addMargin(2 * unitsPerDay) : new Preimage(values, true);
+        // Local time repeats or skips up to a day when an offset changes, and a function may convert in both
+        // directions.
+        return mayCrossOffsetChange(left)
+                ? new Preimage(values, false).addMargin(2 * unitsPerDay)
+                : new Preimage(values, true);
     }
 
     private boolean isFunctionOfColumn(Expression expression) {
@@ -142,8 +160,12 @@ final class PreimageFinder {
 
     private boolean mayCrossOffsetChange(Expression function) {
         boolean usesRegion = unitsPerDay > 1 && !(getZone() instanceof ZoneOffset);
-        return Expressions.containsNode(function, node -> (usesRegion && node.type().kind() == TypeKind.TIMESTAMPTZ)
-                || (node instanceof Call call && (call.getName().equals("timezone") || call.signature().equals("date_trunc(text,timestamptz,text)"))));
+        return Expressions.containsNode(
+                function,
+                node -> (usesRegion && node.type().kind() == TypeKind.TIMESTAMPTZ)
+                        || (node instanceof Call call
+                                && (call.getName().equals("timezone")
+                                        || call.signature().equals("date_trunc(text,timestamptz,text)"))));
     }
 
     private ZoneId getZone() {

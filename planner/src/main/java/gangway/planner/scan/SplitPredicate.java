@@ -156,7 +156,7 @@ public record SplitPredicate(Map<Integer, ValueDomain> domains, List<Expression>
     private static boolean containsValue(ValueDomain domain, Object value) {
         return switch (domain) {
             case OnlyNull _ -> false;
-case ValueDomain.AnyRange _ -> domain.toPredicate().test(value);
+            case ValueDomain.AnyRange _ -> domain.toPredicate().test(value);
             case AnyOf anyOf -> Collections.binarySearch(anyOf.members(), value, Values::compareValues) >= 0;
             case Range range -> satisfiesLower(range, value) && satisfiesUpper(range, value);
         };

@@ -1,6 +1,5 @@
 package gangway.planner.template;
 
-import gangway.planner.scan.DateDomains;
 import gangway.columnar.Batch;
 import gangway.columnar.TypeKind;
 import gangway.expression.Expression;
@@ -12,6 +11,7 @@ import gangway.planner.cost.Cardinality;
 import gangway.planner.cost.ColumnEstimate;
 import gangway.planner.cost.Costs;
 import gangway.planner.cost.Selectivity;
+import gangway.planner.scan.DateDomains;
 import gangway.planner.scan.ShardPruner;
 import gangway.planner.scan.SplitPredicate;
 import java.util.ArrayList;
@@ -27,7 +27,8 @@ import java.util.Map;
 public record ScanTemplate(int scanId, TableDefinition table, List<ScanColumn> columns, Expression predicate) {
     /** Derives the domains, the shards and the estimates of one execution. */
     public BoundScan bindValues(Bindings bindings, DataLayout layout) {
-        SplitPredicate split = DateDomains.deriveDomains(SplitPredicate.split(bindings.foldConstants(predicate)), bindings.context());
+        SplitPredicate split =
+                DateDomains.deriveDomains(SplitPredicate.split(bindings.foldConstants(predicate)), bindings.context());
         if (split.isContradiction()) {
             return new BoundScan(this, List.of(), List.of(), new BitSet(), 1, 0);
         }

@@ -1,6 +1,5 @@
 package gangway.planner.functions;
 
-import gangway.planner.TestExpressions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
@@ -17,19 +16,11 @@ import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
 import gangway.expression.EvaluationContext;
 import gangway.expression.Expression;
-import gangway.expression.Expressions;
 import gangway.expression.SessionValues;
-import gangway.expression.evaluation.ConstantFolder;
 import gangway.expression.evaluation.Evaluator;
 import gangway.expression.evaluation.Filter;
 import gangway.expression.value.DateTimes;
-import gangway.plan.catalog.QualifiedName;
-import gangway.plan.catalog.Relation;
-import gangway.plan.catalog.RelationResolver;
-import gangway.planner.algebra.QueryNode;
-import gangway.planner.algebra.QueryNodes;
-import gangway.planner.analysis.Analyzer;
-import gangway.planner.syntax.SqlParser;
+import gangway.planner.TestExpressions;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.math.BigDecimal;
@@ -137,7 +128,6 @@ final class ExpressionBenchmark {
                         (THREADS.getCurrentThreadAllocatedBytes() - startBytes) / rowCount);
     }
 
-    
     private static Expression analyzeExpression(String sql) {
         String query = sql;
         for (int index = 0; index < COLUMNS.size(); index++) {
@@ -169,6 +159,4 @@ final class ExpressionBenchmark {
                 .limit(random.nextInt(8, 20))
                 .collect(Collectors.joining(" "));
     }
-
-
 }
