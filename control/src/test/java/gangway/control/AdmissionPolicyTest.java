@@ -5,6 +5,8 @@ import static gangway.control.ticket.TicketState.QUEUED;
 import static gangway.control.ticket.TicketState.RUNNING;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
+import gangway.columnar.SqlError;
 import gangway.columnar.SqlState;
 import gangway.control.admission.AdmissionScheduler;
 import gangway.control.catalog.CatalogChange;
@@ -12,18 +14,25 @@ import gangway.control.catalog.TeamOptions;
 import gangway.control.catalog.TeamSettings;
 import gangway.control.catalog.WorkerIdentity;
 import gangway.control.coordinator.CoordinatorEffect;
+import gangway.control.protocol.Outcome;
 import gangway.control.protocol.ReadRequest;
 import gangway.control.protocol.ReadResult;
 import gangway.control.protocol.WorkerMessage;
+import gangway.control.ticket.Demand;
 import gangway.control.ticket.QueueStatus;
 import gangway.control.ticket.Ticket;
+import gangway.plan.ResourceVector;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 final class AdmissionPolicyTest {
-    private final ControlFixture cluster = new ControlFixture(2, 8);
+    /** Each worker has a floor of 2 threads, and 8 others. */
+    private final ControlFixture cluster = new ControlFixture(2, 10);
+
     private final ControlFixture.Coordinator coordinator = cluster.startCoordinator("coordinator-0");
 
     @BeforeEach
@@ -153,7 +162,7 @@ final class AdmissionPolicyTest {
 
     @Test
     void refusesLimitAboveCapacityAndCapacityBelowLimit() {
-        coordinator.commitChange(new CatalogChange.AlterTeam("a", createLimit(9)));
+        coordinator.commitChange(new CatalogChange.AlterTeam("a", createLimit(11)));
         assertThat(coordinator
                         .getLast(CoordinatorEffect.RequestCompleted.class)
                         .error()
@@ -165,5 +174,96 @@ final class AdmissionPolicyTest {
         assertThat(cluster.workerMessages)
                 .contains(new WorkerMessage.RegistrationRefusal(
                         9, "the worker has 5 threads, but thread_limit is 6 for team \"a\""));
+    }
+
+    @Test
+    void grantsOneMinimalVectorPerTeamBesideEarmark() {
+        coordinator.submitRead("a", 6, 6);
+        coordinator.submitRead("b", 6, 6);
+
+        long first = submitDemand("c", new Demand(ResourceVector.of(3, 3), 2, true, 1));
+        long second = submitDemand("c", new Demand(ResourceVector.of(3, 3), 2, true, 1));
+
+        assertThat(cluster.getTicket(first))
+                .extracting(Ticket::state, Ticket::reservedThreads)
+                .containsExactly(RUNNING, 2L);
+        assertThat(cluster.getState(second)).isEqualTo(QUEUED);
+        coordinator.releaseTicket(first);
+        assertThat(cluster.getState(second)).isEqualTo(RUNNING);
+    }
+
+    @Test
+    void sizesVectorByTeamsTicketsOnAllCoordinators() {
+        Demand demand = new Demand(ResourceVector.of(6), 1, false, 0);
+        long alone = submitDemand("a", demand);
+        assertThat(cluster.getTicket(alone).reservedThreads()).isEqualTo(6);
+        coordinator.releaseTicket(alone);
+
+        ControlFixture.Coordinator other = cluster.startCoordinator("coordinator-1");
+        other.submitRead("a", 0, 1);
+        other.submitRead("a", 0, 1);
+
+        assertThat(cluster.getTicket(submitDemand("a", demand)).reservedThreads())
+                .isEqualTo(2);
+    }
+
+    @Test
+    void admitsByWeightWhenNoWaitingTeamHoldsThreads() {
+        coordinator.commitChange(new CatalogChange.AlterTeam("b", new TeamOptions(null, 3.0, null, null, null)));
+        List<Long> tickets = new ArrayList<>();
+        Stream.of("a", "b", "c", "a", "b", "c").forEach(team -> tickets.add(coordinator.submitRead(team, 6)));
+        List<String> admittedTeams = new ArrayList<>();
+
+        while (admittedTeams.size() < 200) {
+            Long running = Iterables.find(tickets, ticketId -> cluster.getState(ticketId) == RUNNING);
+            admittedTeams.add(cluster.getTicket(running).team());
+            cluster.advanceTime(100);
+            coordinator.releaseTicket(running);
+            tickets.set(tickets.indexOf(running), coordinator.submitRead(admittedTeams.getLast(), 6));
+        }
+
+        assertThat(Collections.frequency(admittedTeams, "b")).isBetween(114, 126);
+        assertThat(Collections.frequency(admittedTeams, "c")).isBetween(37, 43);
+    }
+
+    @Test
+    void grantsSpacePriorityToOneTicketPerWorker() {
+        List<Long> tickets = List.of(coordinator.submitRead("a", 1), coordinator.submitRead("b", 1));
+        Outcome retry = new Outcome.Retry(
+                Demand.fromVector(ResourceVector.of(1)), new SqlError(SqlState.DISK_FULL, "exhausted"));
+
+        tickets.forEach(ticketId -> coordinator.releaseTicket(ticketId, List.of(), retry));
+
+        assertThat(coordinator
+                        .getLast(CoordinatorEffect.TicketGranted.class)
+                        .grant()
+                        .hasSpacePriority())
+                .isTrue();
+        assertThat(cluster.getTicket(tickets.getLast()).queueStatus().blockedReason())
+                .startsWith("space priority:");
+        assertThat(cluster.getState(coordinator.submitRead("c", 1))).isEqualTo(RUNNING);
+        coordinator.releaseTicket(tickets.getFirst());
+        assertThat(cluster.getState(tickets.getLast())).isEqualTo(RUNNING);
+    }
+
+    @Test
+    void keepsQuarterOfBackfillLimitForShortTickets() {
+        coordinator.commitChange(new CatalogChange.AlterTeam(
+                "a", new TeamOptions(4, null, null, null, TeamSettings.QueueOrder.BACKFILL)));
+
+        List<Long> longTickets = Stream.generate(
+                        () -> submitDemand("a", new Demand(ResourceVector.of(1), 1, false, 9_000_000_000L)))
+                .limit(4)
+                .toList();
+
+        assertThat(longTickets).map(cluster::getState).containsExactly(RUNNING, RUNNING, RUNNING, QUEUED);
+        assertThat(cluster.getState(submitDemand("a", new Demand(ResourceVector.of(1), 1, true, 1))))
+                .isEqualTo(RUNNING);
+    }
+
+    private long submitDemand(String team, Demand demand) {
+        coordinator.performEffects(coordinator.controller.submitQuery(
+                coordinator.controller.allocateId(), ControlFixture.createRequest(team, null, false, false), demand));
+        return coordinator.getLast(CoordinatorEffect.TicketAccepted.class).ticketId();
     }
 }

@@ -20,6 +20,7 @@ import gangway.control.protocol.ReadRequest;
 import gangway.control.protocol.ReadResult;
 import gangway.control.protocol.Timeouts;
 import gangway.control.protocol.WorkerMessage;
+import gangway.control.ticket.Demand;
 import gangway.control.ticket.QueryRequest;
 import gangway.control.ticket.Ticket;
 import gangway.control.ticket.TicketState;
@@ -180,8 +181,8 @@ final class ControlFixture {
         }
 
         void submitQuery(QueryRequest request, int... threadsByWorker) {
-            performEffects(
-                    controller.submitQuery(controller.allocateId(), request, ResourceVector.of(threadsByWorker)));
+            performEffects(controller.submitQuery(
+                    controller.allocateId(), request, Demand.fromVector(ResourceVector.of(threadsByWorker))));
         }
 
         void releaseTicket(long ticketId) {
@@ -200,8 +201,8 @@ final class ControlFixture {
         void updatePlans(int... threadsByWorker) {
             List<CoordinatorEffect.PlanRequired> requests = listEffects(CoordinatorEffect.PlanRequired.class);
             effects.removeAll(requests);
-            requests.forEach(request ->
-                    performEffects(controller.updatePlan(request.queryId(), ResourceVector.of(threadsByWorker))));
+            requests.forEach(request -> performEffects(
+                    controller.updatePlan(request.queryId(), Demand.fromVector(ResourceVector.of(threadsByWorker)))));
         }
 
         ReadResult readState(ReadRequest request) {

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 final class MonitoringReadsTest {
-    private final ControlFixture cluster = new ControlFixture(2, 8);
+    private final ControlFixture cluster = new ControlFixture(2, 10);
     private final ControlFixture.Coordinator coordinator = cluster.startCoordinator("first");
 
     @Test

@@ -22,6 +22,7 @@ import gangway.control.state.ClusterSnapshot;
 import gangway.control.state.ClusterStateMachine;
 import gangway.control.state.TicketHistory;
 import gangway.control.state.TicketRegistry;
+import gangway.control.ticket.Demand;
 import gangway.control.ticket.Grant;
 import gangway.control.ticket.QueryRequest;
 import gangway.control.ticket.TicketState;
@@ -143,7 +144,7 @@ final class TicketLifeCycleTest {
     void retriesAheadOfLaterTicketsUntilAttemptsAreExhausted() {
         long retried = first.submitRead("a", 4, 4);
         long later = first.submitRead("a", 4, 4);
-        Outcome retry = new Outcome.Retry(ResourceVector.of(4, 4), ControlFixture.WORKER_LOST);
+        Outcome retry = new Outcome.Retry(Demand.fromVector(ResourceVector.of(4, 4)), ControlFixture.WORKER_LOST);
         Grant firstGrant = first.getLast(CoordinatorEffect.TicketGranted.class).grant();
 
         first.releaseTicket(retried, List.of(1), retry);
@@ -164,7 +165,7 @@ final class TicketLifeCycleTest {
         long runningAttached = first.submitRead("a", 2);
         long runningDetached = first.submitTicket(createRequest("a", null, false, true), 2);
         long queuedWrite = first.submitTicket(createRequest("a", null, true, false), 4);
-        long queuedRead = first.submitRead("a", 4);
+        long queuedRead = first.submitTicket(createRequest("a", "report", false, false), 4);
 
         first.setConnected(false);
         cluster.advanceTime(EXPIRY_MILLIS);
@@ -179,7 +180,7 @@ final class TicketLifeCycleTest {
     @Test
     void returnsQueuedAndStartedTicketsWhenCoordinatorComesBack() {
         first.submitRead("a", 4);
-        long started = first.submitRead("a", 4);
+        long started = first.submitTicket(createRequest("a", "report", false, false), 4);
         long queued = first.submitRead("a", 4);
         first.setConnected(false);
         cluster.advanceTime(EXPIRY_MILLIS);
@@ -200,7 +201,7 @@ final class TicketLifeCycleTest {
     }
 
     @Test
-    void endsAnAdoptedReadEarlyUnlessAClientCanJoinIt() {
+    void failsReadOfLostCoordinatorWithoutGrantUnlessAClientCanJoinIt() {
         first.submitRead("a", 4);
         long anonymous = first.submitRead("a", 1);
         long identified = first.submitTicket(createRequest("a", "report", false, false), 1);
@@ -208,13 +209,23 @@ final class TicketLifeCycleTest {
         first.setConnected(false);
         cluster.advanceTime(EXPIRY_MILLIS);
         second.updatePlans(1);
-        assertThat(cluster.getState(anonymous)).isEqualTo(RUNNING);
 
-        cluster.advanceTime(Timeouts.UNATTENDED_RUN_TIME_MILLIS + 500);
         assertThat(Stream.of(anonymous, identified, detached).map(cluster::getState))
                 .containsExactly(FAILED, RUNNING, RUNNING);
-        assertThat(second.getLast(CoordinatorEffect.QueryEnded.class).error().state())
-                .isEqualTo(SqlState.SERIALIZATION_FAILURE);
+        assertThat(cluster.getTicket(anonymous).attempt()).isZero();
+    }
+
+    @Test
+    void delaysTeamByOneLeaseHoweverManyReadsTheLostCoordinatorHad() {
+        for (int readIndex = 0; readIndex < 200; readIndex++) {
+            first.submitRead("a", 4);
+        }
+        long next = second.submitRead("a", 4);
+
+        first.setConnected(false);
+        cluster.advanceTime(EXPIRY_MILLIS);
+
+        assertThat(cluster.getState(next)).isEqualTo(RUNNING);
     }
 
     @Test

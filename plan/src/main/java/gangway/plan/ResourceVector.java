@@ -109,4 +109,21 @@ public record ResourceVector(List<Run> runs) {
         }
         return maxThreads;
     }
+
+    /** Returns the vector that has at most {@code maxThreadCount} threads on each of this vector's workers. */
+    public ResourceVector limitThreads(int maxThreadCount) {
+        if (getMaxThreads() <= maxThreadCount) {
+            return this;
+        }
+        List<Run> limitedRuns = new ArrayList<>();
+        for (Run run : runs) {
+            int threadCount = Math.min(run.threadCount(), maxThreadCount);
+            boolean extendsLastRun = !limitedRuns.isEmpty()
+                    && limitedRuns.getLast().getEndWorker() == run.firstWorker()
+                    && limitedRuns.getLast().threadCount() == threadCount;
+            int firstWorker = extendsLastRun ? limitedRuns.removeLast().firstWorker() : run.firstWorker();
+            limitedRuns.add(new Run(firstWorker, run.getEndWorker() - firstWorker, threadCount));
+        }
+        return new ResourceVector(limitedRuns);
+    }
 }

@@ -12,22 +12,15 @@ import java.util.function.IntToDoubleFunction;
  * @param threadLimit the most threads that the plan may need on one worker
  * @param avoidedWorkers workers that get a task only for a shard that has no other readable replica
  * @param delayNanosByWorker how long a task currently waits on a worker, or NaN if that is unknown
- * @param concurrentStatementCount the team's queued and running statements. A task takes no more than an equal share of
- *     {@code threadLimit}, since further threads would only make those statements wait.
  */
 public record ExecutionTarget(
-        DataLayout layout,
-        int threadLimit,
-        Set<Integer> avoidedWorkers,
-        IntToDoubleFunction delayNanosByWorker,
-        int concurrentStatementCount) {
+        DataLayout layout, int threadLimit, Set<Integer> avoidedWorkers, IntToDoubleFunction delayNanosByWorker) {
     public ExecutionTarget(DataLayout layout, int threadLimit) {
-        this(layout, threadLimit, Set.of(), _ -> Double.NaN, 0);
+        this(layout, threadLimit, Set.of(), _ -> Double.NaN);
     }
 
     StageScheduler createScheduler() {
-        int maxTaskThreads = Math.ceilDiv(threadLimit, Math.max(1, concurrentStatementCount));
-        return new StageScheduler(
-                layout, threadLimit, maxTaskThreads, avoidedWorkers, delayNanosByWorker, ThreadLocalRandom.current());
+
+        return new StageScheduler(layout, threadLimit, avoidedWorkers, delayNanosByWorker, ThreadLocalRandom.current());
     }
 }

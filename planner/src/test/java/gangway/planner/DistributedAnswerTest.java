@@ -8,6 +8,7 @@ import gangway.columnar.Values;
 import gangway.plan.DistributedPlan;
 import gangway.plan.catalog.Distribution;
 import gangway.plan.catalog.TableDefinition;
+import gangway.planner.scheduling.PlanResizer;
 import java.math.BigDecimal;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -70,10 +71,10 @@ class DistributedAnswerTest {
                 String sql = new RandomRelations(random).generateQuery(2);
                 BoundQuery query = catalog.bindQuery(planner, sql);
                 DistributedPlan plan = query.planDistributed(
-                        new ExecutionTarget(catalog, FakeCatalog.THREAD_LIMIT, avoidedWorkers, _ -> Double.NaN, 0));
+                        new ExecutionTarget(catalog, FakeCatalog.THREAD_LIMIT, avoidedWorkers, _ -> Double.NaN));
 
                 assertThat(plan.isValid(catalog)).isTrue();
-                assertThat(formatRows(cluster.executePlan(plan)))
+                assertThat(formatRows(cluster.executePlan(index % 2 == 0 ? plan : PlanResizer.limitThreads(plan, 1))))
                         .as(() -> sql + "\n" + setup + "\n"
                                 + String.join("\n", query.explainPlan(plan, catalog, _ -> List.of())))
                         .isEqualTo(formatRows(queryRows(reference, sql)));

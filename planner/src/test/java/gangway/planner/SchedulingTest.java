@@ -17,6 +17,7 @@ import gangway.plan.Task;
 import gangway.plan.catalog.Distribution;
 import gangway.plan.catalog.TableDefinition;
 import gangway.plan.node.PlanNode.Aggregate;
+import gangway.planner.scheduling.PlanResizer;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
@@ -80,17 +81,25 @@ class SchedulingTest {
         assertThat(plan.vector().runs()).hasSize(1);
     }
 
-    @Test
-    void givesATaskAnEqualShareOfTheLimitAmongConcurrentStatements() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 5})
+    void resizesPlanOnTheSameWorkers(int maxThreadCount) {
         FakeCatalog catalog = FakeCatalog.createFreight(4);
-        BoundQuery query = catalog.bindQuery(planner, SHUFFLE_QUERY);
+        DistributedPlan preferred =
+                catalog.bindQuery(planner, SHUFFLE_QUERY).planDistributed(new ExecutionTarget(catalog, 48));
 
-        assertThat(query.planDistributed(new ExecutionTarget(catalog, 48)).tasks())
-                .anyMatch(task -> task.threadCount() > 2);
-        assertThat(query.planDistributed(new ExecutionTarget(catalog, 48, Set.of(), _ -> Double.NaN, 24))
-                        .tasks())
-                .allMatch(task -> task.threadCount() <= 2)
-                .anyMatch(task -> task.threadCount() == 2);
+        DistributedPlan resized = PlanResizer.limitThreads(preferred, maxThreadCount);
+
+        assertThat(preferred.vector().getMaxThreads()).isGreaterThan(maxThreadCount);
+        assertThat(resized.vector().getWorkers()).isEqualTo(preferred.vector().getWorkers());
+        assertThat(resized.tasks().stream()
+                        .collect(Collectors.groupingBy(
+                                task -> List.of(
+                                        task.worker(),
+                                        resized.stages().get(task.stageId()).phase()),
+                                Collectors.summingInt(task -> task.threadCount()))))
+                .allSatisfy((key, threadCount) -> assertThat(threadCount)
+                        .isBetween(1, Math.min(maxThreadCount, resized.vector().getThreads(key.getFirst()))));
     }
 
     @ParameterizedTest
@@ -197,8 +206,8 @@ class SchedulingTest {
         FakeCatalog catalog = FakeCatalog.createFreight(400);
         BoundQuery query = catalog.bindQuery(planner, "SELECT amount FROM charges");
 
-        DistributedPlan plan = query.planDistributed(
-                new ExecutionTarget(catalog, 48, Set.of(), worker -> worker == 5 ? 1e20 : 1e8, 0));
+        DistributedPlan plan =
+                query.planDistributed(new ExecutionTarget(catalog, 48, Set.of(), worker -> worker == 5 ? 1e20 : 1e8));
 
         assertThat(plan.vector().getWorkers()).hasSizeLessThan(200).doesNotContain(5);
         assertThat(getScannedShards(plan, catalog.getTable("charges")))
@@ -212,17 +221,13 @@ class SchedulingTest {
         FakeCatalog catalog = FakeCatalog.createFreight(64);
         BoundQuery query = catalog.bindQuery(planner, "SELECT amount FROM charges");
 
-        DistributedPlan plan = query.planDistributed(new ExecutionTarget(
-                catalog,
-                48,
-                Set.of(),
-                worker -> switch (worker) {
+        DistributedPlan plan =
+                query.planDistributed(new ExecutionTarget(catalog, 48, Set.of(), worker -> switch (worker) {
                     case 5 -> 1e20;
                     case 20 -> 5e6;
                     case 30 -> Double.NaN;
                     default -> 0;
-                },
-                0));
+                }));
 
         assertThat(plan.vector().getWorkers()).hasSize(63).doesNotContain(5);
         assertThat(getScannedShards(plan, catalog.getTable("charges")))
@@ -237,7 +242,7 @@ class SchedulingTest {
         catalog.setReplicas("charges", 5, 2);
 
         DistributedPlan plan = catalog.bindQuery(planner, "SELECT sum(amount) FROM charges")
-                .planDistributed(new ExecutionTarget(catalog, 48, Set.of(2), _ -> Double.NaN, 0));
+                .planDistributed(new ExecutionTarget(catalog, 48, Set.of(2), _ -> Double.NaN));
 
         assertThat(plan.tasks())
                 .filteredOn(task -> task.worker() == 2)

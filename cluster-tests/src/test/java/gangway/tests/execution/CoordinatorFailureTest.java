@@ -39,7 +39,8 @@ class CoordinatorFailureTest extends ExecutionTestBase {
 
             nodes.pauseNode("coordinator-1");
             try {
-                cluster.waitForRows(pendingSql, "coordinator-0|4");
+                // Only the read with a request id is adopted. The others fail in their turn, and get new tickets.
+                cluster.waitForRows(pendingSql + " ORDER BY 1", "coordinator-0|1", "coordinator-1|3");
                 nodes.executeSql("ALTER TEAM adopted RESUME");
                 cluster.waitForRows(pendingSql);
             } finally {
@@ -52,7 +53,7 @@ class CoordinatorFailureTest extends ExecutionTestBase {
             assertThat(
                             nodes.queryRows(
                                     "SELECT state, count(*) FROM gangway.tickets WHERE team = 'adopted' AND coordinator = 'coordinator-0' GROUP BY 1"))
-                    .containsExactlyInAnyOrder("succeeded|2", "failed|2");
+                    .containsExactlyInAnyOrder("succeeded|1");
         }
         cluster.waitUntilIdle();
     }
@@ -66,6 +67,7 @@ class CoordinatorFailureTest extends ExecutionTestBase {
         try (Connection connection =
                 openSession("valued", "SET application_name = 'close'; SET lock_timeout = 7; BEGIN")) {
             List<String> expectedRows = queryRows(connection, sql);
+            connection.createStatement().execute("SET gangway.request_id = 'valued'");
             nodes.executeSql("ALTER TEAM valued PAUSE");
             Future<List<String>> answer = BackgroundClients.startTask(() -> queryRows(connection, sql));
             cluster.waitForRows(pendingSql, "coordinator-1");

@@ -9,6 +9,7 @@ import gangway.control.coordinator.ManagerStatus;
 import gangway.control.protocol.CoordinatorIdentity;
 import gangway.control.protocol.CoordinatorMessage;
 import gangway.control.protocol.Outcome;
+import gangway.control.ticket.Demand;
 import gangway.control.ticket.Grant;
 import gangway.control.ticket.QueryRequest;
 import gangway.plan.ResourceVector;
@@ -64,7 +65,7 @@ final class SyntheticCoordinator {
         queries.put(queryId, query);
         var request =
                 QueryRequest.createSessionless(team, team, "", null, SQL, false).withWrite(isWrite);
-        performEffects(controller.submitQuery(queryId, request, vector));
+        performEffects(controller.submitQuery(queryId, request, Demand.fromVector(vector)));
         return query;
     }
 

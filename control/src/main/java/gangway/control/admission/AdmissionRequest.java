@@ -3,8 +3,11 @@ package gangway.control.admission;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.math.IntMath;
 import gangway.control.catalog.TeamSettings;
+import gangway.control.ticket.Demand;
 import gangway.plan.ResourceVector;
+import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
 /** A ticket, as the scheduler sees it. It is in its team's queue, or holds a grant, or neither. */
@@ -12,12 +15,21 @@ public final class AdmissionRequest {
     /** The {@code headSinceMillis} of a request that has not been a runnable head since it was queued. */
     static final long NOT_HEAD = Long.MAX_VALUE;
 
+    /** The estimated CPU time per worker up to which a ticket may use the whole limit of a team with backfill. */
+    private static final long MAX_SHORT_CPU_NANOS = 5_000_000;
+
+    static final Comparator<AdmissionRequest> AGE_ORDER = Comparator.<AdmissionRequest>comparingLong(
+                    request -> request.headSinceMillis)
+            .thenComparingLong(request -> request.ticketId);
+
     /**
      * The replicated fields.
      *
-     * @param vector null while the ticket has no valid plan
+     * @param vector the vector that the ticket holds or waits for; null while the ticket has no valid plan
      * @param grantIndex 0 unless the ticket holds a grant
      * @param isBackfilled whether the grant overtook its team's head
+     * @param isSized whether {@code vector} has been adapted to the team's load, and so stays as it is
+     * @param isUnattended whether the ticket is to be dropped instead of admitted
      */
     public record Snapshot(
             long ticketId,
@@ -28,7 +40,11 @@ public final class AdmissionRequest {
             long headSinceMillis,
             long grantIndex,
             boolean isBackfilled,
-            boolean needsSpacePriority) {}
+            boolean needsSpacePriority,
+            @Nullable Demand demand,
+            boolean isSized,
+            boolean usesFloor,
+            boolean isUnattended) {}
 
     final long ticketId;
     final TeamQueue team;
@@ -37,6 +53,13 @@ public final class AdmissionRequest {
     @Nullable
     ResourceVector vector;
 
+    @Nullable
+    Demand demand;
+
+    boolean isLong;
+    boolean isSized;
+    boolean usesFloor;
+    boolean isUnattended;
     boolean isQueued;
     long headSinceMillis = NOT_HEAD;
     long grantIndex;
@@ -51,6 +74,12 @@ public final class AdmissionRequest {
     int blockingWorker = -1;
     /** Cache: the threads that the request needs on {@link #blockingWorker}. */
     int blockedThreadCount;
+
+    /** Cache: the sum of {@link #vector}. */
+    int totalThreads;
+
+    /** Cache: one thread on each worker of {@link #vector}. */
+    private @Nullable ResourceVector minimalVector;
 
     AdmissionRequest(long ticketId, TeamQueue team, long sequence) {
         this.ticketId = ticketId;
@@ -87,12 +116,61 @@ public final class AdmissionRequest {
         return requireNonNull(vector, "vector");
     }
 
-    /** Replaces the vector of a queued request. Without one it keeps its position and age, but can't be admitted. */
-    public void setVector(@Nullable ResourceVector newVector) {
+    /** Replaces the demand of a queued request. Without one it keeps its position and age, but can't be admitted. */
+    public void setDemand(@Nullable Demand newDemand) {
         checkState(isQueued, "ticket %s is not queued", ticketId);
+        team.requestsByCost.remove(this);
+        assignDemand(newDemand);
+        isSized = false;
+        minimalVector = null;
+        setVector(newDemand == null ? null : newDemand.vector());
+        team.indexByCost(this);
+    }
+
+    /** Sets whether nobody can read the result, so that the request leaves the queue without a grant in its turn. */
+    public void setUnattended(boolean isUnattended) {
+        this.isUnattended = isUnattended;
+    }
+
+    public boolean isUnattended() {
+        return isUnattended;
+    }
+
+    void setVector(@Nullable ResourceVector newVector) {
         vector = newVector;
+        totalThreads = newVector == null ? 0 : newVector.getTotalThreads();
         checkedLedgerVersion = -1;
         blockingWorker = -1;
+    }
+
+    /** Lowers the vector to an equal share of the team's limit, since further threads would only make its other tickets wait. */
+    void sizeVector() {
+        if (!isSized && demand != null) {
+            isSized = true;
+            int shareThreads = Math.ceilDiv(team.getThreadLimit(), team.getTicketCount());
+            setVector(demand.vector().limitThreads(IntMath.saturatedMultiply(demand.minThreadCount(), shareThreads)));
+        }
+    }
+
+    boolean canUseFloor() {
+        return demand != null
+                && demand.allowsMinimalVector()
+                && !needsSpacePriority
+                && team.floorThreads.findWorkerAbove(1, getMinimalVector()) < 0;
+    }
+
+    ResourceVector getMinimalVector() {
+        if (minimalVector == null) {
+            minimalVector = requireVector().limitThreads(1);
+        }
+        return minimalVector;
+    }
+
+    private void assignDemand(@Nullable Demand newDemand) {
+        demand = newDemand;
+        isLong = newDemand != null
+                && newDemand.estimatedCpuNanos()
+                        > MAX_SHORT_CPU_NANOS * newDemand.vector().getWorkerCount();
     }
 
     public boolean needsSpacePriority() {
@@ -115,6 +193,23 @@ public final class AdmissionRequest {
                 headSinceMillis,
                 grantIndex,
                 isBackfilled,
-                needsSpacePriority);
+                needsSpacePriority,
+                demand,
+                isSized,
+                usesFloor,
+                isUnattended);
+    }
+
+    /** Restores the fields that the scheduler's queues and ledgers do not set. */
+    void restoreFields(Snapshot saved) {
+        assignDemand(saved.demand());
+        setVector(saved.vector());
+        headSinceMillis = saved.headSinceMillis();
+        isBackfilled = saved.isBackfilled();
+        needsSpacePriority = saved.needsSpacePriority();
+        isSized = saved.isSized();
+        usesFloor = saved.usesFloor();
+        isUnattended = saved.isUnattended();
+        team.indexByCost(this);
     }
 }

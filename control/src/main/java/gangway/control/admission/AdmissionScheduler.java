@@ -8,7 +8,6 @@ import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Maps;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.Team;
-import gangway.control.catalog.TeamSettings;
 import gangway.control.protocol.ReadResult;
 import gangway.plan.ResourceVector;
 import java.util.ArrayList;
@@ -17,7 +16,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.TreeMap;
@@ -28,12 +26,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>Only a team's head is a candidate, and a head that waits for its own team's limit blocks no other team.
- *   <li>Candidates are tried in order of current share: the team's reserved threads over its weight.
+ *   <li>Candidates are tried in order of share: the team's recent use of threads over its weight.
  *   <li>The first candidate that does not fit the workers' capacity gets the <em>earmark</em>. It holds nothing, but
  *       the others are admitted only where they leave room for it.
  *   <li>The candidate that has been a head longest, if for {@link #AGING_THRESHOLD_MILLIS}, goes first and keeps the
  *       earmark until it is admitted. The next one is chosen {@link #AGING_INTERVAL_MILLIS} later.
- *   <li>In a team with the backfill order, later tickets may then overtake a blocked head if they leave room for it.
+ *   <li>In a team with the backfill order, later tickets may overtake a blocked head, and short ones a long head.
+ *   <li>Short candidates that are still blocked then get their minimal vectors from the {@link FloorLedger floor}.
  * </ol>
  *
  * <p>{@code docs/architecture/promises.md} proves the resulting bound on the wait.
@@ -42,17 +41,21 @@ public final class AdmissionScheduler {
     public static final long AGING_THRESHOLD_MILLIS = 5_000;
     public static final long AGING_INTERVAL_MILLIS = 1_000;
 
-    /** How many tickets that do not fit a pass skips in one backfill queue. It bounds the cost of a pass,
-     * and is part of the stored format. */
-    private static final int BACKFILL_DEPTH = 128;
+    /** The time constant of the moving average of a team's threads. */
+    private static final double USAGE_WINDOW_MILLIS = 10_000;
 
     private static final Comparator<AdmissionRequest> SHARE_ORDER = (left, right) -> {
-        int order = Double.compare(left.team.getShare(), right.team.getShare());
+        int order = Double.compare(left.team.share, right.team.share);
         return order != 0 ? order : Long.compare(left.ticketId, right.ticketId);
     };
 
     /** The replicated fields, other than those of the requests. {@code agedTicketId} is 0 if there is none. */
-    public record Snapshot(Map<String, Long> lastSequenceByTeam, long agedTicketId, long nextAgingAtMillis) {}
+    public record Snapshot(
+            Map<String, Long> lastSequenceByTeam,
+            long agedTicketId,
+            long nextAgingAtMillis,
+            Map<String, Double> averageThreadsByTeam,
+            long lastPassAtMillis) {}
 
     private final CapacityLedger ledger = new CapacityLedger();
 
@@ -61,6 +64,9 @@ public final class AdmissionScheduler {
 
     private @Nullable AdmissionRequest earmarkHolder;
     private long oldestBlockedSinceMillis;
+    private List<AdmissionRequest> admitted = new ArrayList<>();
+    private long lastGrantIndex;
+    private long lastPassAtMillis;
     private int queuedCount;
     private long agedTicketId;
     private long nextAgingAtMillis;
@@ -79,6 +85,7 @@ public final class AdmissionScheduler {
             queues.put(name, queue);
         });
         teamsByName = queues.buildOrThrow();
+        ledger.setTeamCount(teams.size());
     }
 
     /** Appends a request without a vector to the team's queue. */
@@ -93,7 +100,7 @@ public final class AdmissionScheduler {
     public void requeueRequest(AdmissionRequest request) {
         queuedCount++;
         request.isQueued = true;
-        request.setVector(null);
+        request.setDemand(null);
         request.team.addRequest(request);
     }
 
@@ -109,33 +116,47 @@ public final class AdmissionScheduler {
             request.team.releaseThreads(request);
             request.grantIndex = 0;
             request.isBackfilled = false;
+            request.usesFloor = false;
         }
     }
 
-    /** Runs one admission pass. Returns the admitted requests, whose grant indexes follow {@code lastIndex}. */
+    /**
+     * Runs one admission pass, and returns the requests that left their queues. Unattended ones hold no grant, and the
+     * others' grant indexes follow {@code lastIndex}.
+     */
     public List<AdmissionRequest> admitRequests(long nowMillis, long lastIndex) {
-        List<AdmissionRequest> candidates = new ArrayList<>();
+        admitted = new ArrayList<>();
+        lastGrantIndex = lastIndex;
+        double decayFactor = StrictMath.exp((lastPassAtMillis - nowMillis) / USAGE_WINDOW_MILLIS);
+        lastPassAtMillis = nowMillis;
         for (TeamQueue team : teamsByName.values()) {
-            addCandidate(team, nowMillis, candidates);
+            team.averageThreads = team.threadsAfterPass + (team.averageThreads - team.threadsAfterPass) * decayFactor;
+        }
+        do {
+            admitByShare(nowMillis);
+        } while (admitFromFloor());
+        teamsByName.values().forEach(TeamQueue::finishPass);
+        return admitted;
+    }
+
+    private void admitByShare(long nowMillis) {
+        List<AdmissionRequest> heads = new ArrayList<>();
+        for (TeamQueue team : teamsByName.values()) {
+            addHead(team, nowMillis, heads);
         }
         setEarmark(null);
         oldestBlockedSinceMillis = AdmissionRequest.NOT_HEAD;
-        List<AdmissionRequest> admitted = new ArrayList<>();
-        AdmissionRequest agedHead = selectAgedHead(candidates, nowMillis);
-        candidates.remove(agedHead);
-        Queue<AdmissionRequest> candidatesByShare = new PriorityQueue<>(SHARE_ORDER);
-        candidatesByShare.addAll(candidates);
-
-        for (AdmissionRequest head = agedHead != null ? agedHead : candidatesByShare.poll();
+        AdmissionRequest agedHead = selectAgedHead(heads, nowMillis);
+        heads.remove(agedHead);
+        Queue<AdmissionRequest> headsByShare = new PriorityQueue<>(SHARE_ORDER);
+        headsByShare.addAll(heads);
+        for (AdmissionRequest head = agedHead != null ? agedHead : headsByShare.poll();
                 head != null;
-                head = candidatesByShare.poll()) {
-            if (!isBlocked(head)) {
-                grantRequest(head, lastIndex, admitted);
-                addCandidate(head.team, nowMillis, candidatesByShare);
-            } else if (earmarkHolder == null) {
-                setEarmark(head);
-                // Free threads only decrease during a pass, so the heads that do not fit now need no sorting.
-                candidatesByShare.removeIf(this::isBlocked);
+                head = headsByShare.poll()) {
+            AdmissionRequest selected = selectRequest(head, head.equals(agedHead), headsByShare);
+            if (selected != null) {
+                grantRequest(selected, /* usesFloor= */ false);
+                addHead(head.team, nowMillis, headsByShare);
             }
         }
         if (agedHead != null && !agedHead.isQueued) {
@@ -145,8 +166,52 @@ public final class AdmissionScheduler {
         nextPassAtMillis = agedTicketId == 0 && earmarkHolder != null
                 ? Math.max(nextAgingAtMillis, oldestBlockedSinceMillis + AGING_THRESHOLD_MILLIS)
                 : Long.MAX_VALUE;
-        backfillTeams(lastIndex, admitted);
-        return admitted;
+    }
+
+    /** Returns the request of the head's team that is to be granted next, or null. A blocked head may get the earmark. */
+    private @Nullable AdmissionRequest selectRequest(
+            AdmissionRequest head, boolean isAged, Queue<AdmissionRequest> otherHeads) {
+        AdmissionRequest overtaker =
+                head.team.isRestricted(head) && !isAged ? Backfill.findOvertaker(head, ledger) : null;
+        if (overtaker != null && !head.team.isRestricted(overtaker)) {
+            return overtaker;
+        }
+        if (head.team.fitsLimit(head)) {
+            if (!isBlocked(head)) {
+                return head;
+            }
+            if (earmarkHolder == null) {
+                setEarmark(head);
+                // Free threads only decrease during a pass, so the heads that do not fit now need no sorting.
+                otherHeads.removeIf(other -> !other.team.hasBackfill() && isBlocked(other));
+            }
+        }
+        return head.team.hasBackfill() ? Backfill.findOvertaker(head, ledger) : null;
+    }
+
+    /** Returns whether a head was admitted, so that its team has a new one. */
+    private boolean admitFromFloor() {
+        if (earmarkHolder == null) {
+            return false;
+        }
+        List<AdmissionRequest> blockedHeads = new ArrayList<>();
+        for (TeamQueue team : teamsByName.values()) {
+            AdmissionRequest head = team.getRunnableHead();
+            if (head != null && team.fitsLimit(head) && head.canUseFloor()) {
+                blockedHeads.add(head);
+            }
+        }
+        int admittedCount = admitted.size();
+        ledger.floor.admitHeads(blockedHeads, head -> {
+            // A floor that has just grown may overlap with older grants.
+            boolean fitsCapacity = ledger.findFullWorker(head.getMinimalVector()) < 0;
+            if (fitsCapacity) {
+                head.setVector(head.getMinimalVector());
+                grantRequest(head, /* usesFloor= */ true);
+            }
+            return fitsCapacity;
+        });
+        return admitted.size() > admittedCount;
     }
 
     /** Returns the time at which aging alone can change the result of a pass, or {@code Long.MAX_VALUE}. */
@@ -197,13 +262,17 @@ public final class AdmissionScheduler {
         return new Snapshot(
                 ImmutableSortedMap.copyOf(Maps.transformValues(teamsByName, team -> team.lastSequence)),
                 agedTicketId,
-                nextAgingAtMillis);
+                nextAgingAtMillis,
+                ImmutableSortedMap.copyOf(Maps.transformValues(teamsByName, team -> team.averageThreads)),
+                lastPassAtMillis);
     }
 
     /** Restores a new scheduler whose teams and workers are set, and returns the requests by ticket id. */
     public Map<Long, AdmissionRequest> restoreSnapshot(
             Snapshot snapshot, List<AdmissionRequest.Snapshot> requestSnapshots) {
         snapshot.lastSequenceByTeam().forEach((name, sequence) -> getTeam(name).lastSequence = sequence);
+        snapshot.averageThreadsByTeam().forEach((name, threadCount) -> getTeam(name).averageThreads = threadCount);
+        lastPassAtMillis = snapshot.lastPassAtMillis();
         agedTicketId = snapshot.agedTicketId();
         nextAgingAtMillis = snapshot.nextAgingAtMillis();
         nextPassAtMillis = 0;
@@ -216,15 +285,13 @@ public final class AdmissionScheduler {
                     if (saved.isQueued()) {
                         requeueRequest(request);
                     }
-                    request.vector = saved.vector();
-                    request.headSinceMillis = saved.headSinceMillis();
-                    request.isBackfilled = saved.isBackfilled();
-                    request.needsSpacePriority = saved.needsSpacePriority();
+                    request.restoreFields(saved);
                     if (saved.grantIndex() != 0) {
                         reserveThreads(request, saved.grantIndex());
                     }
                     requests.put(request.ticketId, request);
                 });
+        teamsByName.values().forEach(TeamQueue::finishPass);
         return requests;
     }
 
@@ -237,19 +304,25 @@ public final class AdmissionScheduler {
         return true;
     }
 
-    private static void addCandidate(TeamQueue team, long nowMillis, Collection<AdmissionRequest> candidates) {
+    /** Adds the team's head if it is a candidate, or if other tickets may overtake it. */
+    private static void addHead(TeamQueue team, long nowMillis, Collection<AdmissionRequest> heads) {
         AdmissionRequest head = team.getRunnableHead();
         if (head != null) {
             head.headSinceMillis = Math.min(head.headSinceMillis, nowMillis);
-            if (team.fitsLimit(head)) {
-                candidates.add(head);
+            head.sizeVector();
+            if (team.fitsLimit(head) || team.hasBackfill()) {
+                team.updateShare(head);
+                heads.add(head);
             }
         }
     }
 
-    private @Nullable AdmissionRequest selectAgedHead(List<AdmissionRequest> candidates, long nowMillis) {
+    private @Nullable AdmissionRequest selectAgedHead(List<AdmissionRequest> heads, long nowMillis) {
         AdmissionRequest oldest = null;
-        for (AdmissionRequest candidate : candidates) {
+        for (AdmissionRequest candidate : heads) {
+            if (!candidate.team.fitsLimit(candidate)) {
+                continue;
+            }
             if (candidate.ticketId == agedTicketId) {
                 return candidate;
             }
@@ -266,61 +339,15 @@ public final class AdmissionScheduler {
         return oldest;
     }
 
-    private void backfillTeams(long lastIndex, List<AdmissionRequest> admitted) {
-        List<AdmissionRequest> blockedHeads = new ArrayList<>();
-        for (TeamQueue team : teamsByName.values()) {
-            AdmissionRequest head = team.definition.settings().queueOrder() == TeamSettings.QueueOrder.BACKFILL
-                    ? team.getRunnableHead()
-                    : null;
-            if (head != null) {
-                blockedHeads.add(head);
-            }
-        }
-        blockedHeads.sort(SHARE_ORDER);
-        for (AdmissionRequest head : blockedHeads) {
-            NavigableMap<Long, AdmissionRequest> queue = head.team.requestsBySequence;
-            int skippedCount = 0;
-            for (var entry = queue.higherEntry(head.sequence);
-                    entry != null && skippedCount < BACKFILL_DEPTH;
-                    entry = queue.higherEntry(entry.getKey())) {
-                AdmissionRequest request = entry.getValue();
-                if (canOvertake(request, head)) {
-                    request.isBackfilled = true;
-                    grantRequest(request, lastIndex, admitted);
-                } else {
-                    skippedCount++;
-                }
-            }
-        }
-    }
-
-    /**
-     * A head that fits its team's limit must continue to fit. Any other head must fit as soon as the grants that were
-     * made in ticket order have ended, so only backfilled threads count against it.
-     */
-    private boolean canOvertake(AdmissionRequest request, AdmissionRequest head) {
-        TeamQueue team = head.team;
-        if (request.vector == null || !team.fitsLimit(request) || !ledger.fitsCapacity(request)) {
-            return false;
-        }
-        ThreadCounts countedThreads = team.fitsLimit(head) ? team.reservedThreads : team.backfilledThreads;
-        for (ResourceVector.Run run : request.requireVector().runs()) {
-            for (int workerIndex = run.firstWorker(); workerIndex < run.getEndWorker(); workerIndex++) {
-                if (countedThreads.get(workerIndex)
-                                + run.threadCount()
-                                + head.requireVector().getThreads(workerIndex)
-                        > team.getThreadLimit()) {
-                    return false;
-                }
-            }
-        }
-        return true;
-    }
-
-    private void grantRequest(AdmissionRequest request, long lastIndex, List<AdmissionRequest> admitted) {
+    private void grantRequest(AdmissionRequest request, boolean usesFloor) {
+        boolean isBackfilled = !request.equals(request.team.head);
         withdrawRequest(request);
         admitted.add(request);
-        reserveThreads(request, lastIndex + admitted.size());
+        if (!request.isUnattended) {
+            request.isBackfilled = isBackfilled;
+            request.usesFloor = usesFloor;
+            reserveThreads(request, ++lastGrantIndex);
+        }
     }
 
     private void reserveThreads(AdmissionRequest request, long grantIndex) {

@@ -15,14 +15,16 @@ public final class CapacityLedger {
     private final ThreadCounts capacities = new ThreadCounts();
     /** Reserved threads minus capacity, so a worker with free threads has a negative count. */
     private final ThreadCounts excessThreads = new ThreadCounts();
-    /** {@link #excessThreads} plus {@link #earmark}. */
+    /** Like {@link #excessThreads} for the threads outside the floor, plus {@link #earmark}. */
     private final ThreadCounts excessThreadsWithEarmark = new ThreadCounts();
 
     /** Above zero on the workers whose space priority a grant holds. */
     private final ThreadCounts priorityThreads = new ThreadCounts();
 
+    final FloorLedger floor = new FloorLedger();
     private final GrantTable grants = new GrantTable();
     private final Map<Long, AdmissionRequest> requestsByGrantIndex = new LinkedHashMap<>();
+    private int teamCount;
     private long[] fences = new long[0];
     private ResourceVector earmark = ResourceVector.EMPTY;
     private boolean isSpacePriorityEarmarked;
@@ -35,7 +37,16 @@ public final class CapacityLedger {
         int addedThreads = threadCapacity - capacities.get(workerIndex);
         capacities.add(workerIndex, addedThreads);
         excessThreads.add(workerIndex, -addedThreads);
-        excessThreadsWithEarmark.add(workerIndex, -addedThreads);
+        int previousFloorSize = floor.getSize(workerIndex);
+        floor.updateSize(workerIndex, threadCapacity, teamCount);
+        excessThreadsWithEarmark.add(workerIndex, floor.getSize(workerIndex) - previousFloorSize - addedThreads);
+    }
+
+    void setTeamCount(int newTeamCount) {
+        teamCount = newTeamCount;
+        for (int workerIndex = 0; workerIndex < fences.length; workerIndex++) {
+            setCapacity(workerIndex, getCapacity(workerIndex));
+        }
     }
 
     public long getFence(int workerIndex) {
@@ -114,9 +125,17 @@ public final class CapacityLedger {
                 .orElse(-1);
     }
 
-    /** Returns the first worker that lacks the free threads for {@code vector}, or -1. */
+    /** Returns the first worker that lacks the free threads for {@code vector}, including the floor, or -1. */
     int findFullWorker(ResourceVector vector) {
         return excessThreads.findWorkerAbove(0, vector);
+    }
+
+    /** Returns the first worker that lacks the free threads for {@code vector} outside the floor, or -1. */
+    int findFullWorkerOutsideFloor(ResourceVector vector) {
+        excessThreadsWithEarmark.subtract(earmark);
+        int workerIndex = findFullWorkerWithEarmark(vector);
+        excessThreadsWithEarmark.add(earmark);
+        return workerIndex;
     }
 
     /** Returns the first worker that lacks the free threads for {@code vector} and the earmark together, or -1. */
@@ -129,7 +148,11 @@ public final class CapacityLedger {
         requestsByGrantIndex.put(request.grantIndex, request);
         grants.addGrant(request.grantIndex, vector);
         excessThreads.add(vector);
-        excessThreadsWithEarmark.add(vector);
+        if (request.usesFloor) {
+            floor.reserveThreads(vector);
+        } else {
+            excessThreadsWithEarmark.add(vector);
+        }
         if (request.needsSpacePriority) {
             priorityThreads.add(vector);
         }
@@ -140,7 +163,11 @@ public final class CapacityLedger {
         requestsByGrantIndex.remove(request.grantIndex);
         grants.removeGrant(request.grantIndex, vector);
         excessThreads.subtract(vector);
-        excessThreadsWithEarmark.subtract(vector);
+        if (request.usesFloor) {
+            floor.releaseThreads(vector);
+        } else {
+            excessThreadsWithEarmark.subtract(vector);
+        }
         if (request.needsSpacePriority) {
             priorityThreads.subtract(vector);
         }

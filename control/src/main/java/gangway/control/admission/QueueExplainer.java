@@ -51,18 +51,21 @@ public final class QueueExplainer {
         if (vector == null) {
             return new QueueStatus(1, "planning: the ticket needs a new plan from a coordinator", 0);
         }
-        int workerIndex = team.findWorkerOverLimit(vector);
+        int workerIndex = team.findWorkerOverLimit(head);
         if (workerIndex >= 0) {
             String reason = "thread_limit: " + describeDemand(vector, workerIndex) + ", where team \""
                     + team.definition.name() + "\" has reserved " + team.reservedThreads.get(workerIndex) + " of "
-                    + team.getThreadLimit();
+                    + team.getThreadLimit()
+                    + (team.isRestricted(head) ? ", a quarter of which is kept for short queries" : "");
             return new QueueStatus(1, reason, ledger.findOldestHolder(workerIndex, holder -> holder.team.equals(team)));
         }
-        workerIndex = ledger.findFullWorker(vector);
+        workerIndex = ledger.findFullWorkerOutsideFloor(vector);
         if (workerIndex >= 0) {
             String reason = "worker capacity: " + describeDemand(vector, workerIndex) + ", where "
                     + ledger.getReservedThreads(workerIndex) + " of " + ledger.getCapacity(workerIndex)
-                    + " are reserved";
+                    + " are reserved and "
+                    + Math.max(0, ledger.floor.getSize(workerIndex) - ledger.floor.getReservedThreads(workerIndex))
+                    + " are kept for short queries";
             return new QueueStatus(1, reason, ledger.findOldestHolder(workerIndex, _ -> true));
         }
         workerIndex = head.needsSpacePriority ? ledger.findPrioritizedWorker(vector) : -1;

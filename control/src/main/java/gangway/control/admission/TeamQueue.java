@@ -1,15 +1,38 @@
 package gangway.control.admission;
 
 import gangway.control.catalog.Team;
+import gangway.control.catalog.TeamSettings;
 import gangway.plan.ResourceVector;
+import java.util.Comparator;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One team's queue and its column of the ledger. */
 final class TeamQueue {
+    /** How much the threads held now count beside the recent average. More would distort the shares of small capacities. */
+    private static final double CURRENT_THREADS_FACTOR = 1.0 / 16;
+
+    /** Lets the weights decide among teams without recent use. */
+    private static final double HEAD_THREADS_FACTOR = 1.0 / 1024;
+
     final NavigableMap<Long, AdmissionRequest> requestsBySequence = new TreeMap<>();
+
+    /** The queued requests that have a demand, if the team has the backfill order: short ones first. */
+    final NavigableSet<AdmissionRequest> requestsByCost =
+            new TreeSet<>(Comparator.<AdmissionRequest, Boolean>comparing(request -> request.isLong)
+                    .thenComparingLong(AdmissionRequest::getSequence));
+
     final ThreadCounts reservedThreads = new ThreadCounts();
+
+    /** The part of {@link #reservedThreads} that is in the workers' floors. */
+    final ThreadCounts floorThreads = new ThreadCounts();
+
+    /** The part of {@link #reservedThreads} whose tickets are not short. */
+    final ThreadCounts longThreads = new ThreadCounts();
     /** The part of {@link #reservedThreads} whose grants overtook a head. */
     final ThreadCounts backfilledThreads = new ThreadCounts();
 
@@ -23,23 +46,70 @@ final class TeamQueue {
     /** Changes whenever {@link #reservedThreads} or the limit does. */
     private long ledgerVersion;
 
-    private double share;
+    /** The exponential moving average of the reserved threads. */
+    double averageThreads;
+
+    /** The reserved threads at the end of the latest pass. */
+    long threadsAfterPass;
+
+    /** The team's key in the order of a pass: its recent use, with its head, over its weight. */
+    double share;
 
     TeamQueue(Team definition) {
         this.definition = definition;
     }
 
     void setDefinition(Team newDefinition) {
+        boolean hadBackfill = hasBackfill();
         definition = newDefinition;
-        onLedgerChanged();
+        ledgerVersion++;
+        if (hasBackfill() != hadBackfill) {
+            requestsByCost.clear();
+            requestsBySequence.values().forEach(this::indexByCost);
+        }
     }
 
     int getThreadLimit() {
         return definition.settings().threadLimit();
     }
 
-    double getShare() {
-        return share;
+    /** Returns the most threads per worker that the team's long tickets may hold together. */
+    int getLongThreadLimit() {
+        return getThreadLimit() - getThreadLimit() / 4;
+    }
+
+    int getTicketCount() {
+        return requestsBySequence.size() + grantCount;
+    }
+
+    boolean hasBackfill() {
+        return definition.settings().queueOrder() == TeamSettings.QueueOrder.BACKFILL;
+    }
+
+    /** Returns whether {@link #getLongThreadLimit} applies to the request. */
+    boolean isRestricted(AdmissionRequest request) {
+        return hasBackfill() && request.isLong;
+    }
+
+    void updateShare(AdmissionRequest runnableHead) {
+        double threadCount = averageThreads
+                + CURRENT_THREADS_FACTOR * reservedThreads.getTotal()
+                + HEAD_THREADS_FACTOR * runnableHead.totalThreads;
+        share = threadCount / definition.settings().weight();
+    }
+
+    void finishPass() {
+        threadsAfterPass = reservedThreads.getTotal();
+        // Arithmetic on subnormal numbers is slow.
+        if (averageThreads < 1e-9) {
+            averageThreads = 0;
+        }
+    }
+
+    void indexByCost(AdmissionRequest request) {
+        if (hasBackfill() && request.isQueued && request.demand != null) {
+            requestsByCost.add(request);
+        }
     }
 
     /** Returns the first request, or null if there is none, it has no vector or the team is paused. */
@@ -55,48 +125,55 @@ final class TeamQueue {
 
     void removeRequest(AdmissionRequest request) {
         requestsBySequence.remove(request.sequence);
+        requestsByCost.remove(request);
         updateHead();
     }
 
     boolean fitsLimit(AdmissionRequest request) {
         if (request.checkedLedgerVersion != ledgerVersion) {
             request.checkedLedgerVersion = ledgerVersion;
-            request.fitsTeamLimit = findWorkerOverLimit(request.requireVector()) < 0;
+            request.fitsTeamLimit = findWorkerOverLimit(request) < 0;
         }
         return request.fitsTeamLimit;
     }
 
-    /** Returns the first worker on which {@code vector} would exceed the team's limit, or -1. */
-    int findWorkerOverLimit(ResourceVector vector) {
-        return reservedThreads.findWorkerAbove(getThreadLimit(), vector);
+    /** Returns the first worker on which the request would exceed the team's limit, or -1. */
+    int findWorkerOverLimit(AdmissionRequest request) {
+        ResourceVector vector = request.requireVector();
+        int workerIndex = reservedThreads.findWorkerAbove(getThreadLimit(), vector);
+        return workerIndex < 0 && isRestricted(request)
+                ? longThreads.findWorkerAbove(Math.max(getLongThreadLimit(), vector.getMaxThreads()), vector)
+                : workerIndex;
     }
 
     void reserveThreads(AdmissionRequest request) {
-        reservedThreads.add(request.requireVector());
-        if (request.isBackfilled) {
-            backfilledThreads.add(request.requireVector());
-        }
+        updateThreads(request, ThreadCounts::add);
         grantCount++;
-        onLedgerChanged();
     }
 
     void releaseThreads(AdmissionRequest request) {
-        reservedThreads.subtract(request.requireVector());
-        if (request.isBackfilled) {
-            backfilledThreads.subtract(request.requireVector());
-        }
+        updateThreads(request, ThreadCounts::subtract);
         grantCount--;
-        onLedgerChanged();
+    }
+
+    private void updateThreads(AdmissionRequest request, BiConsumer<ThreadCounts, ResourceVector> update) {
+        ResourceVector vector = request.requireVector();
+        update.accept(reservedThreads, vector);
+        if (request.isBackfilled) {
+            update.accept(backfilledThreads, vector);
+        }
+        if (request.usesFloor) {
+            update.accept(floorThreads, vector);
+        }
+        if (request.isLong) {
+            update.accept(longThreads, vector);
+        }
+        ledgerVersion++;
     }
 
     private void updateHead() {
         head = requestsBySequence.isEmpty()
                 ? null
                 : requestsBySequence.firstEntry().getValue();
-    }
-
-    private void onLedgerChanged() {
-        ledgerVersion++;
-        share = reservedThreads.getTotal() / definition.settings().weight();
     }
 }

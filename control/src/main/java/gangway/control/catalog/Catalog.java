@@ -268,4 +268,15 @@ public record Catalog(
     public ColumnStatistics getColumnStatistics(long tableId, int columnId) {
         return getTable(tableId).statistics().getOrDefault(columnId, ColumnStatistics.EMPTY);
     }
+
+    /** Returns the defaults for an unknown team, since a replica may lag. The managers refuse such a team's tickets. */
+    public TeamSettings getTeamSettings(String team) {
+        Team definition = teams().get(team);
+        return definition == null ? TeamSettings.DEFAULT : definition.settings();
+    }
+
+    /** Returns the most threads that a vector of {@code team} may have on one worker. */
+    public int getMaxVectorThreads(String team) {
+        return Math.min(getTeamSettings(team).threadLimit(), Worker.getMaxVectorThreads(workers()));
+    }
 }

@@ -1,5 +1,7 @@
 package gangway.control.catalog;
 
+import java.util.List;
+
 /**
  * A worker and its latest registration.
  *
@@ -37,5 +39,21 @@ public record Worker(
     /** Returns whether new plans may use the worker. */
     public boolean acceptsTasks() {
         return isAlive && (membership == Membership.ACTIVE || membership == Membership.DRAINING);
+    }
+
+    /** Returns the most threads that a worker of {@code threadCapacity} sets aside for minimal vectors. */
+    public static int getMaxFloorThreads(int threadCapacity) {
+        return threadCapacity / 4;
+    }
+
+    /** Returns the most threads per worker with which a vector fits beside the floor of every live one of {@code workers}. */
+    public static int getMaxVectorThreads(List<Worker> workers) {
+        int minCapacity = Integer.MAX_VALUE;
+        for (Worker worker : workers) {
+            if (worker.isAlive()) {
+                minCapacity = Math.min(minCapacity, worker.identity().threadCapacity());
+            }
+        }
+        return minCapacity - getMaxFloorThreads(minCapacity);
     }
 }

@@ -14,11 +14,11 @@ import gangway.control.protocol.Outcome;
 import gangway.control.protocol.ReadRequest;
 import gangway.control.protocol.Timeouts;
 import gangway.control.protocol.WorkerMessage;
+import gangway.control.ticket.Demand;
 import gangway.control.ticket.Grant;
 import gangway.control.ticket.QueryRequest;
 import gangway.control.ticket.QueueStatus;
 import gangway.control.ticket.RequestRecord;
-import gangway.plan.ResourceVector;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -93,14 +93,14 @@ public final class CoordinatorController {
     }
 
     /** Requests a ticket. {@code TicketAccepted}, {@code TicketJoined} or {@code QueryEnded} follows. */
-    public List<CoordinatorEffect> submitQuery(long queryId, QueryRequest request, ResourceVector vector) {
-        queries.submitQuery(queryId, request, vector);
+    public List<CoordinatorEffect> submitQuery(long queryId, QueryRequest request, Demand demand) {
+        queries.submitQuery(queryId, request, demand);
         return drainEffects();
     }
 
     /** Answers {@code PlanRequired}. A grant may still carry the vector of any earlier plan of the query. */
-    public List<CoordinatorEffect> updatePlan(long queryId, ResourceVector vector) {
-        queries.updatePlan(queryId, vector);
+    public List<CoordinatorEffect> updatePlan(long queryId, Demand demand) {
+        queries.updatePlan(queryId, demand);
         return drainEffects();
     }
 

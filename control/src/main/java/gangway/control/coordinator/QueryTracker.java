@@ -8,10 +8,10 @@ import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
 import gangway.control.protocol.Command;
 import gangway.control.protocol.Outcome;
+import gangway.control.ticket.Demand;
 import gangway.control.ticket.Grant;
 import gangway.control.ticket.QueryRequest;
 import gangway.control.ticket.QueueStatus;
-import gangway.plan.ResourceVector;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -64,17 +64,17 @@ final class QueryTracker {
         return queriesById.size();
     }
 
-    void submitQuery(long queryId, QueryRequest request, ResourceVector vector) {
+    void submitQuery(long queryId, QueryRequest request, Demand demand) {
         Query query = new Query(queryId, !request.isDetached() && !request.isWrite());
         checkArgument(queriesById.putIfAbsent(queryId, query) == null, "queryId %s is in use", queryId);
-        query.submission = new Command.SubmitTicket(queryId, request, vector);
+        query.submission = new Command.SubmitTicket(queryId, request, demand);
         channel.sendCommand(query.submission);
     }
 
-    void updatePlan(long queryId, ResourceVector vector) {
+    void updatePlan(long queryId, Demand demand) {
         Query query = queriesById.get(queryId);
         if (query != null) {
-            channel.sendCommand(new Command.UpdatePlan(query.ticketId, vector));
+            channel.sendCommand(new Command.UpdatePlan(query.ticketId, demand));
         }
     }
 

@@ -3,9 +3,9 @@ package gangway.control.protocol;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.CatalogChange;
+import gangway.control.ticket.Demand;
 import gangway.control.ticket.QueryRequest;
 import gangway.control.ticket.RequestRecord;
-import gangway.plan.ResourceVector;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,10 +16,10 @@ public sealed interface Command {
      *
      * @param queryId the coordinator's name for the query, which the reply repeats
      */
-    record SubmitTicket(long queryId, QueryRequest request, ResourceVector vector) implements Command {}
+    record SubmitTicket(long queryId, QueryRequest request, Demand demand) implements Command {}
 
     /** Replaces the vector of a queued ticket, which keeps its position and age. */
-    record UpdatePlan(long ticketId, ResourceVector vector) implements Command {}
+    record UpdatePlan(long ticketId, Demand demand) implements Command {}
 
     /** Ends a grant, and raises the fence of each of {@code unconfirmedWorkers}. */
     record ReleaseGrant(long grantIndex, List<Integer> unconfirmedWorkers, long cpuMillis, Outcome outcome)

@@ -1,7 +1,7 @@
 package gangway.control.protocol;
 
 import gangway.columnar.SqlError;
-import gangway.plan.ResourceVector;
+import gangway.control.ticket.Demand;
 import org.jspecify.annotations.Nullable;
 
 /** How an attempt ended. */
@@ -19,7 +19,7 @@ public sealed interface Outcome {
     /**
      * The ticket returns to its queue by its sequence, or fails with {@code cause} if it has no attempt left.
      *
-     * @param vector the vector of the next attempt, or null to be asked for a plan
+     * @param demand the demand of the next attempt, or null to be asked for a plan
      */
-    record Retry(@Nullable ResourceVector vector, SqlError cause) implements Outcome {}
+    record Retry(@Nullable Demand demand, SqlError cause) implements Outcome {}
 }

@@ -26,9 +26,6 @@ public final class Timeouts {
     /** How long a queued ticket may lack a valid plan before it fails. It is part of the stored format. */
     public static final long PLAN_TIMEOUT_MILLIS = 15_000;
 
-    /** How long an adopted read may run while its client is probably gone. With the lease, it is below 10 s. */
-    public static final long UNATTENDED_RUN_TIME_MILLIS = 3_000;
-
     /** How long a coordinator waits for an acknowledgement or a reply before it sends again. */
     public static final long RESEND_TIMEOUT_MILLIS = 1_000;
 

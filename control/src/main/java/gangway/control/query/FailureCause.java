@@ -39,4 +39,8 @@ public sealed interface FailureCause {
         Throwable cause = throwable instanceof CompletionException ? throwable.getCause() : null;
         return fromError(SqlError.fromThrowable(cause == null ? throwable : cause));
     }
+
+    static boolean isLackOfSpace(SqlError error) {
+        return error.state() == SqlState.OUT_OF_MEMORY || error.state() == SqlState.DISK_FULL;
+    }
 }

@@ -4,9 +4,9 @@ import gangway.columnar.SqlError;
 import gangway.columnar.SqlState;
 import gangway.control.protocol.Outcome;
 import gangway.control.state.TicketRegistry;
+import gangway.control.ticket.Demand;
 import gangway.control.ticket.Grant;
 import gangway.control.ticket.QueryRequest;
-import gangway.plan.ResourceVector;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +41,8 @@ public final class RetryPolicy {
     private boolean mayReplaceTicket;
     private boolean isAttemptRunning;
     private boolean isResultPublished;
+    private boolean isScheduleSerialized;
+    private boolean isAttemptAbandoned;
     private @Nullable SqlError cancellation;
 
     /** Set while the attempt of a lost ticket is being stopped. */
@@ -58,10 +60,23 @@ public final class RetryPolicy {
 
     public void onGranted(Grant grant) {
         attempt = grant.attempt();
+        isScheduleSerialized = false;
+        isAttemptAbandoned = false;
     }
 
     public void onAttemptStarted() {
         isAttemptRunning = true;
+    }
+
+    /** The attempt stores its shuffles in order to fit a minimal vector, and a limit that this exceeds must not fail it. */
+    public void onScheduleSerialized() {
+        isScheduleSerialized = true;
+    }
+
+    /** Returns whether the host may stop a healthy attempt in favor of another. If so, its rows are never published. */
+    public boolean tryAbandonAttempt() {
+        isAttemptAbandoned = isRepeatable() && hasAttemptLeft();
+        return isAttemptAbandoned;
     }
 
     /** An attempt that has finished a split does not count against the limit. */
@@ -71,7 +86,7 @@ public final class RetryPolicy {
 
     /** Returns whether the client may read the running attempt's rows. If so, there will be no other attempt. */
     public boolean tryPublishResult() {
-        isResultPublished |= ticketLoss == null;
+        isResultPublished |= ticketLoss == null && !isAttemptAbandoned;
         return isResultPublished;
     }
 
@@ -116,7 +131,10 @@ public final class RetryPolicy {
         }
         return switch (failure) {
             case null -> new Succeed();
-            case FailureCause.StatementError(SqlError error) -> new Fail(error);
+            case FailureCause.StatementError(SqlError error) ->
+                isScheduleSerialized && FailureCause.isLackOfSpace(error) && isRepeatable()
+                        ? new Requeue(failure)
+                        : new Fail(error);
             case FailureCause.NodeLoss _,
                     FailureCause.DiskFault _,
                     FailureCause.WriteConflict _,
@@ -125,8 +143,8 @@ public final class RetryPolicy {
     }
 
     /** Returns the outcome that requeues the ticket, or that fails it with {@code error} if no attempt is left. */
-    public Outcome createRetry(@Nullable ResourceVector vector, SqlError error) {
-        return hasAttemptLeft() ? new Outcome.Retry(vector, error) : new Outcome.Failed(error);
+    public Outcome createRetry(@Nullable Demand demand, SqlError error) {
+        return hasAttemptLeft() ? new Outcome.Retry(demand, error) : new Outcome.Failed(error);
     }
 
     private boolean hasAttemptLeft() {

@@ -50,8 +50,4 @@ final class TicketErrors {
                         "canceling statement due to max_run_time of team \"%s\"".formatted(teamName))
                 .withHint("Increase max_run_time with ALTER TEAM.");
     }
-
-    static boolean isLackOfSpace(SqlError error) {
-        return error.state() == SqlState.OUT_OF_MEMORY || error.state() == SqlState.DISK_FULL;
-    }
 }

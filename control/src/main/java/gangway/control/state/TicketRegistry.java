@@ -16,6 +16,8 @@ import gangway.control.protocol.Command;
 import gangway.control.protocol.Event;
 import gangway.control.protocol.Outcome;
 import gangway.control.protocol.Timeouts;
+import gangway.control.query.FailureCause;
+import gangway.control.ticket.Demand;
 import gangway.control.ticket.Grant;
 import gangway.control.ticket.QueryRequest;
 import gangway.control.ticket.RunTime;
@@ -75,6 +77,7 @@ public final class TicketRegistry {
     private final List<LiveTicket> ticketsOfCurrentEntry = new ArrayList<>();
 
     private final BitSet liveWorkers = new BitSet();
+    private int maxVectorThreads;
     private long lastTicketId;
     private long lastAdmissionIndex;
 
@@ -126,7 +129,7 @@ public final class TicketRegistry {
             ticketsOfCurrentEntry.add(ticket);
         }
         coordinators.sendEvent(coordinatorId, new Event.TicketAccepted(submit.queryId(), ticket.getTicketId()));
-        setPlan(ticket, submit.vector());
+        setPlan(ticket, submit.demand());
         if (coordinator.isDraining() && request.isDetached()) {
             handOverTickets(coordinatorId);
         }
@@ -150,7 +153,7 @@ public final class TicketRegistry {
     void updatePlan(int coordinatorId, Command.UpdatePlan update) {
         LiveTicket ticket = ticketsById.get(update.ticketId());
         if (ticket != null && ticket.ownerId == coordinatorId && ticket.admission.isQueued()) {
-            setPlan(ticket, update.vector());
+            setPlan(ticket, update.demand());
         }
     }
 
@@ -176,10 +179,10 @@ public final class TicketRegistry {
             case Outcome.Failed(SqlError error) -> finishTicket(ticket, getFinalState(error), error);
             case Outcome.Retry retry -> {
                 if (tryRequeueTicket(ticket, MAX_GRANT_COUNT, retry.cause())) {
-                    if (TicketErrors.isLackOfSpace(retry.cause())) {
+                    if (FailureCause.isLackOfSpace(retry.cause())) {
                         ticket.admission.requireSpacePriority();
                     }
-                    setPlan(ticket, retry.vector());
+                    setPlan(ticket, retry.demand());
                 }
             }
         }
@@ -230,9 +233,8 @@ public final class TicketRegistry {
             if (ticket.admission.isQueued() && hasClient && ticket.request.isWrite()) {
                 finishTicket(ticket, TicketState.CANCELLED, TicketErrors.LEASE_EXPIRED);
             } else if (ticket.admission.isQueued()) {
-                ticket.admission.setVector(null);
                 setDeadline(ticket, 0);
-            } else if (hasClient || isUnattended(ticket)) {
+            } else if (hasClient) {
                 revokeTicket(ticket, TicketState.FAILED, TicketErrors.LEASE_EXPIRED);
             } else {
                 revokeGrant(ticket);
@@ -270,6 +272,7 @@ public final class TicketRegistry {
 
     /** Requests a new plan for each queued ticket whose vector a lost worker or a lowered limit has made invalid. */
     void revalidatePlans(List<Worker> workers) {
+        maxVectorThreads = Worker.getMaxVectorThreads(workers);
         workers.forEach(worker -> liveWorkers.set(worker.index(), worker.isAlive()));
         for (LiveTicket ticket : ticketsById.values()) {
             ResourceVector vector = ticket.admission.getVector();
@@ -311,9 +314,14 @@ public final class TicketRegistry {
     /** Runs the admission pass that ends a log entry. */
     void admitTickets(Catalog catalog) {
         for (AdmissionRequest request : scheduler.admitRequests(context.clusterTimeMillis, context.stateIndex)) {
-            context.stateIndex = request.getGrantIndex();
-            getTicket(request).grantCatalogVersion = catalog.version();
-            issueGrant(getTicket(request));
+
+            if (request.isUnattended()) {
+                finishTicket(getTicket(request), TicketState.FAILED, TicketErrors.LEASE_EXPIRED);
+            } else {
+                context.stateIndex = request.getGrantIndex();
+                getTicket(request).grantCatalogVersion = catalog.version();
+                issueGrant(getTicket(request));
+            }
         }
         QueueExplainer explainer = scheduler.createExplainer(catalog);
         for (LiveTicket ticket : ticketsOfCurrentEntry) {
@@ -396,10 +404,7 @@ public final class TicketRegistry {
         }
         ticket.grantedAtClusterMillis = context.clusterTimeMillis;
         ticket.runTime = new RunTime(ticket.runTime.endedMillis(), context.wallTimeMillis);
-        long runTimeMillis = isUnattended(ticket)
-                ? Math.min(Timeouts.UNATTENDED_RUN_TIME_MILLIS, settings.maxRunTimeMillis())
-                : settings.maxRunTimeMillis();
-        setDeadline(ticket, context.clusterTimeMillis + runTimeMillis);
+        setDeadline(ticket, context.clusterTimeMillis + settings.maxRunTimeMillis());
         if (ticket.request.isWrite()) {
             setWriteId(ticket, grantIndex);
         }
@@ -413,31 +418,30 @@ public final class TicketRegistry {
                 settings.weight(),
                 vector,
                 scheduler.getLedger().getFences(vector),
-                ticket.admission.needsSpacePriority());
+                ticket.admission.needsSpacePriority(),
+                Math.max(0, context.wallTimeMillis - ticket.submittedAtMillis));
         coordinators.sendEvent(ticket.ownerId, new Event.TicketGranted(grant));
-    }
-
-    /** Returns whether the only client that can read the ticket's result is on a coordinator without a lease. */
-    private boolean isUnattended(LiveTicket ticket) {
-        return !ticket.request.isDetached()
-                && ticket.request.requestId() == null
-                && ticket.ownerId != ticket.clientCoordinatorId;
     }
 
     private SqlError explainTimeout(LiveTicket ticket) {
         if (ticket.admission.isQueued()) {
             return TicketErrors.PLAN_TIMEOUT;
         }
-        return isUnattended(ticket) ? TicketErrors.LEASE_EXPIRED : TicketErrors.createRunTimeout(ticket.request.team());
+        return TicketErrors.createRunTimeout(ticket.request.team());
     }
 
-    private void setPlan(LiveTicket ticket, @Nullable ResourceVector vector) {
-        if (vector != null && isValid(ticket, vector)) {
-            ticket.admission.setVector(vector);
+    private void setPlan(LiveTicket ticket, @Nullable Demand demand) {
+        if (demand != null && isValid(ticket, demand.vector())) {
+            ticket.admission.setDemand(demand);
             setDeadline(ticket, 0);
             return;
         }
-        ticket.admission.setVector(null);
+        if (ticket.admission.isUnattended()) {
+            // No coordinator can plan it, so it waits only for the tickets ahead of it.
+            ticket.admission.setDemand(Demand.fromVector(ResourceVector.EMPTY));
+            return;
+        }
+        ticket.admission.setDemand(null);
         if (ticket.deadlineMillis == 0) {
             startPlanTimeout(ticket);
         }
@@ -446,7 +450,10 @@ public final class TicketRegistry {
 
     private boolean isValid(LiveTicket ticket, ResourceVector vector) {
         for (ResourceVector.Run run : vector.runs()) {
-            if (run.threadCount() > ticket.admission.getTeamSettings().threadLimit()
+            if (run.threadCount()
+                            > Math.min(
+                                    maxVectorThreads,
+                                    ticket.admission.getTeamSettings().threadLimit())
                     || liveWorkers.nextClearBit(run.firstWorker()) < run.getEndWorker()) {
                 return false;
             }
@@ -456,19 +463,28 @@ public final class TicketRegistry {
 
     private void assignOrphans() {
         List<CoordinatorRecord> adopters = coordinators.listAdopters();
-        if (adopters.isEmpty()) {
-            return;
-        }
+
         int orphanCount = 0;
         for (LiveTicket ticket : listTickets(candidate -> candidate.ownerId == 0)) {
-            transferTicket(ticket, adopters.get(orphanCount++ % adopters.size()));
-            coordinators.sendEvent(ticket.ownerId, new Event.TicketAdopted(ticket.getTicketId(), ticket.request));
+            if (!ticket.request.isDetached() && ticket.request.requestId() == null) {
+                // Only the lost coordinator's client could read the result, and that coordinator may still return.
+                ticket.admission.setUnattended(true);
+                if (ticket.admission.getVector() == null) {
+                    setPlan(ticket, null);
+                }
+            } else if (adopters.isEmpty()) {
+                ticket.admission.setDemand(null);
+            } else {
+                transferTicket(ticket, adopters.get(orphanCount++ % adopters.size()));
+                coordinators.sendEvent(ticket.ownerId, new Event.TicketAdopted(ticket.getTicketId(), ticket.request));
+            }
         }
     }
 
     private void transferTicket(LiveTicket ticket, CoordinatorRecord owner) {
         ticket.setOwner(owner);
-        ticket.admission.setVector(null);
+        ticket.admission.setUnattended(false);
+        ticket.admission.setDemand(null);
         startPlanTimeout(ticket);
     }
 

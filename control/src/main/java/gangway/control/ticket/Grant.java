@@ -11,6 +11,7 @@ import java.util.List;
  * @param threadLimit the team's limit when the grant was made
  * @param fences the fence of each worker of {@code vector}, in ascending worker order
  * @param hasSpacePriority whether the attempt takes the memory and disk space that it needs from other queries
+ * @param waitMillis the time from the ticket's submission to this grant
  */
 public record Grant(
         long grantIndex,
@@ -22,7 +23,8 @@ public record Grant(
         double teamWeight,
         ResourceVector vector,
         long[] fences,
-        boolean hasSpacePriority) {
+        boolean hasSpacePriority,
+        long waitMillis) {
 
     /** Returns each worker's part of this grant, in ascending worker order. */
     public List<WorkerGrant> splitByWorker() {
@@ -39,7 +41,8 @@ public record Grant(
                         workerIndex,
                         run.threadCount(),
                         fences[parts.size()],
-                        hasSpacePriority));
+                        hasSpacePriority,
+                        waitMillis));
             }
         }
         return parts;

@@ -16,4 +16,5 @@ public record WorkerGrant(
         int workerIndex,
         int threadCount,
         long fence,
-        boolean hasSpacePriority) {}
+        boolean hasSpacePriority,
+        long waitMillis) {}

@@ -4,14 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Multiset;
 import gangway.control.catalog.Catalog;
-import gangway.control.catalog.Team;
-import gangway.control.catalog.TeamSettings;
 import gangway.control.health.WorkerHealth;
+import gangway.control.ticket.Demand;
 import gangway.plan.DistributedPlan;
 import gangway.plan.ResourceVector;
+import gangway.plan.Stage;
 import gangway.plan.node.PlanNode;
 import gangway.planner.BoundQuery;
 import gangway.planner.ExecutionTarget;
+import gangway.planner.scheduling.PlanResizer;
 import gangway.rpc.query.NodeTimer;
 import java.util.Arrays;
 import java.util.List;
@@ -23,6 +24,14 @@ import org.jspecify.annotations.Nullable;
 final class PlanSelector {
     private static final int MAX_SUSPICION_REPLAN_COUNT = 2;
 
+    /** The estimates per worker up to which a plan may run on a minimal vector. */
+    private static final long MAX_MINIMAL_CPU_NANOS = 1_000_000_000;
+
+    private static final long MAX_SERIALIZED_BYTES = 32 << 20;
+
+    /** The run time after which a serialized plan is given up for the preferred one. */
+    private static final long SERIALIZED_TIMEOUT_MILLIS = 30_000;
+
     private final QuerySpecification.DistributedWork work;
     private final String team;
     private final WorkerHealth health;
@@ -30,6 +39,8 @@ final class PlanSelector {
 
     private @Nullable DistributedPlan plan;
     private int suspicionReplanCount;
+    private boolean isSerialized;
+    private boolean hasRunSerialized;
 
     PlanSelector(QuerySpecification.DistributedWork work, String team, ExecutionServices services) {
         this.work = work;
@@ -39,26 +50,67 @@ final class PlanSelector {
     }
 
     DistributedPlan createPlan(Catalog catalog) {
-        // The managers refuse the ticket of a team that does not exist; this replica may merely lag.
-        Team definition = catalog.teams().get(team);
-        int teamLimit = (definition == null ? TeamSettings.DEFAULT : definition.settings()).threadLimit();
+
         long nowMillis = NodeTimer.readClockMillis();
         plan = work.planner()
                 .apply(new ExecutionTarget(
                         catalog,
-                        Math.min(teamLimit, work.maxThreadsPerWorker()),
+                        Math.min(catalog.getMaxVectorThreads(team), work.maxThreadsPerWorker()),
                         health.drawAvoidedWorkers(
                                 catalog.workers().size(),
                                 statementsByTeam::size,
                                 ThreadLocalRandom.current(),
                                 nowMillis),
-                        workerIndex -> health.getDelayNanos(workerIndex, nowMillis),
-                        statementsByTeam.count(team)));
+                        workerIndex -> health.getDelayNanos(workerIndex, nowMillis)));
         return plan;
     }
 
+    Demand getDemand() {
+        DistributedPlan current = requireNonNull(plan);
+        int minThreadCount = PlanResizer.countMinThreads(current);
+        long cpuNanos = current.estimatedCpuNanos();
+        boolean isShort = cpuNanos > 0
+                && cpuNanos <= MAX_MINIMAL_CPU_NANOS * current.vector().getWorkerCount()
+                && current.stages().stream().noneMatch(Stage::isSleeping);
+        boolean canSerialize =
+                !hasRunSerialized && PlanResizer.estimateSerializedBytes(current) <= MAX_SERIALIZED_BYTES;
+        return new Demand(current.vector(), minThreadCount, isShort && (minThreadCount == 1 || canSerialize), cpuNanos);
+    }
+
+    /** Returns a plan that can run on {@code catalog} within {@code granted}, or null if it needs another grant. */
+    @Nullable
+    DistributedPlan selectPlan(Catalog catalog, ResourceVector granted) {
+        DistributedPlan preferred = selectValidPlan(catalog);
+        isSerialized = false;
+        if (fitsGrant(preferred.vector(), granted)) {
+            return preferred;
+        }
+        Demand demand = getDemand();
+        int threadCount = granted.getMaxThreads();
+        if (!fitsGrant(
+                preferred
+                        .vector()
+                        .limitThreads(
+                                Math.max(threadCount, demand.allowsMinimalVector() ? 1 : demand.minThreadCount())),
+                granted)) {
+            return null;
+        }
+        isSerialized = threadCount < demand.minThreadCount();
+        hasRunSerialized |= isSerialized;
+        return PlanResizer.limitThreads(preferred, threadCount);
+    }
+
+    /** Returns whether the latest selected plan runs its stages one after another in order to fit its grant. */
+    boolean isSerialized() {
+        return isSerialized;
+    }
+
+    long getSerializedTimeoutMillis(Catalog catalog) {
+        return Math.min(SERIALIZED_TIMEOUT_MILLIS, catalog.getTeamSettings(team).maxRunTimeMillis() / 2);
+    }
+
     /** Returns the current plan if it can run on {@code catalog}, and otherwise a new one. */
-    DistributedPlan selectPlan(Catalog catalog) {
+    private DistributedPlan selectValidPlan(Catalog catalog) {
         if (plan == null || !plan.isValid(catalog)) {
             return createPlan(catalog);
         }
@@ -101,7 +153,7 @@ final class PlanSelector {
     }
 
     /** Returns whether {@code granted} has at least the threads of {@code needed} on every worker. */
-    static boolean fitsGrant(ResourceVector needed, ResourceVector granted) {
+    private static boolean fitsGrant(ResourceVector needed, ResourceVector granted) {
         return needed.equals(granted)
                 || Arrays.stream(needed.getWorkers())
                         .allMatch(worker -> needed.getThreads(worker) <= granted.getThreads(worker));

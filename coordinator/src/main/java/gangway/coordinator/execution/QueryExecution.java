@@ -14,6 +14,7 @@ import gangway.control.protocol.Outcome;
 import gangway.control.query.FailureCause;
 import gangway.control.query.RetryPolicy;
 import gangway.control.query.SplitProgress;
+import gangway.control.ticket.Demand;
 import gangway.control.ticket.Grant;
 import gangway.control.ticket.QueryRequest;
 import gangway.plan.DistributedPlan;
@@ -41,6 +42,9 @@ final class QueryExecution implements Attempt.Listener {
     private static final SqlError PLAN_INVALID = new SqlError(
             SqlState.SERIALIZATION_FAILURE, "the workers or tables of the plan changed while it was queued");
 
+    private static final SqlError MINIMAL_VECTOR_TIMEOUT =
+            new SqlError(SqlState.SERIALIZATION_FAILURE, "the statement is too slow on its minimal vector");
+
     /** The delay before an attempt that can't avoid a suspected worker, so that a restart does not use up all attempts. */
     private static final long RETRY_DELAY_MILLIS = 2_000;
 
@@ -67,6 +71,7 @@ final class QueryExecution implements Attempt.Listener {
     private @Nullable SplitSequence splits;
 
     private @Nullable Future<?> timeout;
+    private @Nullable Future<?> serializedTimeout;
     private @Nullable Thread joinThread;
 
     /** The latest ticket, or 0. Other threads read it. */
@@ -114,8 +119,8 @@ final class QueryExecution implements Attempt.Listener {
         return CompletableFuture.completedFuture(this).thenComposeAsync(QueryExecution::collectProfile, events);
     }
 
-    /** Plans on the catalog replica, and returns the vector to request. */
-    ResourceVector planVector() {
+    /** Plans on the catalog replica, and returns the demand to submit. */
+    Demand planDemand() {
         for (int analysisCount = 1; ; analysisCount++) {
             try {
                 return planSpecification();
@@ -151,21 +156,21 @@ final class QueryExecution implements Attempt.Listener {
                 : null;
     }
 
-    private ResourceVector planSpecification() {
+    private Demand planSpecification() {
         if (plans == null) {
-            return ResourceVector.EMPTY;
+            return Demand.fromVector(ResourceVector.EMPTY);
         }
         Catalog committedCatalog = controlPlane.getCatalog();
         DistributedPlan plan = plans.createPlan(specification.applyTransaction(committedCatalog));
         handle.setReadSet(new ReadSet(
                 specification.transaction().selectBase(committedCatalog).version(), plan.tables()));
-        return plan.vector();
+        return plans.getDemand();
     }
 
-    void requestTicket(ResourceVector vector) {
+    void requestTicket(Demand demand) {
         QueryRequest request =
                 specification.request().withDeletedTableId(plans == null ? 0 : plans.getDeletedTableId());
-        controlPlane.enqueueStep(controller -> controller.submitQuery(queryId, request, vector));
+        controlPlane.enqueueStep(controller -> controller.submitQuery(queryId, request, demand));
     }
 
     void startTimeout() {
@@ -199,8 +204,8 @@ final class QueryExecution implements Attempt.Listener {
             planDelayMillis = 0;
         } else if (attempt == null) {
             try {
-                ResourceVector vector = planVector();
-                controlPlane.enqueueStep(controller -> controller.updatePlan(queryId, vector));
+                Demand demand = planDemand();
+                controlPlane.enqueueStep(controller -> controller.updatePlan(queryId, demand));
             } catch (SqlException exception) {
                 controlPlane.enqueueStep(controller -> controller.failPlan(queryId, exception.getError()));
             }
@@ -220,9 +225,9 @@ final class QueryExecution implements Attempt.Listener {
                 return;
             }
             Catalog catalog = specification.applyTransaction(committedCatalog);
-            DistributedPlan plan = requireNonNull(plans).selectPlan(catalog);
-            if (!PlanSelector.fitsGrant(plan.vector(), grant.vector())) {
-                releaseGrant(grant, List.of(), 0, retries.createRetry(plan.vector(), PLAN_INVALID));
+            DistributedPlan plan = requireNonNull(plans).selectPlan(catalog, grant.vector());
+            if (plan == null) {
+                releaseGrant(grant, List.of(), 0, retries.createRetry(plans.getDemand(), PLAN_INVALID));
                 return;
             }
             handle.setReadSet(new ReadSet(
@@ -240,6 +245,11 @@ final class QueryExecution implements Attempt.Listener {
             startNextRun(next);
             attempt = next;
             retries.onAttemptStarted();
+            if (plans.isSerialized()) {
+                retries.onScheduleSerialized();
+                serializedTimeout =
+                        scheduleEvent(plans.getSerializedTimeoutMillis(catalog), () -> stopSerializedAttempt(grant));
+            }
         } catch (SqlException exception) {
             // A shard without a readable replica may get one before the managers' planning deadline.
             SqlError error = exception.getError();
@@ -250,6 +260,12 @@ final class QueryExecution implements Attempt.Listener {
                     error.state() == SqlState.IO_ERROR || (plans != null && needsNewAnalysis(error))
                             ? retries.createRetry(null, error)
                             : new Outcome.Failed(error));
+        }
+    }
+
+    private void stopSerializedAttempt(Grant grant) {
+        if (attempt != null && attempt.getGrant().equals(grant) && retries.tryAbandonAttempt()) {
+            attempt.fail(FailureCause.fromError(MINIMAL_VECTOR_TIMEOUT));
         }
     }
 
@@ -285,7 +301,7 @@ final class QueryExecution implements Attempt.Listener {
             onTicketEnded(error);
         } else if (specification.retainsResult()) {
             controlPlane.sendCommand(new Command.ForgetResult(specification.request(), ticketId));
-            requestTicket(planVector());
+            requestTicket(planDemand());
         } else {
             onTicketEnded(new SqlError(SqlState.SERIALIZATION_FAILURE, error.message()));
         }
@@ -324,6 +340,9 @@ final class QueryExecution implements Attempt.Listener {
     }
 
     private void finishAttempt(Attempt ended, Attempt.Result result) {
+        if (serializedTimeout != null) {
+            serializedTimeout.cancel(false);
+        }
         attempt = null;
         runTime = Duration.ofNanos(System.nanoTime() - attemptStartNanos);
         if (services.profiles().shouldRetainProfile(runTime)) {
@@ -358,7 +377,7 @@ final class QueryExecution implements Attempt.Listener {
         switch (action) {
             case RetryPolicy.StopAttempt(FailureCause cause) ->
                 requireNonNull(attempt).fail(cause);
-            case RetryPolicy.SubmitTicket() -> requestTicket(planVector());
+            case RetryPolicy.SubmitTicket() -> requestTicket(planDemand());
             case RetryPolicy.EndTicket(SqlError error) -> {
                 controlPlane.enqueueStep(controller -> controller.cancelQuery(queryId, error));
                 failQuery(error);
@@ -449,9 +468,9 @@ final class QueryExecution implements Attempt.Listener {
         }
         TicketLog.logRetry(grant, failure.error());
         try {
-            ResourceVector vector = planVector();
-            if (!requireNonNull(plans).usesUnavailableWorker(vector, controlPlane.getCatalog())) {
-                return retries.createRetry(vector, failure.error());
+            Demand demand = planDemand();
+            if (!requireNonNull(plans).usesUnavailableWorker(demand.vector(), controlPlane.getCatalog())) {
+                return retries.createRetry(demand, failure.error());
             }
             planDelayMillis = RETRY_DELAY_MILLIS;
             return retries.createRetry(null, failure.error());

@@ -12,11 +12,11 @@ import gangway.control.protocol.ClusterHealth;
 import gangway.control.protocol.Command;
 import gangway.control.protocol.CoordinatorMessage;
 import gangway.control.query.SilenceDetector;
+import gangway.control.ticket.Demand;
 import gangway.control.ticket.Grant;
 import gangway.control.ticket.QueryRequest;
 import gangway.control.ticket.QueueStatus;
 import gangway.control.ticket.Ticket;
-import gangway.plan.ResourceVector;
 import gangway.rpc.RpcEndpoint;
 import gangway.rpc.node.NodeConfig;
 import gangway.rpc.query.KeepAlive;
@@ -123,11 +123,11 @@ public final class QueryService implements AutoCloseable {
         long queryId = services.controlPlane().allocateQueryId();
         Mailbox mailbox = new Mailbox();
         QueryExecution execution = createExecution(queryId, specification, mailbox);
-        ResourceVector vector = execution.planVector();
+        Demand demand = execution.planDemand();
 
         mailboxesByQueryId.put(queryId, mailbox);
         services.statementsByTeam().add(specification.request().team());
-        execution.requestTicket(vector);
+        execution.requestTicket(demand);
         execution.startTimeout();
         return execution.getHandle();
     }

@@ -18,6 +18,7 @@ import gangway.expression.SessionValues;
 import gangway.plan.LocalPlan;
 import gangway.plan.Partitioning;
 import gangway.plan.node.PlanNode;
+import gangway.plan.node.PlanNodes;
 import gangway.planner.TeamPermits;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -58,6 +59,12 @@ public final class LocalExecution implements TaskContext, DriverContext, Quota {
         BatchBuilder result = new BatchBuilder(plan.getOutputTypes());
         try (MaterializedResults results = new MaterializedResults();
                 TaskExecution task = new TaskExecution(plan.root(), new Partitioning.Result(), execution, results)) {
+            // The first batch of generated rows may already be large, and would be held during the wait.
+            if (!PlanNodes.findNodes(plan.root(), PlanNode.ProjectSet.class).isEmpty()
+                    && PlanNodes.findNodes(plan.root(), PlanNode.VirtualScan.class)
+                            .isEmpty()) {
+                execution.acquirePermit();
+            }
             task.runDriver(execution, (_, batch) -> {
                 long previousBytes = result.getRetainedBytes();
                 result.appendBatch(batch);

@@ -14,6 +14,7 @@ import gangway.coordinator.activity.SessionDirectory;
 import gangway.coordinator.execution.QueryHandle;
 import gangway.coordinator.pgcatalog.PostgresCatalog;
 import gangway.coordinator.state.CatalogView;
+import gangway.coordinator.state.SessionMemory;
 import gangway.coordinator.state.SessionState;
 import gangway.engine.vector.BatchSizes;
 import gangway.expression.EvaluationContext;
@@ -200,7 +201,11 @@ public final class QueryRunner {
         Batch rows = invocation.runLocalPlan(localPlan);
 
         if (rows.rowCount() > 0) {
-            insertBuffer.appendRows(query.sql(), target.table(), rows);
+            // The buffer copies the rows into growing arrays, and a flush copies them again.
+            try (SessionMemory.Allocation _ =
+                    session.getMemory().openAllocation().resize(5 * BatchSizes.estimateBytes(rows))) {
+                insertBuffer.appendRows(query.sql(), target.table(), rows);
+            }
         }
         return rows.rowCount();
     }

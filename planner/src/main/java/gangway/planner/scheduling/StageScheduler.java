@@ -46,7 +46,7 @@ import org.jspecify.annotations.Nullable;
 public final class StageScheduler {
     private final DataLayout layout;
     private final int threadLimit;
-    private final int maxTaskThreads;
+
     private final WorkerAssigner workerAssigner;
     private final ExchangeRouter exchangeRouter;
     private final List<StageDraft> drafts = new ArrayList<>();
@@ -63,13 +63,12 @@ public final class StageScheduler {
     public StageScheduler(
             DataLayout layout,
             int threadLimit,
-            int maxTaskThreads,
             Set<Integer> avoidedWorkers,
             IntToDoubleFunction delayNanosByWorker,
             RandomGenerator random) {
         this.layout = layout;
         this.threadLimit = threadLimit;
-        this.maxTaskThreads = maxTaskThreads;
+
         WorkerGrid grid = new WorkerGrid(layout.getLiveWorkers(), avoidedWorkers);
         workerAssigner = new WorkerAssigner(layout, grid, avoidedWorkers, delayNanosByWorker, random);
         exchangeRouter = new ExchangeRouter(grid);
@@ -172,8 +171,7 @@ public final class StageScheduler {
             return null;
         }
         List<StageDraft> fusedDrafts = StageFuser.fuseStages(drafts, exchangeRouter);
-        ThreadAllocator.Allocation allocation =
-                new ThreadAllocator(fusedDrafts, layout, threadLimit, maxTaskThreads).allocateThreads();
+        ThreadAllocator.Allocation allocation = new ThreadAllocator(fusedDrafts, layout, threadLimit).allocateThreads();
         List<Stage> stages = new ArrayList<>();
         List<Double> rowCounts = new ArrayList<>();
         for (StageDraft draft : fusedDrafts) {

@@ -24,11 +24,11 @@ final class ThreadAllocator {
     private final List<StageDraft> stages;
     private final DataLayout layout;
     private final int threadLimit;
-    private final int maxTaskThreads;
+
     private final int workerBound;
 
     /** Creates an allocator for {@code stages}, which are in order of their ids. */
-    ThreadAllocator(List<StageDraft> stages, DataLayout layout, int threadLimit, int maxTaskThreads) {
+    ThreadAllocator(List<StageDraft> stages, DataLayout layout, int threadLimit) {
         if (threadLimit < 1) {
             throw new SqlException(
                     SqlState.CONFIGURATION_LIMIT_EXCEEDED,
@@ -38,7 +38,7 @@ final class ThreadAllocator {
         this.stages = stages;
         this.layout = layout;
         this.threadLimit = threadLimit;
-        this.maxTaskThreads = maxTaskThreads;
+
         int maxWorker = 0;
         for (StageDraft stage : stages) {
             maxWorker = Math.max(maxWorker, Ints.max(stage.workers));
@@ -128,7 +128,6 @@ final class ThreadAllocator {
             return 1;
         }
         return Costs.chooseThreadCount(
-                stage.work / stage.workers.length,
-                Math.min(maxTaskThreads, layout.getCoreCount(stage.workers[taskIndex])));
+                stage.work / stage.workers.length, layout.getCoreCount(stage.workers[taskIndex]));
     }
 }

@@ -1,13 +1,12 @@
 package gangway.simulator.cluster;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.Replica;
 import gangway.control.catalog.Segment;
 import gangway.control.catalog.Shard;
+import gangway.control.ticket.Demand;
 import gangway.plan.ResourceVector;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,7 +32,13 @@ record QueryModel(Kind kind, int targetMask, int threadCount, int durationMillis
     /** The workers that read and write one shard in an attempt. */
     record ShardAccess(int shard, List<Long> readWriteIds, List<Integer> readers, List<Integer> writers) {}
 
-    record Plan(ResourceVector vector, List<ShardAccess> accesses) {}
+    record Plan(ResourceVector vector, List<ShardAccess> accesses) {
+        /** A model plan cannot be resized, so only a vector that is already minimal may come from the floor. */
+        Demand toDemand() {
+            return new Demand(
+                    vector, vector.getMaxThreads(), vector.getMaxThreads() == 1, vector.getTotalThreads() * 3_000_000L);
+        }
+    }
 
     static QueryModel parseSql(String sql) {
         String[] words = sql.split(" ", -1);
@@ -56,9 +61,7 @@ record QueryModel(Kind kind, int targetMask, int threadCount, int durationMillis
     @Nullable
     Plan createPlan(Catalog catalog, String team) {
         int[] threadsByWorker = new int[catalog.workers().size()];
-        int loweredCount = Math.min(
-                threadCount,
-                requireNonNull(catalog.teams().get(team)).settings().threadLimit());
+        int loweredCount = Math.min(threadCount, catalog.getMaxVectorThreads(team));
         List<ShardAccess> accesses = new ArrayList<>();
         if (kind == Kind.COMPUTE) {
             for (int workerIndex : catalog.getLiveWorkers()) {

@@ -209,7 +209,7 @@ final class SimulatedCoordinator extends SimulatedNode {
                     () -> performEffects(
                             plan == null
                                     ? getController().failPlan(queryId, NO_REPLICA)
-                                    : getController().updatePlan(queryId, plan.vector())));
+                                    : getController().updatePlan(queryId, plan.toDemand())));
         }
     }
 
@@ -219,7 +219,7 @@ final class SimulatedCoordinator extends SimulatedNode {
             queriesById.remove(query.queryId);
         } else {
             queriesById.put(query.queryId, query);
-            performEffects(getController().submitQuery(query.queryId, query.request, plan.vector()));
+            performEffects(getController().submitQuery(query.queryId, query.request, plan.toDemand()));
         }
     }
 
@@ -238,7 +238,7 @@ final class SimulatedCoordinator extends SimulatedNode {
                     query,
                     grant,
                     List.of(),
-                    query.retries.createRetry(plan == null ? null : plan.vector(), PLAN_INVALID));
+                    query.retries.createRetry(plan == null ? null : plan.toDemand(), PLAN_INVALID));
             return;
         }
         if (grant.vector().getWorkerCount() == 0) {

@@ -12,6 +12,7 @@ import gangway.control.protocol.LogRecord;
 import gangway.control.protocol.Outcome;
 import gangway.control.state.ClusterStateMachine;
 import gangway.control.state.CoordinatorRecord;
+import gangway.control.ticket.Demand;
 import gangway.control.ticket.Grant;
 import gangway.control.ticket.QueryRequest;
 import gangway.plan.ResourceVector;
@@ -109,7 +110,7 @@ public final class AdmissionBenchmark {
         QueryRequest request = QueryRequest.createSessionless(team, team, "", null, "SELECT 1", false);
         return createBatch(
                 1 + random.nextInt(COORDINATOR_COUNT),
-                new Command.SubmitTicket(0, request, vectors.get(random.nextInt(VECTOR_COUNT))));
+                new Command.SubmitTicket(0, request, Demand.fromVector(vectors.get(random.nextInt(VECTOR_COUNT)))));
     }
 
     private CommandBatch createBatch(int coordinatorId, Command command) {

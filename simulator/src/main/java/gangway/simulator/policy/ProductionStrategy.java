@@ -7,13 +7,19 @@ import gangway.control.admission.AdmissionRequest;
 import gangway.control.admission.AdmissionScheduler;
 import gangway.control.catalog.Team;
 import gangway.control.catalog.TeamSettings;
+import gangway.control.ticket.Demand;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /** Drives the production {@link AdmissionScheduler}. */
 final class ProductionStrategy implements AdmissionStrategy {
+    /** Reserved threads outnumber cores, so a thread computes only for this fraction of its time. */
+    private static final int CPU_UTILIZATION_DIVISOR = 64;
+
+    private final Trace trace;
     private final AdmissionScheduler scheduler = new AdmissionScheduler();
     private final Map<TraceQuery, AdmissionRequest> requestsByQuery = new HashMap<>();
     private final Map<AdmissionRequest, TraceQuery> waitingQueries = new HashMap<>();
@@ -21,6 +27,7 @@ final class ProductionStrategy implements AdmissionStrategy {
     private long lastGrantIndex;
 
     ProductionStrategy(Trace trace, TeamSettings.QueueOrder queueOrder) {
+        this.trace = trace;
         TeamSettings settings = new TeamSettings(
                 trace.threadLimit(),
                 1,
@@ -40,7 +47,13 @@ final class ProductionStrategy implements AdmissionStrategy {
     @Override
     public void submitQuery(TraceQuery query) {
         AdmissionRequest request = scheduler.enqueueTicket(++lastTicketId, Integer.toString(query.team));
-        request.setVector(query.vector);
+        request.setDemand(new Demand(
+                query.vector,
+                query.threadCount,
+                trace.clients().get(query.clientIndex).allowsMinimalVector(),
+                TimeUnit.MILLISECONDS.toNanos(query.durationMillis)
+                        * query.vector.getTotalThreads()
+                        / CPU_UTILIZATION_DIVISOR));
         requestsByQuery.put(query, request);
         waitingQueries.put(request, query);
     }

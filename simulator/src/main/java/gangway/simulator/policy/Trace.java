@@ -16,7 +16,17 @@ public record Trace(
     private static final Client FULL_WIDTH_CLIENT = new Client(0, WORKER_COUNT, THREAD_LIMIT, 2_000, 10_000);
 
     /** A client whose queries need {@code threadCount} threads on each of {@code width} random workers. */
-    public record Client(int team, int width, int threadCount, long maxDurationMillis, long startMillis) {}
+    public record Client(
+            int team,
+            int width,
+            int threadCount,
+            long maxDurationMillis,
+            long startMillis,
+            boolean allowsMinimalVector) {
+        public Client(int team, int width, int threadCount, long maxDurationMillis, long startMillis) {
+            this(team, width, threadCount, maxDurationMillis, startMillis, /* allowsMinimalVector= */ false);
+        }
+    }
 
     /** Two queries that each need their team's whole limit on every worker arrive together. */
     public static Trace createTwoFullWidth() {

@@ -19,6 +19,7 @@ public final class TraceRunner {
      *
      * @param fullWidthCount the admitted queries that need their team's whole limit on every worker
      * @param maxHeadWaitMillis the longest time for which a query was the oldest waiting one of its team
+     * @param maxShortHeadWaitMillis the same among the queries that allow a minimal vector
      * @param peakTeamThreads the most threads that one team ran on one worker
      */
     public record Result(
@@ -26,6 +27,7 @@ public final class TraceRunner {
             long fullWidthCount,
             long maxFullWidthWaitMillis,
             long maxHeadWaitMillis,
+            long maxShortHeadWaitMillis,
             int peakTeamThreads) {}
 
     private record Arrival(
@@ -45,6 +47,7 @@ public final class TraceRunner {
     private long fullWidthCount;
     private long maxFullWidthWaitMillis;
     private long maxHeadWaitMillis;
+    private long maxShortHeadWaitMillis;
 
     private TraceRunner(Trace trace, Design design, long seed) {
         this.trace = trace;
@@ -84,6 +87,7 @@ public final class TraceRunner {
                 fullWidthCount,
                 maxFullWidthWaitMillis,
                 maxHeadWaitMillis,
+                maxShortHeadWaitMillis,
                 runningThreads.getPeakTeamThreads());
     }
 
@@ -124,6 +128,9 @@ public final class TraceRunner {
         }
         if (waitingByTeam.get(query.team).getFirst().equals(query)) {
             maxHeadWaitMillis = Math.max(maxHeadWaitMillis, nowMillis - headSinceMillis[query.team]);
+            if (trace.clients().get(query.clientIndex).allowsMinimalVector()) {
+                maxShortHeadWaitMillis = Math.max(maxShortHeadWaitMillis, nowMillis - headSinceMillis[query.team]);
+            }
             headSinceMillis[query.team] = nowMillis;
         }
     }

@@ -21,6 +21,8 @@ enum PlantedBug {
     ELECTION_RESTARTS_LEASES,
     NO_EARMARK,
     UNRESTRICTED_BACKFILL,
+    NO_FLOOR,
+    FLOOR_BY_YOUNGEST_HEAD,
     SPLIT_COUNTED_TWICE,
     SPLIT_DROPPED,
     CONFIRMED_GRANT_REOPENED,
@@ -89,7 +91,9 @@ enum PlantedBug {
                         "progress.heardAtMillis = timeMillis; if (coordinator.hasLease()) {");
             case NO_EARMARK -> createEdit("admission/AdmissionScheduler", "setEarmark(head);", "");
             case UNRESTRICTED_BACKFILL ->
-                createEdit("admission/AdmissionScheduler", "head.requireVector().getThreads(workerIndex)", "0");
+                createEdit("admission/Backfill", "head.requireVector().getThreads(workerIndex)", "0");
+            case NO_FLOOR -> createEdit("admission/AdmissionScheduler", "head.canUseFloor()", "false");
+            case FLOOR_BY_YOUNGEST_HEAD -> createEdit("admission/FloorLedger", "AGE_ORDER", "AGE_ORDER.reversed()");
             case SPLIT_COUNTED_TWICE -> createEdit("query/AttemptTracker", "reportedSplitIndex == splitIndex", "true");
             case SPLIT_DROPPED ->
                 createEdit(
@@ -112,7 +116,10 @@ enum PlantedBug {
 
     /** Returns whether the bug only lengthens waits, which shows under sustained load and not under faults. */
     boolean affectsOnlyWaits() {
-        return this == NO_EARMARK || this == UNRESTRICTED_BACKFILL;
+        return this == NO_EARMARK
+                || this == UNRESTRICTED_BACKFILL
+                || this == NO_FLOOR
+                || this == FLOOR_BY_YOUNGEST_HEAD;
     }
 
     private static List<Edit> createEdit(String path, String original, String replacement) {
