@@ -10,6 +10,8 @@ import gangway.manager.raft.ReplicationProgress;
 import gangway.rpc.RpcEndpoint;
 import gangway.rpc.node.StartupException;
 import gangway.transport.NodeAddress;
+import gangway.transport.UrgentSenderThread;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -25,7 +27,7 @@ final class ControllerHost implements RaftHost {
     private final ManagerController controller;
     private final LogApplier applier;
     private final RecoveryHorizon recoveryHorizon = new RecoveryHorizon();
-    private final RpcEndpoint endpoint;
+    private final OrderedSender orderedSender;
     private final DeferredSender manifestSender;
     private final DeferredSender catalogSender;
     private final PeerNetwork peers;
@@ -42,7 +44,7 @@ final class ControllerHost implements RaftHost {
                 new ManagerController(name, LoggerFactory.getLogger(ManagerController.class)::warn, storageExecutor);
         controller.setReplicatedStateIndex(0);
         applier = new LogApplier(controller);
-        this.endpoint = endpoint;
+        orderedSender = new OrderedSender(endpoint, createExecutor("event-sender", 1));
         this.peers = peers;
         this.clock = clock;
     }
@@ -140,13 +142,15 @@ final class ControllerHost implements RaftHost {
     }
 
     private void sendMessages(List<OutboundMessage> messages) {
+        List<OutboundMessage> orderedMessages = new ArrayList<>(messages.size());
         for (OutboundMessage outbound : messages) {
             if (outbound instanceof OutboundMessage.Deferred deferred) {
                 (deferred.isForWorker() ? manifestSender : catalogSender).sendMessage(deferred);
             } else {
-                endpoint.send(NodeAddress.parse(outbound.address()), outbound.message());
+                orderedMessages.add(outbound);
             }
         }
+        orderedSender.sendMessages(orderedMessages);
     }
 
     /** Returns an executor whose threads exit when they are idle, so that it need not be closed. */
@@ -157,7 +161,7 @@ final class ControllerHost implements RaftHost {
                 1,
                 TimeUnit.MINUTES,
                 new LinkedBlockingQueue<>(),
-                Thread.ofPlatform().name(name).daemon().factory());
+                task -> new UrgentSenderThread(task, name));
         executor.allowCoreThreadTimeOut(true);
         return executor;
     }

@@ -133,11 +133,13 @@ final class SegmentLog {
         }
     }
 
-    synchronized void deleteSegment(SegmentId id) {
+    /** Returns whether the log had the segment. */
+    synchronized boolean deleteSegment(SegmentId id) {
         Entry entry = entries.remove(id);
         if (entry != null) {
             removeRecord(entry.location);
         }
+        return entry != null;
     }
 
     /** Deletes the files without live segments, and rewrites those with few. Appends proceed between two files. */

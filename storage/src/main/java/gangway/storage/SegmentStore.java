@@ -68,7 +68,9 @@ public final class SegmentStore implements AutoCloseable {
             }
         }
         log = new SegmentLog(directory, mappingPermits);
-        storedIds.addAll(log.listSegments());
+        for (SegmentId id : log.listSegments()) {
+            publishLoggedSegment(id);
+        }
     }
 
     public PendingSegment createSegment(SegmentId id) {
@@ -79,13 +81,8 @@ public final class SegmentStore implements AutoCloseable {
     /** Makes {@code segments} durable and readable with at most one sync, replacing any that have their ids. */
     public void storeSegments(List<SmallSegment> segments) throws IOException {
         log.appendSegments(segments);
-        synchronized (this) {
-            for (SmallSegment segment : segments) {
-                if (log.findSegment(segment.id()) != null && !storedIds.add(segment.id())) {
-                    Files.deleteIfExists(getPath(segment.id()));
-                    closeSegment(segment.id());
-                }
-            }
+        for (SmallSegment segment : segments) {
+            publishLoggedSegment(segment.id());
         }
     }
 
@@ -151,12 +148,11 @@ public final class SegmentStore implements AutoCloseable {
 
     /** Deletes the segment if it exists. A scan that still reads it fails with {@link UnreadableSegmentException}. */
     public void deleteSegment(SegmentId id) throws IOException {
-        log.deleteSegment(id);
+        boolean wasLogged = log.deleteSegment(id);
         synchronized (this) {
             storedIds.remove(id);
-            // Unlike Files.deleteIfExists, this creates no exception for each segment of the log.
-            if (getPath(id).toFile().exists()) {
-                Files.delete(getPath(id));
+            if (!wasLogged) {
+                Files.deleteIfExists(getPath(id));
             }
             closeSegment(id);
         }
@@ -211,6 +207,14 @@ public final class SegmentStore implements AutoCloseable {
         }
         syncDirectory(directory);
         storedIds.add(id);
+    }
+
+    /** Lists a segment of the log, unless it was deleted meanwhile. An earlier copy may have had its own file. */
+    private synchronized void publishLoggedSegment(SegmentId id) throws IOException {
+        if (log.findSegment(id) != null && !storedIds.add(id)) {
+            Files.deleteIfExists(getPath(id));
+            closeSegment(id);
+        }
     }
 
     private Segment openSegment(SegmentId id) {

@@ -35,8 +35,8 @@ final class SyntheticTables {
 
     /** Adds tables that each have one write. */
     void loadTables(SyntheticCoordinator coordinator, int tableCount) {
-        for (int loadedCount = 0; loadedCount < tableCount; loadedCount += 10) {
-            CompletableFuture<?>[] loads = new CompletableFuture<?>[10];
+        for (int loadedCount = 0; loadedCount < tableCount; loadedCount += 100) {
+            CompletableFuture<?>[] loads = new CompletableFuture<?>[Math.min(100, tableCount - loadedCount)];
             Arrays.setAll(loads, _ -> {
                 CatalogChange.CreateTable create = planCreation(coordinator);
                 return coordinator

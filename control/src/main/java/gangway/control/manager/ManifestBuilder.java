@@ -106,6 +106,9 @@ final class ManifestBuilder {
     }
 
     private TableFiles listFiles(Table table) {
+        if (table.writes().isEmpty()) {
+            return new TableFiles(table.getId(), List.of());
+        }
         List<ShardFiles> files = new ArrayList<>();
         List<ShardPlacement> shards = catalog.getPlacement(table);
         for (PlacementIndex.ShardAssignment replica : placement.listAssignments(shards, workerIndex)) {
