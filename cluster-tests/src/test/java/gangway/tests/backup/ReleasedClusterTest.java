@@ -46,11 +46,7 @@ class ReleasedClusterTest {
             assertThat(installArchive(archive, cluster))
                     .allMatch(state -> state.snapshot().position().index() > 0
                             && !state.entries().isEmpty());
-            cluster.startCluster();
-            waitUntilAsserted(
-                    () -> assertThat(cluster.queryRows("SELECT address FROM gangway.nodes WHERE state <> 'dead'"))
-                            .containsExactlyInAnyOrderElementsOf(
-                                    listAddresses(cluster.readClusterFile().nodes())));
+            startArchivedCluster(cluster);
 
             assertThat(cluster.queryRows(PLACEMENT_QUERY))
                     .isEqualTo(Files.readAllLines(cluster.getDirectory().resolve(PLACEMENT_FILE)));
@@ -76,7 +72,7 @@ class ReleasedClusterTest {
             killManagersAfterEvent(cluster, "Waiting for an election");
             killManagersAfterEvent(cluster, "Leading");
 
-            cluster.startCluster();
+            startArchivedCluster(cluster);
 
             assertThat(cluster.queryRows("SELECT count(*), sum(id) FROM numbers"))
                     .containsExactly("300|45150");
@@ -193,6 +189,14 @@ class ReleasedClusterTest {
             }
         }
         return states;
+    }
+
+    /** Waits until no node is registered at its archived address, to which a query would otherwise be sent. */
+    private static void startArchivedCluster(TestCluster cluster) {
+        cluster.startCluster();
+        waitUntilAsserted(() -> assertThat(cluster.queryRows("SELECT address FROM gangway.nodes WHERE state <> 'dead'"))
+                .containsExactlyInAnyOrderElementsOf(
+                        listAddresses(cluster.readClusterFile().nodes())));
     }
 
     /** Starts only the managers, and kills all of them as soon as one logs {@code message}. */

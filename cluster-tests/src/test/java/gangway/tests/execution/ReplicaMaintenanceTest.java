@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.hash.HashCode;
 import gangway.tests.fixture.TestCluster;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
 import java.sql.Statement;
 import java.util.Arrays;
@@ -66,6 +68,24 @@ class ReplicaMaintenanceTest {
                     assertThat(cluster.readSegments(worker)).isNotEmpty().isEqualTo(expectedSegments.get(worker)));
         }
         cluster.waitUntilRepaired();
+    }
+
+    @Test
+    void answersFromOtherReplicasAfterMappedFilesAreTruncated() throws Exception {
+        String sql = "SELECT sum(id), max(note) FROM shipments";
+        try (Connection connection = nodes.openConnection(0, "admin")) {
+            // Only compiled code raises the fault of a mapping asynchronously.
+            for (int index = 0; index < 200; index++) {
+                if (index == 150) {
+                    for (Path file : cluster.listSegmentFiles("worker-1")) {
+                        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+                            channel.truncate(channel.size() / 10);
+                        }
+                    }
+                }
+                assertThat(TestCluster.queryRows(connection, sql)).containsExactly("80000200000|shipment 99999");
+            }
+        }
     }
 
     @Test

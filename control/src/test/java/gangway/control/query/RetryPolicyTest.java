@@ -1,0 +1,44 @@
+package gangway.control.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gangway.columnar.SqlError;
+import gangway.columnar.SqlState;
+import gangway.control.ticket.QueryRequest;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class RetryPolicyTest {
+    private static final FailureCause LOSS = new FailureCause.NodeLoss("a worker was lost", List.of());
+    private static final SqlError CANCELLED = new SqlError(SqlState.QUERY_CANCELED, "cancelled");
+
+    private final RetryPolicy policy = new RetryPolicy(
+            QueryRequest.createSessionless("team", "user", "", null, "SELECT 1", /* isDetached= */ false), () -> true);
+
+    @Test
+    void repeatsAnAttemptOnlyUntilTheClientHasRows() {
+        assertThat(policy.onAttemptEnded(LOSS)).isEqualTo(new RetryPolicy.Requeue(LOSS));
+
+        assertThat(policy.tryPublishResult()).isTrue();
+
+        assertThat(policy.onAttemptEnded(LOSS)).isEqualTo(new RetryPolicy.Fail(LOSS.error()));
+    }
+
+    @Test
+    void cancellationOverridesASuccessThatCrossedIt() {
+        policy.onAttemptStarted();
+
+        assertThat(policy.onCancelled(CANCELLED)).isInstanceOf(RetryPolicy.StopAttempt.class);
+        assertThat(policy.onAttemptEnded(null)).isEqualTo(new RetryPolicy.Fail(CANCELLED));
+    }
+
+    @Test
+    void replacesALostTicketOnceAndWithholdsTheRowsOfItsAttempt() {
+        policy.onAttemptStarted();
+
+        assertThat(policy.onTicketEnded(LOSS.error())).isInstanceOf(RetryPolicy.StopAttempt.class);
+        assertThat(policy.tryPublishResult()).isFalse();
+        assertThat(policy.onAttemptEnded(null)).isEqualTo(new RetryPolicy.SubmitTicket());
+        assertThat(policy.onTicketEnded(LOSS.error())).isEqualTo(new RetryPolicy.EndTicket(LOSS.error()));
+    }
+}
