@@ -65,7 +65,7 @@ record SplitKeyFinder(List<Stage> stages, DataLayout layout) {
                         ? Map.of(scan, key)
                         : Map.of();
             case ExchangeSource source -> findStageKeys(stages.get(source.sourceStageId()), key);
-            case Filter filter -> findKeys(filter.input(), key);
+            case Filter _, PlanNode.RankLimit _ -> findKeys(((PlanNode.Unary) node).input(), key);
             case Project project
             when key != ANY_KEY ->
                 project.expressions().get(key) instanceof Expression.ColumnReference column
