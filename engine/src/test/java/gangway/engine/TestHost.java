@@ -1,5 +1,6 @@
 package gangway.engine;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -98,6 +99,13 @@ class TestHost implements TaskContext {
     }
 
     static final class TestDriver implements DriverContext {
+        private final Thread thread = Thread.currentThread();
+
+        @Override
+        public void checkpoint() {
+            checkState(thread.equals(Thread.currentThread()), "a driver passed the checkpoint of another");
+        }
+
         @Override
         public SessionValues getSession() {
             return SessionValues.DEFAULT;

@@ -34,7 +34,8 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The groups of one driver or one partition, with the state or the collected values of every call. Not thread-safe. */
+/** The groups of one driver or one partition, with the state or the collected values of every call. Not thread-safe.
+ * A table of mergeable calls may pass to another driver between steps. */
 final class GroupTable {
     private static final int PRESET_BYTES_PER_VALUE = 4 * Long.BYTES;
     private static final int SCRATCH_BYTES_PER_STATE = 16;
@@ -80,11 +81,7 @@ final class GroupTable {
         Arrays.setAll(
                 valueSets,
                 index -> new CollectedValues(
-                        layout.partial,
-                        layout.partial.valueSets().get(index),
-                        layout.calls,
-                        layout.inputTypes,
-                        driver));
+                        layout.partial, layout.partial.valueSets().get(index), layout.calls, layout.inputTypes));
         growStates();
     }
 
@@ -174,12 +171,12 @@ final class GroupTable {
     }
 
     /** Moves the collected values to sorters, which can spill, and returns true if they held most of the memory. */
-    boolean trySortValues() {
+    boolean trySortValues(Driver driver) {
         if (getValueBytes() <= getGroupBytes()) {
             return false;
         }
         for (CollectedValues values : valueSets) {
-            values.sortEntries(getGroupCount());
+            values.sortEntries(getGroupCount(), driver);
         }
         return true;
     }
@@ -190,19 +187,19 @@ final class GroupTable {
     }
 
     /** Passes the state rows to {@code consumer}, and releases the table. */
-    void moveGroups(Consumer<Batch> consumer) {
+    void moveGroups(Driver driver, Consumer<Batch> consumer) {
         BatchReader stateRows =
                 readGroups((startGroup, count) -> createStateRows(getKeys(startGroup, count), startGroup, count));
         for (Batch batch = stateRows.readBatch(); batch != null; batch = stateRows.readBatch()) {
             consumer.accept(batch);
         }
         for (int index = 0; index < valueSets.length; index++) {
-            valueSets[index].moveEntries(entryWriter.writeTo(index, consumer));
+            valueSets[index].moveEntries(driver, entryWriter.writeTo(index, consumer));
         }
         release();
     }
 
-    BatchReader readResults() {
+    BatchReader readResults(Driver driver) {
         CollectedValues.CallOutput[] outputs = new CollectedValues.CallOutput[layout.calls.size()];
         statesByCall.forEach((callIndex, state) ->
                 outputs[callIndex] = CollectedValues.createOutput(state.accumulator, layout.isDisjoint));
@@ -211,7 +208,8 @@ final class GroupTable {
                     .computeOutputs(
                             getGroupCount(),
                             layout.isDisjoint,
-                            callIndex -> requireNonNull(statesByCall.get(callIndex)).accumulator)
+                            callIndex -> requireNonNull(statesByCall.get(callIndex)).accumulator,
+                            driver)
                     .iterator();
             layout.partial
                     .valueSets()

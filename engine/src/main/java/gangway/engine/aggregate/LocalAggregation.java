@@ -22,7 +22,7 @@ abstract class LocalAggregation implements Operator {
 
     final Pipeline stateConsumer;
     private final AggregationLayout layout;
-    private final Driver driver;
+    final Driver driver;
     private @Nullable GroupTable table;
     private long tableRowCount;
     /** Twice the rows that hit the older half of the groups. Hits on recent groups would survive a flush. */
@@ -101,7 +101,7 @@ abstract class LocalAggregation implements Operator {
     final void flushGroups() {
         GroupTable groups = removeGroups();
         if (groups != null) {
-            groups.moveGroups(stateConsumer::processBatch);
+            groups.moveGroups(driver, stateConsumer::processBatch);
         }
     }
 }

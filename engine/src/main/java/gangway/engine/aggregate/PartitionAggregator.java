@@ -89,13 +89,13 @@ final class PartitionAggregator {
         PartitionedRows overflow = null;
         for (Batch batch = reader.readBatch(); batch != null; batch = reader.readBatch()) {
             addRows(table, batch);
-            if (!table.tryReserveMemory() && !table.trySortValues() && keyColumns.length > 0) {
+            if (!table.tryReserveMemory() && !table.trySortValues(driver) && keyColumns.length > 0) {
                 overflow = PartitionedRows.createOnDisk(types, keyColumns, level + 1, driver.resources());
                 divertNewGroups(reader, table, overflow);
             }
         }
         expectedGroupCount = overflow == null ? table.getGroupCount() : 0;
-        Pipeline.transferBatches(table.readResults(), output);
+        Pipeline.transferBatches(table.readResults(driver), output);
         if (overflow == null && layout.isMergeable) {
             table.clear();
             emptyTable = table;
@@ -118,7 +118,7 @@ final class PartitionAggregator {
             finder.findKeys(Columns.selectColumns(batch, keyColumns), batch.rowCount(), groups);
             int existingCount = Selections.selectNonNegative(groups, batch.rowCount(), selection);
             addRows(table, gatherer.gatherRows(batch.columns(), selection, existingCount));
-            var _ = table.trySortValues();
+            var _ = table.trySortValues(driver);
             int newCount = Selections.selectNegative(groups, batch.rowCount(), selection);
             writer.processBatch(gatherer.gatherRows(batch.columns(), selection, newCount));
         }

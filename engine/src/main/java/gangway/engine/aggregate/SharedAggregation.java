@@ -66,14 +66,14 @@ public final class SharedAggregation {
         }
         GroupTable merged = partitions == null ? mergeTables(driver) : null;
         if (merged != null) {
-            Pipeline.runPipeline(merged.readResults(), consumer, driver);
+            Pipeline.runPipeline(merged.readResults(driver), consumer, driver);
             merged.release();
             return null;
         }
         PartitionedRows rows = getPartitions();
         Pipeline writer = new Pipeline(_ -> rows.createWriter(), driver);
         while (!finishedTables.isEmpty()) {
-            finishedTables.remove().moveGroups(writer::processBatch);
+            finishedTables.remove().moveGroups(driver, writer::processBatch);
         }
         writer.finish();
         rows.finishWriting();
@@ -102,7 +102,7 @@ public final class SharedAggregation {
         GroupTable merged = Collections.max(finishedTables, Comparator.comparingLong(GroupTable::getStateRowCount));
         finishedTables.remove(merged);
         while (!finishedTables.isEmpty()) {
-            finishedTables.remove().moveGroups(batch -> {
+            finishedTables.remove().moveGroups(driver, batch -> {
                 merged.addStateRows(batch);
                 driver.checkpoint();
             });
@@ -143,7 +143,7 @@ public final class SharedAggregation {
             if (groups != null) {
                 if (partitions != null
                         || (isMergeExpected() && groups.getStateRowCount() > MAX_SERIAL_MERGE_GROUP_COUNT)) {
-                    groups.moveGroups(stateConsumer::processBatch);
+                    groups.moveGroups(driver, stateConsumer::processBatch);
                 } else {
                     finishedTables.add(groups);
                 }

@@ -30,7 +30,7 @@ import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** One {@link PartialLayout.ValueSet} of a table of groups, and the calls that are computed from it. Confined to one driver. */
+/** One {@link PartialLayout.ValueSet} of a table of groups, and the calls that are computed from it. Not thread-safe. */
 public final class CollectedValues {
     /** A set of up to this size stays in the CPU cache, so it is cheap even if it removes few rows. */
     private static final long MAX_CACHED_BYTES = 1 << 20;
@@ -44,7 +44,7 @@ public final class CollectedValues {
     private final PartialLayout.ValueSet definition;
     private final List<AggregateCall> calls;
     private final List<DataType> entryTypes;
-    private final Driver driver;
+
     private final ArgumentBinding inputBinding;
     private final ArgumentBinding entryBinding;
     private final DuplicateSampler sampler = new DuplicateSampler();
@@ -60,10 +60,9 @@ public final class CollectedValues {
             PartialLayout layout,
             PartialLayout.ValueSet definition,
             List<AggregateCall> allCalls,
-            List<DataType> inputTypes,
-            Driver driver) {
+            List<DataType> inputTypes) {
         this.definition = definition;
-        this.driver = driver;
+
         calls = Lists.transform(definition.callIndexes(), allCalls::get);
         AggregateCall call = calls.getFirst();
         int[] entryColumns = Ints.toArray(definition.columns());
@@ -111,7 +110,7 @@ public final class CollectedValues {
     }
 
     /** Removes the entries, and passes them to {@code consumer}. */
-    public void moveEntries(GroupedRowConsumer consumer) {
+    public void moveEntries(Driver driver, GroupedRowConsumer consumer) {
         boolean ignoresCounts = definition.isCounted() && calls.getFirst().isDistinct();
         values.readEntries(true, (groups, columns, count) -> {
             if (ignoresCounts) {
@@ -130,13 +129,14 @@ public final class CollectedValues {
     }
 
     /** Frees the memory of the entries by moving them to sorters, which can spill. Afterwards only {@link #computeOutputs} reads them. */
-    public void sortEntries(int groupCount) {
+    public void sortEntries(int groupCount, Driver driver) {
         while (sortedEntries.size() < calls.size()) {
             sortedEntries.add(
                     new SortedInputAccumulator(bindToEntries(calls.get(sortedEntries.size())), entryTypes, driver));
         }
         sortedEntries.forEach(sorted -> sorted.growGroups(groupCount));
         moveEntries(
+                driver,
                 (groups, columns, count) -> sortedEntries.forEach(sorted -> sorted.addValues(groups, columns, count)));
     }
 
@@ -145,10 +145,11 @@ public final class CollectedValues {
      *
      * @param fractions gives the accumulator of the fraction of the percentile at an index among all calls
      */
-    public List<CallOutput> computeOutputs(int groupCount, boolean emitsStates, IntFunction<Accumulator> fractions) {
+    public List<CallOutput> computeOutputs(
+            int groupCount, boolean emitsStates, IntFunction<Accumulator> fractions, Driver driver) {
         boolean isInMemory = sortedEntries.isEmpty();
         if (isInMemory && calls.stream().allMatch(CollectedValues::acceptsAnyOrder)) {
-            return accumulateEntries(groupCount).stream()
+            return accumulateEntries(groupCount, driver).stream()
                     .map(function -> createOutput(function, emitsStates))
                     .toList();
         }
@@ -156,9 +157,9 @@ public final class CollectedValues {
                 ? new PercentileSelector(groupCount, Math.toIntExact(getEntryCount()), driver::checkpoint)
                 : null;
         if (selector == null) {
-            sortEntries(groupCount);
+            sortEntries(groupCount, driver);
         } else {
-            moveEntries(selector);
+            moveEntries(driver, selector);
         }
         List<CallOutput> outputs = new ArrayList<>();
         for (AggregateCall call : calls) {
@@ -213,7 +214,7 @@ public final class CollectedValues {
         return call.orderBy().isEmpty() && !call.getStateTypes().isEmpty();
     }
 
-    private List<Accumulator> accumulateEntries(int groupCount) {
+    private List<Accumulator> accumulateEntries(int groupCount, Driver driver) {
         List<Accumulator> functions = calls.stream().map(Accumulators::create).toList();
         functions.forEach(function -> function.growGroups(groupCount));
         values.readEntries(
