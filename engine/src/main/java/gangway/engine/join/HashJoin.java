@@ -1,5 +1,6 @@
 package gangway.engine.join;
 
+import gangway.plan.node.PlanNodes;
 import gangway.columnar.Batch;
 import gangway.columnar.DataType;
 import gangway.columnar.RowSelection;
@@ -33,7 +34,13 @@ public final class HashJoin {
     private record SpilledSides(PartitionedRows build, PartitionedRows probe) {}
 
     private final JoinLayout layout;
-    private final TaskResources resources;
+    
+/** Whether a scan on the probe side may drop the rows that have no build key. */
+private final boolean filtersScan;
+
+private final boolean buildsWholeTable;
+
+private final TaskResources resources;
     private final MemoryReservation tableMemory;
     private final Queue<BuildBuffer> finishedBuffers = new ConcurrentLinkedQueue<>();
     private volatile @Nullable SpilledSides spilled;
@@ -45,6 +52,8 @@ public final class HashJoin {
 
     public HashJoin(PlanNode.Join node, TaskResources resources) {
         layout = new JoinLayout(node);
+buildsWholeTable = node.build() instanceof PlanNode.TableScan scan && scan.domains().isEmpty();
+filtersScan = !node.type().emitsUnmatchedProbeRows() && !PlanNodes.findNodes(node.probe(), PlanNode.TableScan.class).isEmpty();
         this.resources = resources;
         tableMemory = resources.createReservation();
     }
@@ -66,15 +75,16 @@ public final class HashJoin {
         }
         BuildRows rows = buffer.removeRows();
         tableMemory.absorbReservation(buffer.memory);
-        if (PartitionedTable.isSuitable(layout, rows)) {
+        KeyIndex index = PartitionedTable.isSuitable(layout, rows) ? KeyIndex.tryIndexInOrder(layout, layout.keys, rows, driver::checkpoint) : KeyIndex.indexKeys(layout, layout.keys, rows, driver::checkpoint);
+if (index == null) {
             PartitionedTable partitions = new PartitionedTable(layout, rows.getRowCount());
             partitionedTable = partitions;
             summarizeKeys(rows, null);
             return participant -> partitions.partitionRows(rows, participant);
         }
-        JoinTable table = new JoinTable(layout, layout.keys, rows, driver::checkpoint);
+        JoinTable table = new JoinTable(layout, layout.keys, rows, index, driver::checkpoint);
         tables = List.of(table);
-        summarizeKeys(rows, table.bitmap);
+        summarizeKeys(rows, index.bitmap());
         return participant -> table.storeRows(participant::checkpoint);
     }
 
@@ -149,9 +159,9 @@ public final class HashJoin {
 
     private void summarizeKeys(BuildRows rows, @Nullable BitmapKeyIndex bitmap) {
         for (JoinKey key : layout.keys) {
-            if (!key.nullsEqual() && !layout.type.emitsUnmatchedProbeRows()) {
+            if (!key.nullsEqual() && filtersScan) {
                 DataType type = layout.buildTypes.get(key.buildColumn());
-                keySummaries.put(key, KeySummary.summarizeColumn(type, rows, key.buildColumn(), bitmap));
+                keySummaries.put(key, KeySummary.summarizeColumn(type, rows, key.buildColumn(), bitmap, buildsWholeTable));
             }
         }
     }

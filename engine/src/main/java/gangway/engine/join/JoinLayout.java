@@ -1,5 +1,8 @@
 package gangway.engine.join;
 
+import gangway.expression.Expression.ColumnReference;
+import gangway.plan.node.JoinInequality;
+import gangway.engine.sort.KeyImages;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.primitives.Ints;
@@ -30,7 +33,10 @@ final class JoinLayout {
     final int[] residualColumns;
 
     final @Nullable Expression residual;
-    final List<RangeIndex.Inequality> inequalities;
+    /** The conjuncts of the residual that compare a probe column with a build column. */
+final List<JoinInequality> inequalities;
+
+final int residualConjunctCount;
     /** The build columns that the output or the residual reads. */
     final int[] payloadColumns;
 
@@ -46,7 +52,10 @@ final class JoinLayout {
                 ? new int[0]
                 : Expressions.getColumnIndexes(condition).stream().toArray();
         residualColumns = columns;
-        inequalities = condition == null ? List.of() : RangeIndex.findInequalities(condition, probeTypes.size());
+        List<Expression> conjuncts = condition == null ? List.of() : Expressions.splitConjuncts(condition);
+residualConjunctCount = conjuncts.size();
+inequalities = JoinInequality.fromConjuncts(conjuncts, column -> column < probeTypes.size());
+inequalities.removeIf(inequality -> !(inequality.probe() instanceof ColumnReference probe && inequality.build() instanceof ColumnReference build && KeyImages.areComparable(probe.type(), build.type())));
         residual =
                 condition == null ? null : Expressions.remapColumns(condition, index -> Ints.indexOf(columns, index));
         BitSet usedColumns = new BitSet();
@@ -73,9 +82,11 @@ final class JoinLayout {
         return columns;
     }
 
-    boolean emitsPairs() {
-        return type == JoinType.INNER || type == JoinType.LEFT || type == JoinType.RIGHT || type == JoinType.FULL;
-    }
+    static int getProbeColumn(JoinInequality inequality) { return ((ColumnReference) inequality.probe()).index(); }
+
+int getBuildColumn(JoinInequality inequality) { return ((ColumnReference) inequality.build()).index() - probeTypes.size(); }
+
+
 
     /** Returns whether the output depends on which probe rows have a match. */
     boolean tracksProbeRows() {
@@ -89,6 +100,6 @@ final class JoinLayout {
 
     /** Returns whether matching pairs must be enumerated; otherwise it is enough to know which keys match. */
     boolean needsPairs() {
-        return emitsPairs() || residual != null;
+        return type.emitsPairs() || residual != null;
     }
 }

@@ -1,5 +1,6 @@
 package gangway.engine.join;
 
+import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import gangway.columnar.Batch;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * Build rows, indexed by key. A row's position is its index in the order of key ids, so with unique keys the id is the
  * position.
  *
- * <p>Drivers share the table. After {@link #finishTable} only {@link #matchFlags} changes, and only from false to true, so its
+ * <p>Drivers share the table. After {@link #finishTable} only {@link #matchFlags} and {@link #unmatchedRanges} change, and their
  * races are harmless.
  */
 final class JoinTable {
@@ -34,24 +35,29 @@ final class JoinTable {
     /** Covers the row ids, key offsets and match flags. */
     private static final int POSITION_BYTES_PER_ROW = 2 * Integer.BYTES + 1;
 
-    /** The index is sized for unique keys, but only so far that duplicates waste little. */
-    private static final int MAX_EXPECTED_KEY_COUNT = 1 << 15;
+    
 
     /** {@code positions} is null if each row's position is its key's id. */
     private record Input(BuildRows rows, int @Nullable [] positions) {}
 
-    final List<JoinKey> keys;
+    /** For each key, the offsets outside which all of its rows are flagged. A stale or lost update only repeats tests. */
+record UnmatchedRanges(int[] starts, int[] ends) {
+UnmatchedRanges(int[] keyOffsets) { this(keyOffsets.clone(), Arrays.copyOfRange(keyOffsets, 1, keyOffsets.length)); } }
+
+final List<JoinKey> keys;
     final int rowCount;
     final BuildPayload payload;
 
-    /** Null unless the key is one dense integer. */
-    final @Nullable BitmapKeyIndex bitmap;
+    
     /** The first position of each key, and the row count; null if the keys are unique or pairs are not needed. */
     final int @Nullable [] keyOffsets;
     /** If the join tracks build rows: a flag for each position, or for each key id if pairs are not needed. */
     final boolean[] matchFlags;
 
-    /** The first position that no driver has claimed for the output that depends on {@link #matchFlags}. */
+    /** Null unless the join only flags build rows, so that a flagged row needs no further test. */
+final @Nullable UnmatchedRanges unmatchedRanges;
+
+/** The first position that no driver has claimed for the output that depends on {@link #matchFlags}. */
     final AtomicInteger nextEmittedRow = new AtomicInteger();
 
     private final JoinLayout layout;
@@ -65,33 +71,21 @@ final class JoinTable {
     private @Nullable Input input;
 
     private @Nullable RangeIndex rangeIndex;
+private @Nullable PeriodIndex periodIndex;
     private @Nullable JoinTable allCandidates;
     private @Nullable JoinTable nullCandidates;
 
-    /** Indexes the keys of {@code rows}. The table is complete after {@link #finishTable}. */
-    JoinTable(JoinLayout layout, List<JoinKey> keys, BuildRows rows, Runnable checkpoint) {
+    /** Orders {@code rows} by the ids of {@code index}. The table is complete after {@link #finishTable}. */
+JoinTable(JoinLayout layout, List<JoinKey> keys, BuildRows rows, KeyIndex index, Runnable checkpoint) {
         this.layout = layout;
         this.keys = keys;
         rowCount = rows.getRowCount();
         nullAwareRows = layout.type == JoinType.NULL_AWARE_MARK ? rows : null;
-        bitmap = hasDenseKey(layout, keys, rows) ? createBitmap(rows, checkpoint) : null;
-        int[] idByRow = null;
-        int keyCount;
-        long keyBytes;
-        if (bitmap != null) {
-            keyCount = bitmap.getKeyCount();
-            keyBytes = bitmap.getRetainedBytes();
-            finders = bitmap::createFinder;
-        } else {
-            KeyTable table = new KeyTable(Columns.selectTypes(layout.buildTypes, getKeyColumns()));
-            table.expectKeys(Math.min(rowCount, MAX_EXPECTED_KEY_COUNT));
-            idByRow = computeIds(table::insertKeys, rows, checkpoint);
-            keyCount = table.getKeyCount();
-            keyBytes = table.getRetainedBytes();
-            finders = table::createFinder;
-        }
+        finders = index.finders();
+int[] idByRow = index.idByRow();
+int keyCount = index.keyCount();
         if (idByRow == null && keyCount < rowCount && (layout.needsPairs() || layout.tracksBuildRows())) {
-            idByRow = computeIds(finders.get(), rows, checkpoint);
+            idByRow = KeyIndex.computeIds(finders.get(), keys, rows, checkpoint);
         }
         keyOffsets = layout.needsPairs() && keyCount < rowCount ? new int[keyCount + 1] : null;
         if (keyOffsets != null) {
@@ -102,7 +96,8 @@ final class JoinTable {
         flagIndexByPosition = layout.tracksBuildRows() && !layout.needsPairs() ? idByRow : null;
         input = new Input(rows, flagIndexByPosition == null ? idByRow : Columns.createRange(0, rowCount));
         payload = new BuildPayload(layout, rows, checkpoint);
-        indexBytes = keyBytes
+        unmatchedRanges = keyOffsets != null && layout.tracksBuildRows() && !layout.type.emitsPairs() ? new UnmatchedRanges(keyOffsets) : null;
+indexBytes = index.retainedBytes() + (unmatchedRanges == null ? 0 : 2L * Integer.BYTES * keyCount)
                 + (keyOffsets == null ? 0 : (long) Integer.BYTES * keyCount)
                 + (Integer.BYTES + 1L) * matchFlags.length;
     }
@@ -115,7 +110,7 @@ final class JoinTable {
         for (int column : layout.payloadColumns) {
             byteCount += rows.estimatePayloadBytes(column);
         }
-        if (hasDenseKey(layout, layout.keys, rows)) {
+        if (KeyIndex.hasDenseKey(layout, layout.keys, rows)) {
             // The index and the key filter each take up to two bits per value of the range.
             return byteCount
                     + requireNonNull(rows.getRange(layout.keys.getFirst().buildColumn()))
@@ -130,7 +125,10 @@ final class JoinTable {
 
     /** Returns a complete table that the calling driver has built alone. */
     static JoinTable buildTable(JoinLayout layout, List<JoinKey> keys, BuildRows rows, Runnable checkpoint) {
-        JoinTable table = new JoinTable(layout, keys, rows, checkpoint);
+        return buildTable(layout, keys, rows, KeyIndex.indexKeys(layout, keys, rows, checkpoint), checkpoint); }
+
+static JoinTable buildTable(JoinLayout layout, List<JoinKey> keys, BuildRows rows, KeyIndex index, Runnable checkpoint) {
+JoinTable table = new JoinTable(layout, keys, rows, index, checkpoint);
         table.storeRows(checkpoint);
         table.finishTable(checkpoint);
         return table;
@@ -155,8 +153,9 @@ final class JoinTable {
     /** Called on one driver, after all have returned from {@link #storeRows}. */
     void finishTable(Runnable checkpoint) {
         input = null;
-        if (keyOffsets != null && !layout.inequalities.isEmpty() && RangeIndex.isSuitable(keyOffsets)) {
-            rangeIndex = new RangeIndex(layout.inequalities, payload, keyOffsets, checkpoint);
+        if (keyOffsets == null || layout.inequalities.isEmpty()) { return; }
+periodIndex = PeriodIndex.tryCreate(layout, payload, keyOffsets, checkpoint);
+if (periodIndex == null && RangeIndex.isSuitable(keyOffsets)) { rangeIndex = new RangeIndex(layout, payload, keyOffsets, checkpoint);
         }
     }
 
@@ -164,7 +163,9 @@ final class JoinTable {
         return rangeIndex == null ? null : rangeIndex.new Finder();
     }
 
-    KeyFinder createFinder() {
+    PeriodIndex.@Nullable Finder createPeriodFinder() { return periodIndex == null ? null : periodIndex.new Finder(); }
+
+KeyFinder createFinder() {
         return finders.get();
     }
 
@@ -172,7 +173,7 @@ final class JoinTable {
     long getRetainedBytes() {
         long tableBytes = indexBytes
                 + payload.getRetainedBytes()
-                + (rangeIndex == null ? 0 : (long) RangeIndex.BYTES_PER_ROW * rowCount);
+                + (rangeIndex == null && periodIndex == null ? 0 : (long) RangeIndex.BYTES_PER_ROW * rowCount);
         return nullAwareRows == null ? tableBytes : nullAwareRows.getRetainedBytes() + 2 * tableBytes;
     }
 
@@ -210,45 +211,13 @@ final class JoinTable {
     /** For use under the table's lock: a driver that yielded there would leave the waiting drivers holding every core. */
     private static void skipCheckpoint() {}
 
-    /** Returns whether a table of {@code rows} would rank its keys in a bitmap. */
-    static boolean hasDenseKey(JoinLayout layout, List<JoinKey> keys, BuildRows rows) {
-        if (keys.size() != 1 || keys.getFirst().nullsEqual()) {
-            return false;
-        }
-        int keyColumn = keys.getFirst().buildColumn();
-        CodeRange range = rows.getRange(keyColumn);
-        return layout.buildTypes.get(keyColumn).getRepresentation() == TypeKind.Representation.LONG
-                && range != null
-                && !range.isNullable()
-                && BitmapKeyIndex.isSuitable(range.getSpan(), rows.getRowCount());
-    }
-
-    private BitmapKeyIndex createBitmap(BuildRows rows, Runnable checkpoint) {
-        CodeRange range = requireNonNull(rows.getRange(keys.getFirst().buildColumn()));
-        Iterator<Batch> batches = rows.selectColumns(getKeyColumns()).iterator();
-        BatchReader reader = () -> {
-            checkpoint.run();
-            return batches.hasNext() ? batches.next() : null;
-        };
-        return new BitmapKeyIndex(reader, 0, range.getMinimum(), range.getMaximum());
-    }
+    
 
     private int[] getKeyColumns() {
         return JoinLayout.getColumns(keys, JoinKey::buildColumn);
     }
 
-    private int[] computeIds(KeyFinder numbering, BuildRows rows, Runnable checkpoint) {
-        int[] idByRow = new int[rowCount];
-        int[] ids = new int[Math.min(rowCount, Batch.MAX_ROW_COUNT)];
-        int firstRow = 0;
-        for (Batch batch : rows.selectColumns(getKeyColumns())) {
-            numbering.findKeys(batch.columns(), batch.rowCount(), ids);
-            System.arraycopy(ids, 0, idByRow, firstRow, batch.rowCount());
-            firstRow += batch.rowCount();
-            checkpoint.run();
-        }
-        return idByRow;
-    }
+    
 
     /** Sorts stably by counting, and fills {@code keyOffsets}. */
     private static void replaceIdsByPositions(int[] idByRow, int[] keyOffsets) {

@@ -23,14 +23,26 @@ import org.jspecify.annotations.Nullable;
  * @param keyFilter contains them too; null if it would add nothing to {@code domain}
  */
 public record KeySummary(ValueDomain domain, @Nullable KeyFilter keyFilter) {
-    private static final int MAX_LISTED_ROW_COUNT = 32;
+    /** Up to this many integers, storage can look each one up in its value index. */
+private static final int MAX_LISTED_INTEGER_COUNT = 256;
 
-    /** Returns null if there is no useful summary. {@code bitmap}, if not null, indexes {@code keyColumn}. */
-    static @Nullable KeySummary summarizeColumn(
-            DataType type, BuildRows rows, int keyColumn, @Nullable BitmapKeyIndex bitmap) {
+/** Text has no other filter. The list is tested once for each dictionary of the scanned column. */
+private static final int MAX_LISTED_TEXT_COUNT = 2048;
+
+    /** An unfiltered dimension usually has every key of the probe side, and a scan cannot stop testing a list. */
+private static final int MAX_LISTED_TABLE_ROW_COUNT = 32;
+
+/**
+ * Returns null if there is no useful summary.
+ *
+ * @param bitmap null, or the index of {@code keyColumn}
+ * @param isWholeTable whether {@code rows} are all rows of a stored table
+ */
+static @Nullable KeySummary summarizeColumn(DataType type, BuildRows rows, int keyColumn, @Nullable BitmapKeyIndex bitmap, boolean isWholeTable) {
         boolean isInteger = type.getRepresentation() == TypeKind.Representation.LONG;
-        if (rows.getRowCount() <= MAX_LISTED_ROW_COUNT
-                && (isInteger || type.getRepresentation() == TypeKind.Representation.TEXT)) {
+        boolean isText = type.getRepresentation() == TypeKind.Representation.TEXT;
+int maxListedCount = isWholeTable ? MAX_LISTED_TABLE_ROW_COUNT : isText ? MAX_LISTED_TEXT_COUNT : MAX_LISTED_INTEGER_COUNT;
+if ((isInteger || isText) && rows.getRowCount() <= maxListedCount) {
             return new KeySummary(listMembers(type, rows.selectColumns(keyColumn)), null);
         }
         if (!isInteger) {

@@ -46,7 +46,7 @@ final class PartitionedTable {
                 && rows.getRowCount() / layout.probeTypes.size() >= MIN_ROWS_PER_PROBE_COLUMN
                 && Columns.haveFixedSize(layout.probeTypes)
                 && layout.type != JoinType.NULL_AWARE_MARK
-                && !JoinTable.hasDenseKey(layout, layout.keys, rows);
+                ;
     }
 
     /** Partitions the batches of {@code rows} that no other driver has claimed. */
@@ -74,7 +74,7 @@ final class PartitionedTable {
             for (PartitionBuffer buffer : buildBuffers) {
                 buffer.movePartition(index, decoder, rows::appendBatch);
             }
-            tables[index] = JoinTable.buildTable(layout, layout.keys, rows, driver::checkpoint);
+            tables[index] = JoinTable.buildTable(layout, layout.keys, rows, KeyIndex.indexByHash(layout, layout.keys, rows, driver::checkpoint), driver::checkpoint);
         }
     }
 

@@ -46,7 +46,7 @@ final class ProbeOperator extends StreamingOperator {
         this.table = table;
         this.driver = driver;
         output = new JoinProjection(layout, table, layout.outputColumns);
-        matcher = new RowMatcher(layout, table, driver, layout.emitsPairs() ? this::emitPairs : null);
+        matcher = new RowMatcher(layout, table, driver, layout.type.emitsPairs() ? this::emitPairs : null);
         reusedFlags = new ProbeFlags(layout, Batch.MAX_ROW_COUNT);
     }
 

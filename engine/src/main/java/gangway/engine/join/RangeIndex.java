@@ -1,5 +1,6 @@
 package gangway.engine.join;
 
+import gangway.plan.node.JoinInequality;
 import com.google.common.collect.Iterables;
 import com.google.common.math.IntMath;
 import gangway.columnar.Batch;
@@ -30,7 +31,8 @@ final class RangeIndex {
     private static final int MIN_ROWS_PER_KEY = 32;
 
     /** A pair can match only if the probe value's {@link KeyImages image} does not exceed the build value's. */
-    record Inequality(int probeColumn, int buildColumn, long inversion) {}
+    private record Inequality(int probeColumn, int buildColumn, long inversion, boolean acceptsNull) {
+Inequality(JoinLayout layout, JoinInequality source) { this(JoinLayout.getProbeColumn(source), layout.getBuildColumn(source), source.isUpperBound() ? 0 : -1, source.acceptsNull()); } }
 
     private final Inequality first;
     private final Inequality second;
@@ -43,10 +45,10 @@ final class RangeIndex {
     /** Level 0 has the second image of each entry, and each higher level the maximum of two nodes of the level below. */
     private final long[][] secondMaxima;
 
-    RangeIndex(List<Inequality> inequalities, BuildPayload payload, int[] keyOffsets, Runnable checkpoint) {
+    RangeIndex(JoinLayout layout, BuildPayload payload, int[] keyOffsets, Runnable checkpoint) {
         int rowCount = keyOffsets[keyOffsets.length - 1];
-        first = inequalities.getFirst();
-        second = Iterables.get(inequalities, 1, first);
+        first = new Inequality(layout, layout.inequalities.getFirst());
+second = layout.inequalities.size() == 1 ? first : new Inequality(layout, layout.inequalities.get(1));
         positions = Columns.createRange(0, rowCount);
         firstImages = readImages(first, payload, checkpoint);
         RadixSorter sorter = new RadixSorter(firstImages, positions, checkpoint);
@@ -64,23 +66,7 @@ final class RangeIndex {
         }
     }
 
-    /** Returns the usable conjuncts of {@code residual}, whose columns are the probe columns and then the build columns. */
-    static List<Inequality> findInequalities(Expression residual, int probeColumnCount) {
-        List<Inequality> inequalities = new ArrayList<>();
-        for (Expression conjunct : Expressions.splitConjuncts(residual)) {
-            if (conjunct instanceof Comparison(ComparisonOperator operator, ColumnReference left, ColumnReference right)
-                    && operator.isInequality()
-                    && (left.index() < probeColumnCount) != (right.index() < probeColumnCount)
-                    && KeyImages.areComparable(left.type(), right.type())) {
-                boolean isProbeLess = operator.acceptsOrder(left.index() < probeColumnCount ? -1 : 1);
-                inequalities.add(new Inequality(
-                        Math.min(left.index(), right.index()),
-                        Math.max(left.index(), right.index()) - probeColumnCount,
-                        isProbeLess ? 0 : -1));
-            }
-        }
-        return inequalities;
-    }
+    
 
     /** Returns whether a row shares its key with enough others, on average over the rows. */
     static boolean isSuitable(int[] keyOffsets) {
@@ -98,8 +84,8 @@ final class RangeIndex {
         private final long[] secondBounds = new long[Batch.MAX_ROW_COUNT];
 
         void loadBatch(Batch probe) {
-            computeImages(first, probe.getColumn(first.probeColumn), probe.rowCount(), Long.MIN_VALUE, firstBounds);
-            computeImages(second, probe.getColumn(second.probeColumn), probe.rowCount(), Long.MIN_VALUE, secondBounds);
+            computeImages(first, probe.getColumn(first.probeColumn), probe.rowCount(), Long.MIN_VALUE, false, firstBounds);
+            computeImages(second, probe.getColumn(second.probeColumn), probe.rowCount(), Long.MIN_VALUE, false, secondBounds);
         }
 
         /** Returns the first candidate among the entries of one key, or {@code end}. */
@@ -138,23 +124,24 @@ final class RangeIndex {
         for (int start = 0; start < positions.length; start += Batch.MAX_ROW_COUNT) {
             int count = Math.min(Batch.MAX_ROW_COUNT, positions.length - start);
             reader.loadRows(Arrays.copyOfRange(positions, start, start + count), count);
-            computeImages(inequality, reader.getColumn(inequality.buildColumn), count, Long.MAX_VALUE, batchImages);
+            computeImages(inequality, reader.getColumn(inequality.buildColumn), count, Long.MAX_VALUE, inequality.acceptsNull, batchImages);
             System.arraycopy(batchImages, 0, images, start, count);
             checkpoint.run();
         }
         return images;
     }
 
-    /** A boxed numeric gets {@code wildcard}, the image that matches every other, and NULL gets its opposite. */
-    private static void computeImages(Inequality inequality, Vector column, int count, long wildcard, long[] images) {
+    /** A boxed numeric gets {@code wildcard}, the image that matches every other, and NULL gets its opposite unless {@code acceptsNull}. */
+    private static void computeImages(Inequality inequality, Vector column, int count, long wildcard, boolean acceptsNull, long[] images) {
         if (!KeyImages.hasImages(column)) {
             Arrays.fill(images, 0, count, wildcard);
         } else {
             KeyImages.computeImages(column, Selections.getIdentity(), 0, count, 0, inequality.inversion, images);
         }
         boolean[] nulls = column.nulls();
+long nullImage = acceptsNull ? wildcard : ~wildcard;
         for (int rowIndex = 0; nulls != null && rowIndex < count; rowIndex++) {
-            images[rowIndex] = nulls[rowIndex] ? ~wildcard : images[rowIndex];
+            images[rowIndex] = nulls[rowIndex] ? nullImage : images[rowIndex];
         }
     }
 }

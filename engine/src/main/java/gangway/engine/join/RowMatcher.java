@@ -28,7 +28,8 @@ final class RowMatcher {
     private final int[] probeKeyColumns;
     private final KeyFinder finder;
     private final RangeIndex.@Nullable Finder rangeFinder;
-    private final @Nullable Filter residual;
+    private final PeriodIndex.@Nullable Finder periodFinder;
+private final @Nullable Filter residual;
     private final JoinProjection residualInput;
 
     /** The probe rows whose key is in the table. */
@@ -36,7 +37,8 @@ final class RowMatcher {
 
     private int[] keyIds = {};
     private int[] startOffsets = {};
-    private int[] probeRows = {};
+    private int[] endOffsets = {};
+private int[] probeRows = {};
     private int[] buildRows = {};
 
     RowMatcher(JoinLayout layout, JoinTable table, Driver driver, @Nullable PairConsumer consumer) {
@@ -47,7 +49,8 @@ final class RowMatcher {
         probeKeyColumns = JoinLayout.getColumns(table.keys, JoinKey::probeColumn);
         finder = table.createFinder();
         rangeFinder = table.createRangeFinder();
-        residual = layout.residual == null ? null : Filter.compile(layout.residual, driver.context());
+        periodFinder = table.createPeriodFinder();
+residual = layout.residual == null || (periodFinder != null && layout.residualConjunctCount == 2) ? null : Filter.compile(layout.residual, driver.context());
         residualInput = new JoinProjection(layout, table, layout.residualColumns);
     }
 
@@ -62,7 +65,7 @@ final class RowMatcher {
         if (eligibleFlags != null) {
             candidates.retainFlags(eligibleFlags, true);
         }
-        if (table.keyOffsets != null) {
+        if (table.keyOffsets != null && periodFinder == null) {
             matchDuplicateKeys(probe, probeFlags, table.keyOffsets);
             return;
         }
@@ -70,7 +73,8 @@ final class RowMatcher {
         if (!candidates.isWholeBatch()) {
             candidates.gatherInts(keyIds, keyIds);
         }
-        processPairs(new ProbeRows.Selected(probe, candidates), keyIds, candidates.getCount(), probeFlags);
+        if (periodFinder != null) { periodFinder.findPeriods(probe, candidates, keyIds); }
+processPairs(new ProbeRows.Selected(probe, candidates), keyIds, candidates.getCount(), probeFlags);
     }
 
     private void findCandidates(Batch probe) {
@@ -87,6 +91,27 @@ final class RowMatcher {
     }
 
     private void matchDuplicateKeys(Batch probe, boolean @Nullable [] probeFlags, int[] keyOffsets) {
+        // A loop without a branch overlaps the cache misses of the offsets.
+        candidates.gatherInts(keyIds, keyIds);
+        startOffsets = Buffers.ensureCapacity(startOffsets, candidates.getCount());
+        endOffsets = Buffers.ensureCapacity(endOffsets, candidates.getCount());
+        for (int index = 0; index < candidates.getCount(); index++) {
+            startOffsets[index] = keyOffsets[keyIds[index]];
+            endOffsets[index] = keyOffsets[keyIds[index] + 1];
+        }
+        if (rangeFinder != null) {
+            rangeFinder.loadBatch(probe);
+        }
+        // If one match decides a probe row, its pairs are tested in rounds of growing size.
+        boolean[] decidedFlags = consumer != null || layout.tracksBuildRows() ? null : probeFlags;
+        long maxPairCount = decidedFlags == null ? Integer.MAX_VALUE : 2;
+        while (matchRound(probe, probeFlags, decidedFlags, maxPairCount)) {
+            maxPairCount *= 4;
+        }
+    }
+
+    /** Tests up to {@code maxPairCount} further pairs of each undecided candidate, and returns whether any are left. */
+    private boolean matchRound(Batch probe, boolean @Nullable [] probeFlags, boolean @Nullable [] decidedFlags, long maxPairCount) {
         int capacity = (int) Math.min(Batch.MAX_ROW_COUNT, (long) probe.rowCount() * table.rowCount);
         this.probeRows = Buffers.ensureCapacity(this.probeRows, capacity);
         int[] probeRows = this.probeRows;
@@ -94,38 +119,54 @@ final class RowMatcher {
         int[] buildRows = this.buildRows;
         ProbeRows listedRows = new ProbeRows.Listed(probe, probeRows);
         int[] candidateRows = candidates.getRows();
-        // A loop without a branch overlaps the cache misses of the offsets.
-        candidates.gatherInts(keyIds, keyIds);
-        startOffsets = Buffers.ensureCapacity(startOffsets, candidates.getCount());
-        Gatherer.gatherInts(keyOffsets, keyIds, 0, candidates.getCount(), startOffsets, 0);
         RangeIndex.Finder ranges = rangeFinder;
-        if (ranges != null) {
-            ranges.loadBatch(probe);
-        }
-        boolean needsAllMatches = consumer != null || layout.tracksBuildRows();
+        boolean hasRemainingPairs = false;
         int count = 0;
         for (int index = 0; index < candidates.getCount(); index++) {
             int probeRow = candidateRows[index];
-            int endOffset = keyOffsets[keyIds[index] + 1];
-            int startOffset = startOffsets[index];
-            for (int offset = ranges == null ? startOffset : ranges.findFirstEntry(probeRow, startOffset, endOffset);
-                    offset < endOffset;
-                    offset = ranges == null ? offset + 1 : ranges.findEntry(probeRow, offset + 1, endOffset)) {
+            if (table.unmatchedRanges != null) {
+                skipFlaggedRows(table.unmatchedRanges, index);
+            }
+            int offset = startOffsets[index];
+            int endOffset = endOffsets[index];
+            if (offset >= endOffset || (decidedFlags != null && decidedFlags[probeRow])) {
+                continue;
+            }
+            offset = ranges == null ? offset : ranges.findFirstEntry(probeRow, offset, endOffset);
+            for (int pairCount = 0; offset < endOffset && pairCount < maxPairCount; pairCount++) {
                 probeRows[count] = probeRow;
-                buildRows[count++] = ranges == null ? offset : ranges.getPosition(offset);
+                buildRows[count++] = getPosition(offset);
+                offset = ranges == null ? offset + 1 : ranges.findEntry(probeRow, offset + 1, endOffset);
                 if (count == capacity) {
                     if (!processPairs(listedRows, buildRows, count, probeFlags)) {
-                        return;
+                        return false;
                     }
                     count = 0;
                     driver.checkpoint();
-                    if (!needsAllMatches && probeFlags != null && probeFlags[probeRow]) {
-                        break;
-                    }
                 }
             }
+            startOffsets[index] = offset;
+            hasRemainingPairs |= offset < endOffset;
         }
-        processPairs(listedRows, buildRows, count, probeFlags);
+        return processPairs(listedRows, buildRows, count, probeFlags) && hasRemainingPairs;
+    }
+
+    /** Removes the flagged rows from both ends of the offsets of the candidate at {@code index}. */
+    private void skipFlaggedRows(JoinTable.UnmatchedRanges unmatched, int index) {
+        int start = unmatched.starts()[keyIds[index]];
+        int end = unmatched.ends()[keyIds[index]];
+        while (start < end && table.matchFlags[getPosition(start)]) {
+            unmatched.starts()[keyIds[index]] = ++start;
+        }
+        while (start < end && table.matchFlags[getPosition(end - 1)]) {
+            unmatched.ends()[keyIds[index]] = --end;
+        }
+        startOffsets[index] = start;
+        endOffsets[index] = end;
+    }
+
+    private int getPosition(int offset) {
+        return rangeFinder == null ? offset : rangeFinder.getPosition(offset);
     }
 
     /** Applies the residual to the pairs of {@code candidateRows} and {@code matches}; returns whether more are needed. */

@@ -1,5 +1,12 @@
 package gangway.planner.physical;
 
+import java.util.BitSet;
+import java.util.HashMap;
+import gangway.plan.node.JoinInequality;
+import java.util.Map;
+import gangway.planner.algebra.QueryNodes;
+import gangway.expression.function.RowFailures;
+import com.google.common.collect.Streams;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import gangway.expression.ComparisonOperator;
@@ -80,10 +87,15 @@ final class JoinAssembler {
         List<Expression> conjuncts = new ArrayList<>(condition.residual());
         Subplan probe = extendedProbe.plan();
         Subplan build = extendedBuild.plan();
-        if (keys.isEmpty()) {
-            probe = precomputeBounds(probe, conjuncts);
-            build = precomputeBounds(build, conjuncts);
-        }
+        if (keys.isEmpty() || condition.periodSide() != JoinCondition.PeriodSide.NONE) {
+BitSet probeIds = QueryNodes.getColumnIds(probe.columns());
+List<JoinInequality> inequalities = JoinInequality.fromConjuncts(conjuncts, probeIds::get);
+Map<Expression, Expression> columnsByBound = new HashMap<>();
+probe = precomputeBounds(probe, Lists.transform(inequalities, JoinInequality::probe), columnsByBound);
+build = precomputeBounds(build, Lists.transform(inequalities, JoinInequality::build), columnsByBound);
+conjuncts.replaceAll(conjunct -> JoinInequality.fromConjunct(conjunct, probeIds::get) instanceof JoinInequality(Expression value, ComparisonOperator operator, Expression bound, boolean acceptsNull)
+? new JoinInequality(columnsByBound.getOrDefault(value, value), operator, columnsByBound.getOrDefault(bound, bound), acceptsNull).toConjunct() : conjunct);
+}
         List<ColumnReference> layout = concatenate(probe.columns(), build.columns());
         if (condition.mark() != null) {
             layout.add(condition.mark());
@@ -103,43 +115,30 @@ final class JoinAssembler {
         int taskCount = strategy.locality().taskCount();
         double work = getWorkOfAllTasks(probe, taskCount)
                 + getWorkOfAllTasks(build, taskCount)
-                + JoinStrategies.estimateJoinWork(describeInput(probe), describeInput(build), condition, taskCount)
+                + JoinStrategies.estimateJoinWork(probe.context(), describeInput(probe), describeInput(build), condition, taskCount)
                 + Costs.estimateCopy(rowCount, probe.context().estimateRowBytes(columns));
         return new Subplan(probe.context(), node, columns, strategy.locality(), rowCount, work)
                 .prepareToEvaluate(condition.getExpressions());
     }
 
     /**
-     * Moves the operands of inequalities that depend only on {@code input}, such as {@code starts_at - interval '1 hour'}, into
-     * columns, by which the engine can search. Replaces them in {@code conjuncts}.
-     */
-    private static Subplan precomputeBounds(Subplan input, List<Expression> conjuncts) {
-        List<Expression> bounds = conjuncts.stream()
-                .filter(conjunct -> conjunct instanceof Expression.Comparison comparison
-                        && comparison.operator().isInequality())
-                .flatMap(conjunct -> Expressions.getChildren(conjunct).stream())
-                .filter(operand -> isSum(operand)
-                        && !Predicates.isInvariant(operand)
-                        && input.columns().containsAll(Predicates.findColumns(List.of(operand))))
-                .toList();
-        Subplan.Extension extension = input.addColumns(bounds);
-        UnaryOperator<Expression> replacement = operand -> bounds.contains(operand)
-                ? extension.plan().columns().get(extension.positions().get(bounds.indexOf(operand)))
-                : operand;
-        conjuncts.replaceAll(conjunct -> conjunct
-                        instanceof Expression.Comparison(ComparisonOperator operator, Expression left, Expression right)
-                ? new Expression.Comparison(operator, replacement.apply(left), replacement.apply(right))
-                : conjunct);
-        return extension.plan();
-    }
+     * Moves {@code operands} of inequalities, such as {@code starts_at - interval '1 hour'}, into columns, by which the engine can
+ * search. Adds those to {@code columnsByBound}.
+ */
+private static Subplan precomputeBounds(Subplan input, List<Expression> operands, Map<Expression, Expression> columnsByBound) {
+List<Expression> bounds = operands.stream().filter(JoinAssembler::isSum).toList();
+Subplan.Extension extension = input.addColumns(bounds);
+Streams.forEachPair(bounds.stream(), extension.positions().stream().map(extension.plan().columns()::get), columnsByBound::put);
+return extension.plan(); }
 
     /** Returns whether {@code expression} only adds, subtracts and widens, so that no other conjunct is meant to guard it. */
     private static boolean isSum(Expression expression) {
         List<Expression> children = Expressions.getChildren(expression);
         boolean isNodeAllowed = switch (expression) {
             case Expression.Call call -> Set.of("+", "-").contains(call.getName());
-            case Expression.Cast cast -> !cast.isExplicit() || Predicates.isInvariant(cast);
-            default -> children.isEmpty();
+            case Expression.Cast cast -> !cast.isExplicit() || Predicates.isInvariant(cast) || !RowFailures.canFail(cast);
+            case Expression.Coalesce _ -> true;
+default -> children.isEmpty();
         };
         return isNodeAllowed && children.stream().allMatch(JoinAssembler::isSum);
     }

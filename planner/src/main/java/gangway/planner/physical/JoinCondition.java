@@ -16,7 +16,10 @@ record JoinCondition(
         JoinType type,
         List<KeyPair> keys,
         List<Expression> residual,
-        @Nullable ColumnReference mark) {
+        @Nullable ColumnReference mark, PeriodSide periodSide) {
+/** The input whose rows are periods, in which the residual looks up a value of the other input. */
+enum PeriodSide { NONE, PROBE, BUILD }
+
     /** Returns the same join with probe and build side exchanged, or null if the engine has no such join. */
     @Nullable
     JoinCondition swapSides() {
@@ -33,7 +36,7 @@ record JoinCondition(
         return swappedType == null
                 ? null
                 : new JoinCondition(
-                        swappedType, keys.stream().map(KeyPair::swapSides).toList(), residual, mark);
+                        swappedType, keys.stream().map(KeyPair::swapSides).toList(), residual, mark, switch (periodSide) { case NONE -> PeriodSide.NONE; case PROBE -> PeriodSide.BUILD; case BUILD -> PeriodSide.PROBE; });
     }
 
     /**

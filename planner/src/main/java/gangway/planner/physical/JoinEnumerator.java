@@ -1,5 +1,6 @@
 package gangway.planner.physical;
 
+import com.google.common.collect.Lists;
 import gangway.columnar.Batch;
 import gangway.expression.Checkpoints;
 import gangway.expression.Expression;
@@ -136,8 +137,13 @@ final class JoinEnumerator {
             keys.add(new Cardinality.KeyEstimate(
                     context.estimateValues(key.probe()), context.estimateValues(key.build())));
         }
-        double rowCount = Cardinality.estimateJoin(
-                edge.condition().type(), left.rowCount, right.rowCount, keys, edge.residualSelectivity());
+        // The periods of a key are taken to be disjoint, so that a value lies in at most one of them.
+double periodFraction = switch (edge.condition().periodSide()) {
+case NONE -> 1;
+case PROBE -> Cardinality.estimateGroups(Lists.transform(keys, Cardinality.KeyEstimate::probe), left.rowCount) / left.rowCount;
+case BUILD -> Cardinality.estimateGroups(Lists.transform(keys, Cardinality.KeyEstimate::build), right.rowCount) / right.rowCount;
+};
+double rowCount = Cardinality.estimateJoin(edge.condition().type(), left.rowCount, right.rowCount, keys, periodFraction < 1 ? periodFraction : edge.residualSelectivity());
         return new Split(left, right, edge, Cardinality.clampRowCount(rowCount * edge.filterSelectivity()));
     }
 

@@ -1,5 +1,9 @@
 package gangway.planner.physical;
 
+import java.util.BitSet;
+import gangway.plan.node.JoinInequality;
+import gangway.planner.algebra.QueryNodes;
+import com.google.common.collect.Sets;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -215,7 +219,7 @@ final class JoinGraph {
         List<Conjunct> residual = extractKeys(attached == null ? newConjuncts : attached.conjuncts, left, right, keys);
         if (attached == null) {
             return new Edge(
-                    new JoinCondition(JoinType.INNER, keys, getExpressions(residual), null),
+                    new JoinCondition(JoinType.INNER, keys, getExpressions(residual), null, findPeriodSide(residual, left)),
                     List.of(),
                     multiplySelectivities(residual),
                     1);
@@ -225,13 +229,20 @@ final class JoinGraph {
             keys.add(attachment.inComparison);
         }
         return new Edge(
-                new JoinCondition(attachment.type, keys, getExpressions(residual), attachment.mark),
+                new JoinCondition(attachment.type, keys, getExpressions(residual), attachment.mark, findPeriodSide(residual, left)),
                 getExpressions(newConjuncts),
                 multiplySelectivities(residual),
                 multiplySelectivities(newConjuncts));
     }
 
-    static boolean contains(long set, long subset) {
+    private JoinCondition.PeriodSide findPeriodSide(List<Conjunct> residual, long probeSet) {
+if (residual.size() < 2) { return JoinCondition.PeriodSide.NONE; }
+List<Expression> expressions = getExpressions(residual);
+BitSet probeIds = QueryNodes.getColumnIds(Sets.filter(Predicates.findColumns(expressions), column -> contains(probeSet, getInput(column))));
+if (JoinInequality.findPeriod(JoinInequality.fromConjuncts(expressions, probeIds::get)) != null) { return JoinCondition.PeriodSide.BUILD; }
+return JoinInequality.findPeriod(JoinInequality.fromConjuncts(expressions, id -> !probeIds.get(id))) != null ? JoinCondition.PeriodSide.PROBE : JoinCondition.PeriodSide.NONE; }
+
+static boolean contains(long set, long subset) {
         return (subset & ~set) == 0;
     }
 

@@ -19,7 +19,7 @@ import gangway.planner.algebra.QueryNode.Join;
 import gangway.planner.algebra.QueryNode.Mark;
 import gangway.planner.algebra.QueryNodes;
 import gangway.planner.physical.JoinGraph.Attachment;
-import gangway.planner.rewrite.Nullability;
+import gangway.planner.algebra.Nullability;
 import gangway.planner.rewrite.Predicates;
 import java.util.ArrayList;
 import java.util.BitSet;

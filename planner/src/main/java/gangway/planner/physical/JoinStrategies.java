@@ -1,5 +1,6 @@
 package gangway.planner.physical;
 
+import com.google.common.collect.Lists;
 import gangway.expression.Expression;
 import gangway.planner.cost.ColumnEstimate;
 import gangway.planner.cost.Costs;
@@ -45,14 +46,16 @@ final class JoinStrategies {
     }
 
     /** Returns the work of all tasks of a join whose inputs are in place. */
-    static double estimateJoinWork(Input probe, Input build, JoinCondition condition, int taskCount) {
+    static double estimateJoinWork(PlanContext context, Input probe, Input build, JoinCondition condition, int taskCount) {
         double probeRowCount = probe.rowCount / (probe.locality.isPartitioned() ? taskCount : 1);
         double buildRowCount = build.rowCount / (build.locality.isPartitioned() ? taskCount : 1);
-        return taskCount
-                * (condition.keys().isEmpty()
-                        ? Costs.estimateNestedLoop(probeRowCount, buildRowCount, build.rowBytes)
-                        : Costs.estimateHashJoin(probeRowCount, buildRowCount, build.rowBytes));
-    }
+        double rowsPerKey = condition.residual().isEmpty() ? 1 : Math.min(buildRowCount, build.rowCount / context.estimateGroups(Lists.transform(condition.keys(), KeyPair::build), build.rowCount));
+boolean searchesPeriods = condition.periodSide() == JoinCondition.PeriodSide.BUILD;
+if (condition.keys().isEmpty() && !searchesPeriods) { return taskCount * Costs.estimateNestedLoop(probeRowCount, buildRowCount, build.rowBytes); }
+// A semi, anti or mark join stops testing a row at its first match.
+double testsPerRow = searchesPeriods || !condition.type().emitsPairs() ? Math.log(Math.max(1, rowsPerKey)) : Math.max(0, rowsPerKey - 1);
+double matchedRowCount = Math.min(probeRowCount, probeRowCount * (build.rowCount / rowsPerKey) / (testsPerRow == 0 ? 1 : context.estimateGroups(Lists.transform(condition.keys(), KeyPair::probe), probe.rowCount)));
+return taskCount * (Costs.estimateHashJoin(probeRowCount, buildRowCount, build.rowBytes) + Costs.estimateNestedLoop(matchedRowCount, testsPerRow, 0)); }
 
     private boolean needsNoMovement() {
         if (!probe.locality.isPartitioned()) {
@@ -104,7 +107,7 @@ final class JoinStrategies {
         if (!keys.isEmpty()) {
             double work = Costs.estimateTransfer(probe.rowCount, probe.rowBytes)
                     + Costs.estimateTransfer(build.rowCount, build.rowBytes)
-                    + estimateJoinWork(probe, build, condition, 1);
+                    + estimateJoinWork(context, probe, build, condition, 1);
             int producerCount = Math.max(probe.locality.taskCount(), build.locality.taskCount());
             int taskCount = Costs.chooseTaskCount(work, producerCount, producerCount);
             addStrategy(
@@ -138,7 +141,7 @@ final class JoinStrategies {
             Input sentBuild =
                     new Input(build.locality, build.rowCount * (1 + replicatedFraction * taskCount), build.rowBytes);
             double cost = Costs.weighWork(
-                            estimateJoinWork(probe.moveTo(locality), sentBuild.moveTo(locality), condition, taskCount),
+                            estimateJoinWork(context, probe.moveTo(locality), sentBuild.moveTo(locality), condition, taskCount),
                             1.0 / taskCount)
                     + estimateMovement(probe, Movement.REPARTITION, 0, taskCount)
                     + estimateMovement(sentBuild, Movement.REPARTITION, 0, taskCount);
@@ -160,7 +163,7 @@ final class JoinStrategies {
         double buildShare =
                 estimateLargestShare(keys, KeyPair::build, condition.type().emitsUnmatchedBuildRows());
         double joinWork =
-                estimateJoinWork(probe.moveTo(probeLocality), build.moveTo(buildLocality), condition, taskCount);
+                estimateJoinWork(context, probe.moveTo(probeLocality), build.moveTo(buildLocality), condition, taskCount);
         double cost = Costs.weighWork(joinWork, Math.max(1.0 / taskCount, probeShare))
                 + estimateMovement(probe, probeMovement, probeShare, taskCount)
                 + estimateMovement(build, buildMovement, buildShare, taskCount);

@@ -1,5 +1,6 @@
 package gangway.planner.rewrite;
 
+import gangway.planner.algebra.Nullability;
 import static gangway.planner.algebra.QueryNodes.addFilter;
 import static gangway.planner.algebra.QueryNodes.concatenate;
 

@@ -13,9 +13,11 @@ public final class LogicalRewriter {
     private static final int MAX_INFERENCE_ROUNDS = 3;
 
     private final SharedQueries sharedQueries;
+private final ColumnAllocator allocator;
 
     private LogicalRewriter(QueryNode tree) {
         sharedQueries = new SharedQueries(tree);
+allocator = ColumnAllocator.continueAfter(tree);
     }
 
     /** Returns a plan that computes only what {@code outputs} need, with each predicate as close to the scans as it can be. */
@@ -24,8 +26,7 @@ public final class LogicalRewriter {
         QueryNode root = rewriter.rewriteTree(tree, QueryNodes.getColumnIds(outputs));
         return new LogicalPlan(
                 root,
-                rewriter.sharedQueries.rewriteQueries(rewriter::rewriteTree),
-                ColumnAllocator.continueAfter(tree));
+                rewriter.sharedQueries.rewriteQueries(rewriter::rewriteTree), rewriter.allocator);
     }
 
     private QueryNode rewriteTree(QueryNode tree, BitSet outputIds) {
@@ -39,7 +40,7 @@ public final class LogicalRewriter {
             }
             node = FilterPushdown.pushFilters(inferred);
         }
-        node = ColumnPruner.pruneColumns(node, outputIds);
+        node = ColumnPruner.pruneColumns(RowLists.convertToJoins(node, allocator), outputIds);
         sharedQueries.recordReads(node);
         return node;
     }

@@ -1,4 +1,4 @@
-package gangway.planner.rewrite;
+package gangway.planner.algebra;
 
 import gangway.expression.Expression;
 import gangway.expression.Expression.And;
@@ -38,7 +38,7 @@ public final class Nullability {
     }
 
     /** Returns whether {@code value} is a column that is NULL in no row of {@code node}. */
-    static boolean isNeverNull(QueryNode node, Expression value) {
+    public static boolean isNeverNull(QueryNode node, Expression value) {
         if (!(value instanceof ColumnReference column)) {
             return false;
         }
