@@ -37,7 +37,6 @@ import gangway.expression.Expression;
 import gangway.expression.Expressions;
 import gangway.expression.evaluation.Evaluator;
 import gangway.plan.Partitioning;
-import gangway.plan.node.JoinKey;
 import gangway.plan.node.PlanNode;
 import gangway.plan.node.SortKey;
 import java.util.ArrayList;
@@ -254,8 +253,10 @@ final class StepPlanner {
                 buildFilters.add(new RuntimeFilter(buildColumn, filter.keys(), filter.bound()));
             }
         }
-        for (JoinKey key : node.keys()) {
-            probeFilters.add(new RuntimeFilter(key.probeColumn(), () -> join.getKeySummary(key), null));
+        int[] filteredColumns = join.getFilteredColumns();
+        for (int index = 0; index < filteredColumns.length; index++) {
+            int summaryIndex = index;
+            probeFilters.add(new RuntimeFilter(filteredColumns[index], () -> join.findSummary(summaryIndex), null));
         }
         if (builtJoin == null) {
             addNode(node.build(), buildFilters, join::createBuildCollector);

@@ -1,9 +1,5 @@
 package gangway.engine;
 
-import java.util.Arrays;
-import java.util.function.IntFunction;
-import gangway.plan.node.JoinInequality;
-import java.util.function.LongFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ImmutableList;
@@ -13,15 +9,19 @@ import gangway.columnar.Values;
 import gangway.expression.ComparisonOperator;
 import gangway.expression.Expression;
 import gangway.expression.Expressions;
+import gangway.plan.node.JoinInequality;
 import gangway.plan.node.JoinKey;
 import gangway.plan.node.JoinType;
 import gangway.plan.node.PlanNode;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -102,50 +102,99 @@ class JoinTest {
     }
 
     /** Covers open ends, empty and overlapping periods, and the extreme values. A residual under OR is the reference. */
-@ParameterizedTest(name = "seed={0}")
-@MethodSource("generateSeeds")
-void givesTheSameRowsWithAndWithoutThePeriodIndex(int seed) {
-Random random = new Random(KeyHash.hashLong(seed));
-List<DataType> types = Collections.nCopies(3, DataType.BIGINT);
-List<Long> specialValues = Arrays.asList(null, null, Long.MIN_VALUE, Long.MAX_VALUE, 5L);
-int periodCount = 2 + random.nextInt(40);
-int maxLength = TestRows.drawElement(random, List.of(3, 4, 6));
-List<List<Object>> periods = new ArrayList<>(TestRows.createRows(3 * periodCount, index -> TestRows.createRow(index % 3,
- index < 3 ? TestRows.drawElement(random, specialValues) : (Object) (index / 3 * 4),
- index / 3 == periodCount - 1 ? TestRows.drawElement(random, specialValues) : (Object) (index / 3 * 4 + random.nextInt(-1, maxLength + 1)))));
-Collections.shuffle(periods, random);
-List<List<Object>> points = new ArrayList<>(TestRows.createRows(60, index -> TestRows.createRow(index % 4, index % 5 == 0 ? TestRows.drawElement(random, specialValues) : (Object) random.nextLong(-2, 4L * periodCount + 4), index)));
-TestHost host = new TestHost(TestHost.Mode.ONE_DRIVER);
-PlanNode.Join join = createJoin(TestRows.drawElement(random, List.of(JoinType.values())), host.addTable(types, points), host.addTable(types, periods), FIRST_COLUMNS, false);
-IntFunction<Expression> columns = index -> new Expression.ColumnReference(index, DataType.BIGINT);
-Expression residual = new Expression.And(List.of(
- new JoinInequality(columns.apply(1), random.nextBoolean() ? ComparisonOperator.GREATER : ComparisonOperator.GREATER_OR_EQUAL, columns.apply(4), random.nextBoolean()).toConjunct(),
- new JoinInequality(columns.apply(1), random.nextBoolean() ? ComparisonOperator.LESS : ComparisonOperator.LESS_OR_EQUAL, columns.apply(5), random.nextBoolean()).toConjunct()));
-Function<Expression, List<List<Object>>> runJoin = condition -> host.runPlan(new PlanNode.Join(join.type(), join.probe(), join.build(), join.keys(), condition, join.outputColumns()));
-TestRows.assertSameRowsInAnyOrder(runJoin.apply(residual), runJoin.apply(new Expression.Or(List.of(residual, residual))));
-}
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("generateSeeds")
+    void givesTheSameRowsWithAndWithoutThePeriodIndex(int seed) {
+        Random random = new Random(KeyHash.hashLong(seed));
+        List<DataType> types = Collections.nCopies(3, DataType.BIGINT);
+        List<Long> specialValues = Arrays.asList(null, null, Long.MIN_VALUE, Long.MAX_VALUE, 5L);
+        int periodCount = 2 + random.nextInt(40);
+        int maxLength = TestRows.drawElement(random, List.of(3, 4, 6));
+        List<List<Object>> periods = new ArrayList<>(TestRows.createRows(
+                3 * periodCount,
+                index -> TestRows.createRow(
+                        index % 3,
+                        index < 3 ? TestRows.drawElement(random, specialValues) : (Object) (index / 3 * 4),
+                        index / 3 == periodCount - 1
+                                ? TestRows.drawElement(random, specialValues)
+                                : (Object) (index / 3 * 4 + random.nextInt(-1, maxLength + 1)))));
+        Collections.shuffle(periods, random);
+        List<List<Object>> points = new ArrayList<>(TestRows.createRows(
+                60,
+                index -> TestRows.createRow(
+                        index % 4,
+                        index % 5 == 0
+                                ? TestRows.drawElement(random, specialValues)
+                                : (Object) random.nextLong(-2, 4L * periodCount + 4),
+                        index)));
+        TestHost host = new TestHost(TestHost.Mode.ONE_DRIVER);
+        PlanNode.Join join = createJoin(
+                TestRows.drawElement(random, List.of(JoinType.values())),
+                host.addTable(types, points),
+                host.addTable(types, periods),
+                FIRST_COLUMNS,
+                false);
+        IntFunction<Expression> columns = index -> new Expression.ColumnReference(index, DataType.BIGINT);
+        Expression residual = new Expression.And(List.of(
+                new JoinInequality(
+                                columns.apply(1),
+                                random.nextBoolean() ? ComparisonOperator.GREATER : ComparisonOperator.GREATER_OR_EQUAL,
+                                columns.apply(4),
+                                random.nextBoolean())
+                        .toConjunct(),
+                new JoinInequality(
+                                columns.apply(1),
+                                random.nextBoolean() ? ComparisonOperator.LESS : ComparisonOperator.LESS_OR_EQUAL,
+                                columns.apply(5),
+                                random.nextBoolean())
+                        .toConjunct()));
+        Function<Expression, List<List<Object>>> runJoin = condition -> host.runPlan(new PlanNode.Join(
+                join.type(), join.probe(), join.build(), join.keys(), condition, join.outputColumns()));
+        TestRows.assertSameRowsInAnyOrder(
+                runJoin.apply(residual), runJoin.apply(new Expression.Or(List.of(residual, residual))));
+    }
 
-/** The same join on text ids is the reference. Some ids repeat, and some of those with another account. */
-@ParameterizedTest
-@EnumSource
-void givesTheSameRowsForSparseAndTextIds(JoinType type) {
-List<List<List<Object>>> results = new ArrayList<>();
-for (DataType idType : List.of(DataType.BIGINT, DataType.TEXT)) {
-LongFunction<Object> ids = number -> idType.equals(DataType.TEXT) ? "id" + number : (Object) KeyHash.hashLong(number);
-List<DataType> types = List.of(idType, DataType.TEXT, DataType.BIGINT);
-TestHost host = new TestHost(TestHost.Mode.THREE_DRIVERS);
-PlanNode.Join join = createJoin(type,
- host.addTable(types, TestRows.createRows(9000, index -> TestRows.createRow(index % 50 == 0 ? null : ids.apply(2 * index), "account" + 2 * index % 6, index))),
- host.addTable(types, TestRows.createRows(12_000, index -> TestRows.createRow(ids.apply(index % 11_004), index % 97 == 0 ? null : "account" + index % 6, index))),
- List.of(new JoinKey(0, 0, false), new JoinKey(1, 1, false)), false);
-List<Integer> outputColumns = join.outputColumns().stream().filter(column -> column != 0 && column != 3).toList();
-results.add(host.runPlan(new PlanNode.Join(type, join.probe(), join.build(), join.keys(), null, outputColumns)));
-}
-assertThat(results.getFirst()).isNotEmpty();
-TestRows.assertSameRowsInAnyOrder(results.getFirst(), results.getLast());
-}
+    /** The same join on text ids is the reference. Some ids repeat, and some of those with another account. */
+    @ParameterizedTest
+    @EnumSource
+    void givesTheSameRowsForSparseAndTextIds(JoinType type) {
+        List<List<List<Object>>> results = new ArrayList<>();
+        for (DataType idType : List.of(DataType.BIGINT, DataType.TEXT)) {
+            LongFunction<Object> ids =
+                    number -> idType.equals(DataType.TEXT) ? "id" + number : (Object) KeyHash.hashLong(number);
+            List<DataType> types = List.of(idType, DataType.TEXT, DataType.BIGINT);
+            TestHost host = new TestHost(TestHost.Mode.THREE_DRIVERS);
+            PlanNode.Join join = createJoin(
+                    type,
+                    host.addTable(
+                            types,
+                            TestRows.createRows(
+                                    9000,
+                                    index -> TestRows.createRow(
+                                            index % 50 == 0 ? null : ids.apply(2 * index),
+                                            "account" + 2 * index % 6,
+                                            index))),
+                    host.addTable(
+                            types,
+                            TestRows.createRows(
+                                    12_000,
+                                    index -> TestRows.createRow(
+                                            ids.apply(index % 11_004),
+                                            index % 97 == 0 ? null : "account" + index % 6,
+                                            index))),
+                    List.of(new JoinKey(0, 0, false), new JoinKey(1, 1, false)),
+                    false);
+            List<Integer> outputColumns = join.outputColumns().stream()
+                    .filter(column -> column != 0 && column != 3)
+                    .toList();
+            results.add(host.runPlan(
+                    new PlanNode.Join(type, join.probe(), join.build(), join.keys(), null, outputColumns)));
+        }
+        assertThat(results.getFirst()).isNotEmpty();
+        TestRows.assertSameRowsInAnyOrder(results.getFirst(), results.getLast());
+    }
 
-/** Most build rows have one key, so that their partition is joined in several chunks. */
+    /** Most build rows have one key, so that their partition is joined in several chunks. */
     @ParameterizedTest
     @EnumSource
     void givesTheSameRowsWhenASkewedBuildSideSpills(JoinType type) {

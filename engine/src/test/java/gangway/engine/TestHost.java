@@ -10,7 +10,6 @@ import gangway.columnar.KeyFilter;
 import gangway.columnar.LongVector;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
-import gangway.columnar.ValueDomain;
 import gangway.engine.context.BatchReader;
 import gangway.engine.context.BatchSink;
 import gangway.engine.context.BatchSource;
@@ -187,8 +186,9 @@ class TestHost implements TaskContext {
         PlanNode.TableScan scan = (PlanNode.TableScan) leaf;
         List<List<Object>> rows = tables.get(scan.scanId()).stream()
                 .filter(row -> scan.domains().stream()
-                        .allMatch(domain -> containsValue(
-                                domain.domain(), row.get(domain.column().id()))))
+                        .allMatch(domain -> domain.domain()
+                                .toPredicate()
+                                .test(row.get(domain.column().id()))))
                 .toList();
         Queue<List<List<Object>>> morsels = new ConcurrentLinkedQueue<>();
         Random random = new Random(rows.size());
@@ -240,10 +240,6 @@ class TestHost implements TaskContext {
     @Override
     public Path getSpillDirectory() {
         return Path.of(System.getProperty("java.io.tmpdir"));
-    }
-
-    private static boolean containsValue(ValueDomain domain, Object value) {
-        return domain.toPredicate().test(value);
     }
 
     private static boolean mayContainKey(KeyFilter keys, DataType type, Object value) {

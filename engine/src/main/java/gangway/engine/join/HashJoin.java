@@ -1,6 +1,5 @@
 package gangway.engine.join;
 
-import gangway.plan.node.PlanNodes;
 import gangway.columnar.Batch;
 import gangway.columnar.DataType;
 import gangway.columnar.RowSelection;
@@ -14,11 +13,13 @@ import gangway.engine.pipeline.OperatorFactory;
 import gangway.engine.pipeline.Pipeline;
 import gangway.engine.pipeline.Step;
 import gangway.engine.vector.BatchGatherer;
+import gangway.plan.node.JoinInequality;
 import gangway.plan.node.JoinKey;
 import gangway.plan.node.PlanNode;
-import java.util.HashMap;
+import gangway.plan.node.PlanNodes;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
@@ -34,17 +35,20 @@ public final class HashJoin {
     private record SpilledSides(PartitionedRows build, PartitionedRows probe) {}
 
     private final JoinLayout layout;
-    
-/** Whether a scan on the probe side may drop the rows that have no build key. */
-private final boolean filtersScan;
 
-private final boolean buildsWholeTable;
+    /** Whether a scan on the probe side may drop the rows that have no build key. */
+    private final boolean filtersScan;
 
-private final TaskResources resources;
+    private final boolean buildsWholeTable;
+
+    private final TaskResources resources;
     private final MemoryReservation tableMemory;
     private final Queue<BuildBuffer> finishedBuffers = new ConcurrentLinkedQueue<>();
     private volatile @Nullable SpilledSides spilled;
-    private final Map<JoinKey, @Nullable KeySummary> keySummaries = new HashMap<>();
+
+    /** One for each element of {@link #getFilteredColumns}, or none. */
+    private final List<@Nullable KeySummary> summaries = new ArrayList<>();
+
     private @Nullable PartitionedTable partitionedTable;
 
     /** One table, those of {@link #partitionedTable}, or none if the join has spilled. */
@@ -52,8 +56,10 @@ private final TaskResources resources;
 
     public HashJoin(PlanNode.Join node, TaskResources resources) {
         layout = new JoinLayout(node);
-buildsWholeTable = node.build() instanceof PlanNode.TableScan scan && scan.domains().isEmpty();
-filtersScan = !node.type().emitsUnmatchedProbeRows() && !PlanNodes.findNodes(node.probe(), PlanNode.TableScan.class).isEmpty();
+        buildsWholeTable = node.build() instanceof PlanNode.TableScan scan
+                && scan.domains().isEmpty();
+        filtersScan = !node.type().emitsUnmatchedProbeRows()
+                && !PlanNodes.findNodes(node.probe(), PlanNode.TableScan.class).isEmpty();
         this.resources = resources;
         tableMemory = resources.createReservation();
     }
@@ -75,8 +81,10 @@ filtersScan = !node.type().emitsUnmatchedProbeRows() && !PlanNodes.findNodes(nod
         }
         BuildRows rows = buffer.removeRows();
         tableMemory.absorbReservation(buffer.memory);
-        KeyIndex index = PartitionedTable.isSuitable(layout, rows) ? KeyIndex.tryIndexInOrder(layout, layout.keys, rows, driver::checkpoint) : KeyIndex.indexKeys(layout, layout.keys, rows, driver::checkpoint);
-if (index == null) {
+        KeyIndex index = PartitionedTable.isSuitable(layout, rows)
+                ? KeyIndex.tryIndexInOrder(layout, layout.keys, rows, driver::checkpoint)
+                : KeyIndex.indexKeys(layout, layout.keys, rows, driver::checkpoint);
+        if (index == null) {
             PartitionedTable partitions = new PartitionedTable(layout, rows.getRowCount());
             partitionedTable = partitions;
             summarizeKeys(rows, null);
@@ -107,12 +115,23 @@ if (index == null) {
         tableMemory.shrink(retainedBytes);
     }
 
+    /** Returns the probe column of each key, followed by that of each inequality. */
+    public int[] getFilteredColumns() {
+        int[] columns = Arrays.copyOf(
+                JoinLayout.getColumns(layout.keys, JoinKey::probeColumn),
+                layout.keys.size() + layout.inequalities.size());
+        for (int index = 0; index < layout.inequalities.size(); index++) {
+            columns[layout.keys.size() + index] = JoinLayout.getProbeColumn(layout.inequalities.get(index));
+        }
+        return columns;
+    }
+
     /**
-     * Returns the values outside which the probe column of {@code key} cannot affect the output, or null if unknown.
-     * Valid after {@link #finishBuild}.
+     * Returns the values outside which the column at {@code index} of {@link #getFilteredColumns} cannot affect the output, or null
+     * if unknown. Valid after {@link #finishBuild}.
      */
-    public @Nullable KeySummary getKeySummary(JoinKey key) {
-        return keySummaries.get(key);
+    public @Nullable KeySummary findSummary(int index) {
+        return summaries.isEmpty() ? null : summaries.get(index);
     }
 
     public Operator createProbe(OperatorFactory consumer, Driver driver) {
@@ -153,16 +172,23 @@ if (index == null) {
     public void releaseTable() {
         tables = List.of();
         partitionedTable = null;
-        keySummaries.clear();
+        summaries.clear();
         tableMemory.release();
     }
 
     private void summarizeKeys(BuildRows rows, @Nullable BitmapKeyIndex bitmap) {
+        if (!filtersScan) {
+            return;
+        }
         for (JoinKey key : layout.keys) {
-            if (!key.nullsEqual() && filtersScan) {
-                DataType type = layout.buildTypes.get(key.buildColumn());
-                keySummaries.put(key, KeySummary.summarizeColumn(type, rows, key.buildColumn(), bitmap, buildsWholeTable));
-            }
+            DataType type = layout.buildTypes.get(key.buildColumn());
+            summaries.add(
+                    key.nullsEqual()
+                            ? null
+                            : KeySummary.summarizeColumn(type, rows, key.buildColumn(), bitmap, buildsWholeTable));
+        }
+        for (JoinInequality inequality : layout.inequalities) {
+            summaries.add(KeySummary.summarizeBound(inequality, rows.getRange(layout.getBuildColumn(inequality))));
         }
     }
 

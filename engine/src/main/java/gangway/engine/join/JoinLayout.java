@@ -1,15 +1,15 @@
 package gangway.engine.join;
 
-import gangway.expression.Expression.ColumnReference;
-import gangway.plan.node.JoinInequality;
-import gangway.engine.sort.KeyImages;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.primitives.Ints;
 import gangway.columnar.DataType;
 import gangway.columnar.TypeKind;
+import gangway.engine.sort.KeyImages;
 import gangway.expression.Expression;
+import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expressions;
+import gangway.plan.node.JoinInequality;
 import gangway.plan.node.JoinKey;
 import gangway.plan.node.JoinType;
 import gangway.plan.node.PlanNode;
@@ -34,9 +34,9 @@ final class JoinLayout {
 
     final @Nullable Expression residual;
     /** The conjuncts of the residual that compare a probe column with a build column. */
-final List<JoinInequality> inequalities;
+    final List<JoinInequality> inequalities;
 
-final int residualConjunctCount;
+    final int residualConjunctCount;
     /** The build columns that the output or the residual reads. */
     final int[] payloadColumns;
 
@@ -53,9 +53,11 @@ final int residualConjunctCount;
                 : Expressions.getColumnIndexes(condition).stream().toArray();
         residualColumns = columns;
         List<Expression> conjuncts = condition == null ? List.of() : Expressions.splitConjuncts(condition);
-residualConjunctCount = conjuncts.size();
-inequalities = JoinInequality.fromConjuncts(conjuncts, column -> column < probeTypes.size());
-inequalities.removeIf(inequality -> !(inequality.probe() instanceof ColumnReference probe && inequality.build() instanceof ColumnReference build && KeyImages.areComparable(probe.type(), build.type())));
+        residualConjunctCount = conjuncts.size();
+        inequalities = JoinInequality.fromConjuncts(conjuncts, column -> column < probeTypes.size());
+        inequalities.removeIf(inequality -> !(inequality.probe() instanceof ColumnReference probe
+                && inequality.build() instanceof ColumnReference build
+                && KeyImages.areComparable(probe.type(), build.type())));
         residual =
                 condition == null ? null : Expressions.remapColumns(condition, index -> Ints.indexOf(columns, index));
         BitSet usedColumns = new BitSet();
@@ -82,11 +84,13 @@ inequalities.removeIf(inequality -> !(inequality.probe() instanceof ColumnRefere
         return columns;
     }
 
-    static int getProbeColumn(JoinInequality inequality) { return ((ColumnReference) inequality.probe()).index(); }
+    static int getProbeColumn(JoinInequality inequality) {
+        return ((ColumnReference) inequality.probe()).index();
+    }
 
-int getBuildColumn(JoinInequality inequality) { return ((ColumnReference) inequality.build()).index() - probeTypes.size(); }
-
-
+    int getBuildColumn(JoinInequality inequality) {
+        return ((ColumnReference) inequality.build()).index() - probeTypes.size();
+    }
 
     /** Returns whether the output depends on which probe rows have a match. */
     boolean tracksProbeRows() {

@@ -1,21 +1,16 @@
 package gangway.engine.join;
 
-import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import gangway.columnar.Batch;
 import gangway.columnar.RowSelection;
-import gangway.columnar.TypeKind;
-import gangway.engine.context.BatchReader;
-import gangway.engine.key.BitmapKeyIndex;
-import gangway.engine.key.CodeRange;
 import gangway.engine.key.KeyFinder;
 import gangway.engine.key.KeyTable;
 import gangway.engine.vector.BatchGatherer;
 import gangway.engine.vector.Columns;
 import gangway.plan.node.JoinKey;
 import gangway.plan.node.JoinType;
-import java.util.Iterator;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -35,29 +30,29 @@ final class JoinTable {
     /** Covers the row ids, key offsets and match flags. */
     private static final int POSITION_BYTES_PER_ROW = 2 * Integer.BYTES + 1;
 
-    
-
     /** {@code positions} is null if each row's position is its key's id. */
     private record Input(BuildRows rows, int @Nullable [] positions) {}
 
     /** For each key, the offsets outside which all of its rows are flagged. A stale or lost update only repeats tests. */
-record UnmatchedRanges(int[] starts, int[] ends) {
-UnmatchedRanges(int[] keyOffsets) { this(keyOffsets.clone(), Arrays.copyOfRange(keyOffsets, 1, keyOffsets.length)); } }
+    record UnmatchedRanges(int[] starts, int[] ends) {
+        UnmatchedRanges(int[] keyOffsets) {
+            this(keyOffsets.clone(), Arrays.copyOfRange(keyOffsets, 1, keyOffsets.length));
+        }
+    }
 
-final List<JoinKey> keys;
+    final List<JoinKey> keys;
     final int rowCount;
     final BuildPayload payload;
 
-    
     /** The first position of each key, and the row count; null if the keys are unique or pairs are not needed. */
     final int @Nullable [] keyOffsets;
     /** If the join tracks build rows: a flag for each position, or for each key id if pairs are not needed. */
     final boolean[] matchFlags;
 
     /** Null unless the join only flags build rows, so that a flagged row needs no further test. */
-final @Nullable UnmatchedRanges unmatchedRanges;
+    final @Nullable UnmatchedRanges unmatchedRanges;
 
-/** The first position that no driver has claimed for the output that depends on {@link #matchFlags}. */
+    /** The first position that no driver has claimed for the output that depends on {@link #matchFlags}. */
     final AtomicInteger nextEmittedRow = new AtomicInteger();
 
     private final JoinLayout layout;
@@ -71,19 +66,19 @@ final @Nullable UnmatchedRanges unmatchedRanges;
     private @Nullable Input input;
 
     private @Nullable RangeIndex rangeIndex;
-private @Nullable PeriodIndex periodIndex;
+    private @Nullable PeriodIndex periodIndex;
     private @Nullable JoinTable allCandidates;
     private @Nullable JoinTable nullCandidates;
 
     /** Orders {@code rows} by the ids of {@code index}. The table is complete after {@link #finishTable}. */
-JoinTable(JoinLayout layout, List<JoinKey> keys, BuildRows rows, KeyIndex index, Runnable checkpoint) {
+    JoinTable(JoinLayout layout, List<JoinKey> keys, BuildRows rows, KeyIndex index, Runnable checkpoint) {
         this.layout = layout;
         this.keys = keys;
         rowCount = rows.getRowCount();
         nullAwareRows = layout.type == JoinType.NULL_AWARE_MARK ? rows : null;
         finders = index.finders();
-int[] idByRow = index.idByRow();
-int keyCount = index.keyCount();
+        int[] idByRow = index.idByRow();
+        int keyCount = index.keyCount();
         if (idByRow == null && keyCount < rowCount && (layout.needsPairs() || layout.tracksBuildRows())) {
             idByRow = KeyIndex.computeIds(finders.get(), keys, rows, checkpoint);
         }
@@ -96,8 +91,11 @@ int keyCount = index.keyCount();
         flagIndexByPosition = layout.tracksBuildRows() && !layout.needsPairs() ? idByRow : null;
         input = new Input(rows, flagIndexByPosition == null ? idByRow : Columns.createRange(0, rowCount));
         payload = new BuildPayload(layout, rows, checkpoint);
-        unmatchedRanges = keyOffsets != null && layout.tracksBuildRows() && !layout.type.emitsPairs() ? new UnmatchedRanges(keyOffsets) : null;
-indexBytes = index.retainedBytes() + (unmatchedRanges == null ? 0 : 2L * Integer.BYTES * keyCount)
+        unmatchedRanges = keyOffsets != null && layout.tracksBuildRows() && !layout.type.emitsPairs()
+                ? new UnmatchedRanges(keyOffsets)
+                : null;
+        indexBytes = index.retainedBytes()
+                + (unmatchedRanges == null ? 0 : 2L * Integer.BYTES * keyCount)
                 + (keyOffsets == null ? 0 : (long) Integer.BYTES * keyCount)
                 + (Integer.BYTES + 1L) * matchFlags.length;
     }
@@ -125,10 +123,12 @@ indexBytes = index.retainedBytes() + (unmatchedRanges == null ? 0 : 2L * Integer
 
     /** Returns a complete table that the calling driver has built alone. */
     static JoinTable buildTable(JoinLayout layout, List<JoinKey> keys, BuildRows rows, Runnable checkpoint) {
-        return buildTable(layout, keys, rows, KeyIndex.indexKeys(layout, keys, rows, checkpoint), checkpoint); }
+        return buildTable(layout, keys, rows, KeyIndex.indexKeys(layout, keys, rows, checkpoint), checkpoint);
+    }
 
-static JoinTable buildTable(JoinLayout layout, List<JoinKey> keys, BuildRows rows, KeyIndex index, Runnable checkpoint) {
-JoinTable table = new JoinTable(layout, keys, rows, index, checkpoint);
+    static JoinTable buildTable(
+            JoinLayout layout, List<JoinKey> keys, BuildRows rows, KeyIndex index, Runnable checkpoint) {
+        JoinTable table = new JoinTable(layout, keys, rows, index, checkpoint);
         table.storeRows(checkpoint);
         table.finishTable(checkpoint);
         return table;
@@ -153,9 +153,12 @@ JoinTable table = new JoinTable(layout, keys, rows, index, checkpoint);
     /** Called on one driver, after all have returned from {@link #storeRows}. */
     void finishTable(Runnable checkpoint) {
         input = null;
-        if (keyOffsets == null || layout.inequalities.isEmpty()) { return; }
-periodIndex = PeriodIndex.tryCreate(layout, payload, keyOffsets, checkpoint);
-if (periodIndex == null && RangeIndex.isSuitable(keyOffsets)) { rangeIndex = new RangeIndex(layout, payload, keyOffsets, checkpoint);
+        if (keyOffsets == null || layout.inequalities.isEmpty()) {
+            return;
+        }
+        periodIndex = PeriodIndex.tryCreate(layout, payload, keyOffsets, checkpoint);
+        if (periodIndex == null && RangeIndex.isSuitable(keyOffsets)) {
+            rangeIndex = new RangeIndex(layout, payload, keyOffsets, checkpoint);
         }
     }
 
@@ -163,9 +166,11 @@ if (periodIndex == null && RangeIndex.isSuitable(keyOffsets)) { rangeIndex = new
         return rangeIndex == null ? null : rangeIndex.new Finder();
     }
 
-    PeriodIndex.@Nullable Finder createPeriodFinder() { return periodIndex == null ? null : periodIndex.new Finder(); }
+    PeriodIndex.@Nullable Finder createPeriodFinder() {
+        return periodIndex == null ? null : periodIndex.new Finder();
+    }
 
-KeyFinder createFinder() {
+    KeyFinder createFinder() {
         return finders.get();
     }
 
@@ -211,13 +216,9 @@ KeyFinder createFinder() {
     /** For use under the table's lock: a driver that yielded there would leave the waiting drivers holding every core. */
     private static void skipCheckpoint() {}
 
-    
-
     private int[] getKeyColumns() {
         return JoinLayout.getColumns(keys, JoinKey::buildColumn);
     }
-
-    
 
     /** Sorts stably by counting, and fills {@code keyOffsets}. */
     private static void replaceIdsByPositions(int[] idByRow, int[] keyOffsets) {

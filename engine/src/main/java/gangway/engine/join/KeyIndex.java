@@ -1,26 +1,33 @@
 package gangway.engine.join;
 
+import static java.util.Objects.requireNonNull;
+
 import gangway.columnar.Batch;
+import gangway.columnar.TypeKind;
 import gangway.engine.context.BatchReader;
 import gangway.engine.key.BitmapKeyIndex;
 import gangway.engine.key.CodeRange;
-import gangway.engine.vector.Columns;
-import java.util.Iterator;
-import gangway.plan.node.JoinKey;
 import gangway.engine.key.KeyFinder;
 import gangway.engine.key.KeyTable;
+import gangway.engine.vector.Columns;
+import gangway.plan.node.JoinKey;
+import java.util.Iterator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.function.Supplier;
-import gangway.columnar.TypeKind;
-import static java.util.Objects.requireNonNull;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The distinct keys of some build rows, numbered from 0.
  *
  * @param idByRow the id of each row's key, or null if indexing did not compute them
  * @param bitmap null unless the key is one dense integer
  */
-record KeyIndex(Supplier<KeyFinder> finders, int keyCount, long retainedBytes, int @Nullable [] idByRow, @Nullable BitmapKeyIndex bitmap) {
+record KeyIndex(
+        Supplier<KeyFinder> finders,
+        int keyCount,
+        long retainedBytes,
+        int @Nullable [] idByRow,
+        @Nullable BitmapKeyIndex bitmap) {
     /** A hash table is sized for unique keys, but only so far that duplicates waste little. */
     private static final int MAX_EXPECTED_KEY_COUNT = 1 << 15;
 
@@ -34,9 +41,12 @@ record KeyIndex(Supplier<KeyFinder> finders, int keyCount, long retainedBytes, i
     }
 
     /** Returns an index in which close keys have close ids, or null if the keys suit none. */
-    static @Nullable KeyIndex tryIndexInOrder(JoinLayout layout, List<JoinKey> keys, BuildRows rows, Runnable checkpoint) {
+    static @Nullable KeyIndex tryIndexInOrder(
+            JoinLayout layout, List<JoinKey> keys, BuildRows rows, Runnable checkpoint) {
         if (!hasDenseKey(layout, keys, rows)) {
-            return rows.getRowCount() < MIN_SPARSE_ROW_COUNT ? null : SparseKeyIndex.tryIndexKeys(layout, keys, rows, checkpoint);
+            return rows.getRowCount() < MIN_SPARSE_ROW_COUNT
+                    ? null
+                    : SparseKeyIndex.tryIndexKeys(layout, keys, rows, checkpoint);
         }
         int keyColumn = keys.getFirst().buildColumn();
         CodeRange range = requireNonNull(rows.getRange(keyColumn));
@@ -50,7 +60,8 @@ record KeyIndex(Supplier<KeyFinder> finders, int keyCount, long retainedBytes, i
     }
 
     static KeyIndex indexByHash(JoinLayout layout, List<JoinKey> keys, BuildRows rows, Runnable checkpoint) {
-        KeyTable table = new KeyTable(Columns.selectTypes(layout.buildTypes, JoinLayout.getColumns(keys, JoinKey::buildColumn)));
+        KeyTable table =
+                new KeyTable(Columns.selectTypes(layout.buildTypes, JoinLayout.getColumns(keys, JoinKey::buildColumn)));
         table.expectKeys(Math.min(rows.getRowCount(), MAX_EXPECTED_KEY_COUNT));
         int[] idByRow = computeIds(table::insertKeys, keys, rows, checkpoint);
         return new KeyIndex(table::createFinder, table.getKeyCount(), table.getRetainedBytes(), idByRow, null);
@@ -58,15 +69,21 @@ record KeyIndex(Supplier<KeyFinder> finders, int keyCount, long retainedBytes, i
 
     /** Returns whether the index of {@code rows} would be a bitmap. */
     static boolean hasDenseKey(JoinLayout layout, List<JoinKey> keys, BuildRows rows) {
-        return keys.size() == 1 && isPlainInteger(layout, keys.getFirst(), rows)
-                && BitmapKeyIndex.isSuitable(requireNonNull(rows.getRange(keys.getFirst().buildColumn())).getSpan(), rows.getRowCount());
+        return keys.size() == 1
+                && isPlainInteger(layout, keys.getFirst(), rows)
+                && BitmapKeyIndex.isSuitable(
+                        requireNonNull(rows.getRange(keys.getFirst().buildColumn()))
+                                .getSpan(),
+                        rows.getRowCount());
     }
 
     /** Returns whether {@code key} is an integer whose NULL flags an index may ignore. */
     static boolean isPlainInteger(JoinLayout layout, JoinKey key, BuildRows rows) {
         CodeRange range = rows.getRange(key.buildColumn());
         return layout.buildTypes.get(key.buildColumn()).getRepresentation() == TypeKind.Representation.LONG
-                && !key.nullsEqual() && range != null && !range.isNullable();
+                && !key.nullsEqual()
+                && range != null
+                && !range.isNullable();
     }
 
     static int[] computeIds(KeyFinder numbering, List<JoinKey> keys, BuildRows rows, Runnable checkpoint) {

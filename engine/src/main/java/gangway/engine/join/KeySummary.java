@@ -11,6 +11,7 @@ import gangway.columnar.ValueDomain;
 import gangway.columnar.Values;
 import gangway.engine.key.BitmapKeyIndex;
 import gangway.engine.key.CodeRange;
+import gangway.plan.node.JoinInequality;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -24,25 +25,27 @@ import org.jspecify.annotations.Nullable;
  */
 public record KeySummary(ValueDomain domain, @Nullable KeyFilter keyFilter) {
     /** Up to this many integers, storage can look each one up in its value index. */
-private static final int MAX_LISTED_INTEGER_COUNT = 256;
+    private static final int MAX_LISTED_INTEGER_COUNT = 256;
 
-/** Text has no other filter. The list is tested once for each dictionary of the scanned column. */
-private static final int MAX_LISTED_TEXT_COUNT = 2048;
+    /** Text has no other filter. The list is tested once for each dictionary of the scanned column. */
+    private static final int MAX_LISTED_TEXT_COUNT = 2048;
 
     /** An unfiltered dimension usually has every key of the probe side, and a scan cannot stop testing a list. */
-private static final int MAX_LISTED_TABLE_ROW_COUNT = 32;
+    private static final int MAX_LISTED_TABLE_ROW_COUNT = 32;
 
-/**
- * Returns null if there is no useful summary.
- *
- * @param bitmap null, or the index of {@code keyColumn}
- * @param isWholeTable whether {@code rows} are all rows of a stored table
- */
-static @Nullable KeySummary summarizeColumn(DataType type, BuildRows rows, int keyColumn, @Nullable BitmapKeyIndex bitmap, boolean isWholeTable) {
+    /**
+     * Returns null if there is no useful summary.
+     *
+     * @param bitmap null, or the index of {@code keyColumn}
+     * @param isWholeTable whether {@code rows} are all rows of a stored table
+     */
+    static @Nullable KeySummary summarizeColumn(
+            DataType type, BuildRows rows, int keyColumn, @Nullable BitmapKeyIndex bitmap, boolean isWholeTable) {
         boolean isInteger = type.getRepresentation() == TypeKind.Representation.LONG;
         boolean isText = type.getRepresentation() == TypeKind.Representation.TEXT;
-int maxListedCount = isWholeTable ? MAX_LISTED_TABLE_ROW_COUNT : isText ? MAX_LISTED_TEXT_COUNT : MAX_LISTED_INTEGER_COUNT;
-if ((isInteger || isText) && rows.getRowCount() <= maxListedCount) {
+        int maxListedCount =
+                isWholeTable ? MAX_LISTED_TABLE_ROW_COUNT : isText ? MAX_LISTED_TEXT_COUNT : MAX_LISTED_INTEGER_COUNT;
+        if ((isInteger || isText) && rows.getRowCount() <= maxListedCount) {
             return new KeySummary(listMembers(type, rows.selectColumns(keyColumn)), null);
         }
         if (!isInteger) {
@@ -61,6 +64,22 @@ if ((isInteger || isText) && rows.getRowCount() <= maxListedCount) {
                 new ValueDomain.Range(
                         Values.boxLong(type, range.getMinimum()), true, Values.boxLong(type, range.getMaximum()), true),
                 keyFilter);
+    }
+
+    /** Returns the probe values that can satisfy {@code inequality} with a build value in {@code range}, or null if unknown. */
+    static @Nullable KeySummary summarizeBound(JoinInequality inequality, @Nullable CodeRange range) {
+        DataType type = inequality.build().type();
+        if (type.getRepresentation() != TypeKind.Representation.LONG
+                || range == null
+                || range.isEmpty()
+                || (inequality.acceptsNull() && range.isNullable())) {
+            return null;
+        }
+        return new KeySummary(
+                inequality.isUpperBound()
+                        ? new ValueDomain.Range(null, false, Values.boxLong(type, range.getMaximum()), true)
+                        : new ValueDomain.Range(Values.boxLong(type, range.getMinimum()), true, null, false),
+                null);
     }
 
     private static ValueDomain listMembers(DataType type, List<Batch> batches) {

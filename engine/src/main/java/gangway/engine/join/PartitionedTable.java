@@ -45,8 +45,7 @@ final class PartitionedTable {
         return !layout.keys.isEmpty()
                 && rows.getRowCount() / layout.probeTypes.size() >= MIN_ROWS_PER_PROBE_COLUMN
                 && Columns.haveFixedSize(layout.probeTypes)
-                && layout.type != JoinType.NULL_AWARE_MARK
-                ;
+                && layout.type != JoinType.NULL_AWARE_MARK;
     }
 
     /** Partitions the batches of {@code rows} that no other driver has claimed. */
@@ -74,7 +73,12 @@ final class PartitionedTable {
             for (PartitionBuffer buffer : buildBuffers) {
                 buffer.movePartition(index, decoder, rows::appendBatch);
             }
-            tables[index] = JoinTable.buildTable(layout, layout.keys, rows, KeyIndex.indexByHash(layout, layout.keys, rows, driver::checkpoint), driver::checkpoint);
+            tables[index] = JoinTable.buildTable(
+                    layout,
+                    layout.keys,
+                    rows,
+                    KeyIndex.indexByHash(layout, layout.keys, rows, driver::checkpoint),
+                    driver::checkpoint);
         }
     }
 

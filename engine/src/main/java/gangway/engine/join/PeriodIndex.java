@@ -2,13 +2,14 @@ package gangway.engine.join;
 
 import gangway.columnar.Batch;
 import gangway.columnar.Buffers;
-import gangway.engine.vector.Columns;
-import gangway.plan.node.JoinInequality;
 import gangway.columnar.LongVector;
-import org.jspecify.annotations.Nullable;
-import gangway.engine.sort.RadixSorter;
 import gangway.columnar.RowSelection;
 import gangway.columnar.TypeKind;
+import gangway.engine.sort.RadixSorter;
+import gangway.engine.vector.Columns;
+import gangway.plan.node.JoinInequality;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Finds the one build row of a key whose period contains a probe value, as in a join with a slowly changing dimension. The
  * periods of each key are disjoint. All rows of a batch take each step of the binary search together, without a branch. Immutable.
@@ -23,6 +24,7 @@ final class PeriodIndex {
 
     /** The inclusive bounds of each entry. */
     private final long[] starts;
+
     private final long[] ends;
 
     private PeriodIndex(int probeColumn, int keyCount, int rowCount) {
@@ -35,7 +37,8 @@ final class PeriodIndex {
     }
 
     /** Returns null if the residual has no period of integers, dates or timestamps, or if two periods of a key overlap. */
-    static @Nullable PeriodIndex tryCreate(JoinLayout layout, BuildPayload payload, int[] keyOffsets, Runnable checkpoint) {
+    static @Nullable PeriodIndex tryCreate(
+            JoinLayout layout, BuildPayload payload, int[] keyOffsets, Runnable checkpoint) {
         JoinInequality.Period period = JoinInequality.findPeriod(layout.inequalities);
         if (period == null || period.start().probe().type().getRepresentation() != TypeKind.Representation.LONG) {
             return null;
@@ -78,7 +81,8 @@ final class PeriodIndex {
             for (int index = 0; index < count; index++) {
                 long value = column.values()[index];
                 bounds[start + index] = column.isNull(index) ? unbounded : value + adjustment;
-                isEmpty[start + index] |= column.isNull(index) ? !bound.acceptsNull() : adjustment != 0 && value == ~unbounded;
+                isEmpty[start + index] |=
+                        column.isNull(index) ? !bound.acceptsNull() : adjustment != 0 && value == ~unbounded;
             }
         }
         return bounds;
@@ -110,7 +114,9 @@ final class PeriodIndex {
             for (int index = 0; index < count; index++) {
                 int entry = matches[index];
                 long value = values[index];
-                int rejectedMask = ((lastEntries[index] - entry) >> 31) | maskIfLess(value, starts[entry]) | maskIfLess(ends[entry], value);
+                int rejectedMask = ((lastEntries[index] - entry) >> 31)
+                        | maskIfLess(value, starts[entry])
+                        | maskIfLess(ends[entry], value);
                 isAccepted[index] = column.isNull(rows[index]) ? 0 : rejectedMask + 1;
                 matches[matchCount] = positions[entry];
                 matchCount += isAccepted[index];
@@ -133,7 +139,8 @@ final class PeriodIndex {
     }
 
     /** Adds {@code step} to each entry if the key has an entry there that does not start after the value. */
-    private static void advanceEntries(long[] starts, long[] values, int[] lastEntries, int step, int count, int[] entries) {
+    private static void advanceEntries(
+            long[] starts, long[] values, int[] lastEntries, int step, int count, int[] entries) {
         for (int index = 0; index < count; index++) {
             int entry = entries[index];
             int distance = step & ~((lastEntries[index] - entry - step) >> 31);

@@ -1,7 +1,5 @@
 package gangway.engine.join;
 
-import gangway.plan.node.JoinInequality;
-import com.google.common.collect.Iterables;
 import com.google.common.math.IntMath;
 import gangway.columnar.Batch;
 import gangway.columnar.Vector;
@@ -9,15 +7,9 @@ import gangway.engine.sort.KeyImages;
 import gangway.engine.sort.RadixSorter;
 import gangway.engine.vector.Columns;
 import gangway.engine.vector.Selections;
-import gangway.expression.ComparisonOperator;
-import gangway.expression.Expression;
-import gangway.expression.Expression.ColumnReference;
-import gangway.expression.Expression.Comparison;
-import gangway.expression.Expressions;
+import gangway.plan.node.JoinInequality;
 import java.math.RoundingMode;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 
 /**
  * Finds the build rows of one key that can satisfy two inequalities of the residual, such as the periods that contain a
@@ -32,7 +24,14 @@ final class RangeIndex {
 
     /** A pair can match only if the probe value's {@link KeyImages image} does not exceed the build value's. */
     private record Inequality(int probeColumn, int buildColumn, long inversion, boolean acceptsNull) {
-Inequality(JoinLayout layout, JoinInequality source) { this(JoinLayout.getProbeColumn(source), layout.getBuildColumn(source), source.isUpperBound() ? 0 : -1, source.acceptsNull()); } }
+        Inequality(JoinLayout layout, JoinInequality source) {
+            this(
+                    JoinLayout.getProbeColumn(source),
+                    layout.getBuildColumn(source),
+                    source.isUpperBound() ? 0 : -1,
+                    source.acceptsNull());
+        }
+    }
 
     private final Inequality first;
     private final Inequality second;
@@ -48,7 +47,7 @@ Inequality(JoinLayout layout, JoinInequality source) { this(JoinLayout.getProbeC
     RangeIndex(JoinLayout layout, BuildPayload payload, int[] keyOffsets, Runnable checkpoint) {
         int rowCount = keyOffsets[keyOffsets.length - 1];
         first = new Inequality(layout, layout.inequalities.getFirst());
-second = layout.inequalities.size() == 1 ? first : new Inequality(layout, layout.inequalities.get(1));
+        second = layout.inequalities.size() == 1 ? first : new Inequality(layout, layout.inequalities.get(1));
         positions = Columns.createRange(0, rowCount);
         firstImages = readImages(first, payload, checkpoint);
         RadixSorter sorter = new RadixSorter(firstImages, positions, checkpoint);
@@ -66,8 +65,6 @@ second = layout.inequalities.size() == 1 ? first : new Inequality(layout, layout
         }
     }
 
-    
-
     /** Returns whether a row shares its key with enough others, on average over the rows. */
     static boolean isSuitable(int[] keyOffsets) {
         long pairCount = 0;
@@ -84,8 +81,10 @@ second = layout.inequalities.size() == 1 ? first : new Inequality(layout, layout
         private final long[] secondBounds = new long[Batch.MAX_ROW_COUNT];
 
         void loadBatch(Batch probe) {
-            computeImages(first, probe.getColumn(first.probeColumn), probe.rowCount(), Long.MIN_VALUE, false, firstBounds);
-            computeImages(second, probe.getColumn(second.probeColumn), probe.rowCount(), Long.MIN_VALUE, false, secondBounds);
+            computeImages(
+                    first, probe.getColumn(first.probeColumn), probe.rowCount(), Long.MIN_VALUE, false, firstBounds);
+            computeImages(
+                    second, probe.getColumn(second.probeColumn), probe.rowCount(), Long.MIN_VALUE, false, secondBounds);
         }
 
         /** Returns the first candidate among the entries of one key, or {@code end}. */
@@ -124,7 +123,13 @@ second = layout.inequalities.size() == 1 ? first : new Inequality(layout, layout
         for (int start = 0; start < positions.length; start += Batch.MAX_ROW_COUNT) {
             int count = Math.min(Batch.MAX_ROW_COUNT, positions.length - start);
             reader.loadRows(Arrays.copyOfRange(positions, start, start + count), count);
-            computeImages(inequality, reader.getColumn(inequality.buildColumn), count, Long.MAX_VALUE, inequality.acceptsNull, batchImages);
+            computeImages(
+                    inequality,
+                    reader.getColumn(inequality.buildColumn),
+                    count,
+                    Long.MAX_VALUE,
+                    inequality.acceptsNull,
+                    batchImages);
             System.arraycopy(batchImages, 0, images, start, count);
             checkpoint.run();
         }
@@ -132,14 +137,15 @@ second = layout.inequalities.size() == 1 ? first : new Inequality(layout, layout
     }
 
     /** A boxed numeric gets {@code wildcard}, the image that matches every other, and NULL gets its opposite unless {@code acceptsNull}. */
-    private static void computeImages(Inequality inequality, Vector column, int count, long wildcard, boolean acceptsNull, long[] images) {
+    private static void computeImages(
+            Inequality inequality, Vector column, int count, long wildcard, boolean acceptsNull, long[] images) {
         if (!KeyImages.hasImages(column)) {
             Arrays.fill(images, 0, count, wildcard);
         } else {
             KeyImages.computeImages(column, Selections.getIdentity(), 0, count, 0, inequality.inversion, images);
         }
         boolean[] nulls = column.nulls();
-long nullImage = acceptsNull ? wildcard : ~wildcard;
+        long nullImage = acceptsNull ? wildcard : ~wildcard;
         for (int rowIndex = 0; nulls != null && rowIndex < count; rowIndex++) {
             images[rowIndex] = nulls[rowIndex] ? nullImage : images[rowIndex];
         }

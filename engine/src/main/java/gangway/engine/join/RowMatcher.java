@@ -2,14 +2,19 @@ package gangway.engine.join;
 
 import gangway.columnar.Batch;
 import gangway.columnar.Buffers;
-import gangway.columnar.Gatherer;
 import gangway.columnar.RowSelection;
+import gangway.columnar.Values;
 import gangway.columnar.Vector;
 import gangway.engine.key.KeyFinder;
 import gangway.engine.pipeline.Driver;
 import gangway.engine.vector.Columns;
+import gangway.expression.Expression;
+import gangway.expression.Expressions;
+import gangway.expression.evaluation.ConstantFolder;
 import gangway.expression.evaluation.Filter;
 import gangway.plan.node.JoinKey;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the build rows that match each row of a probe batch. Confined to one driver. */
@@ -29,7 +34,7 @@ final class RowMatcher {
     private final KeyFinder finder;
     private final RangeIndex.@Nullable Finder rangeFinder;
     private final PeriodIndex.@Nullable Finder periodFinder;
-private final @Nullable Filter residual;
+    private final @Nullable Filter residual;
     private final JoinProjection residualInput;
 
     /** The probe rows whose key is in the table. */
@@ -38,7 +43,7 @@ private final @Nullable Filter residual;
     private int[] keyIds = {};
     private int[] startOffsets = {};
     private int[] endOffsets = {};
-private int[] probeRows = {};
+    private int[] probeRows = {};
     private int[] buildRows = {};
 
     RowMatcher(JoinLayout layout, JoinTable table, Driver driver, @Nullable PairConsumer consumer) {
@@ -50,8 +55,32 @@ private int[] probeRows = {};
         finder = table.createFinder();
         rangeFinder = table.createRangeFinder();
         periodFinder = table.createPeriodFinder();
-residual = layout.residual == null || (periodFinder != null && layout.residualConjunctCount == 2) ? null : Filter.compile(layout.residual, driver.context());
-        residualInput = new JoinProjection(layout, table, layout.residualColumns);
+        Expression condition = periodFinder != null && layout.residualConjunctCount == 2 ? null : layout.residual;
+        int[] columns = layout.residualColumns;
+        if (condition != null && table.rowCount == 1) {
+            condition = bindOnlyBuildRow(condition);
+            columns = Arrays.stream(columns)
+                    .filter(column -> column < layout.probeTypes.size())
+                    .toArray();
+        }
+        residual = condition == null ? null : Filter.compile(condition, driver.context());
+        residualInput = new JoinProjection(layout, table, columns);
+    }
+
+    /** Replaces the build columns of {@code condition} by constants, so that a scalar subquery costs as little as a literal. */
+    private Expression bindOnlyBuildRow(Expression condition) {
+        BuildPayload.Reader reader = table.payload.createReader();
+        reader.loadRows(new int[1], 1);
+        Expression bound = Expressions.rewriteBottomUp(condition, node -> {
+            int buildColumn = node instanceof Expression.ColumnReference column
+                    ? layout.residualColumns[column.index()] - layout.probeTypes.size()
+                    : -1;
+            return buildColumn < 0
+                    ? node
+                    : new Expression.Constant(
+                            Values.getValue(node.type(), reader.getColumn(buildColumn), 0), node.type());
+        });
+        return ConstantFolder.foldConstants(bound, List.of(), driver.context());
     }
 
     /**
@@ -73,8 +102,10 @@ residual = layout.residual == null || (periodFinder != null && layout.residualCo
         if (!candidates.isWholeBatch()) {
             candidates.gatherInts(keyIds, keyIds);
         }
-        if (periodFinder != null) { periodFinder.findPeriods(probe, candidates, keyIds); }
-processPairs(new ProbeRows.Selected(probe, candidates), keyIds, candidates.getCount(), probeFlags);
+        if (periodFinder != null) {
+            periodFinder.findPeriods(probe, candidates, keyIds);
+        }
+        processPairs(new ProbeRows.Selected(probe, candidates), keyIds, candidates.getCount(), probeFlags);
     }
 
     private void findCandidates(Batch probe) {
@@ -111,7 +142,8 @@ processPairs(new ProbeRows.Selected(probe, candidates), keyIds, candidates.getCo
     }
 
     /** Tests up to {@code maxPairCount} further pairs of each undecided candidate, and returns whether any are left. */
-    private boolean matchRound(Batch probe, boolean @Nullable [] probeFlags, boolean @Nullable [] decidedFlags, long maxPairCount) {
+    private boolean matchRound(
+            Batch probe, boolean @Nullable [] probeFlags, boolean @Nullable [] decidedFlags, long maxPairCount) {
         int capacity = (int) Math.min(Batch.MAX_ROW_COUNT, (long) probe.rowCount() * table.rowCount);
         this.probeRows = Buffers.ensureCapacity(this.probeRows, capacity);
         int[] probeRows = this.probeRows;

@@ -1,33 +1,37 @@
 package gangway.engine.join;
 
-import java.util.Arrays;
-import gangway.columnar.Batch;
-import gangway.engine.context.BatchReader;
-import gangway.engine.key.BitmapKeyIndex;
-import gangway.columnar.Buffers;
-import gangway.engine.key.CodeRange;
-import gangway.columnar.Codes;
-import java.util.Collections;
-import gangway.columnar.DataType;
-import java.util.function.Function;
-import gangway.columnar.Gatherer;
-import java.util.HashSet;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterators;
 import com.google.common.math.IntMath;
 import com.google.common.primitives.Ints;
-import java.util.Iterator;
-import com.google.common.collect.Iterators;
-import gangway.plan.node.JoinKey;
+import com.google.common.primitives.Longs;
+import gangway.columnar.Batch;
+import gangway.columnar.Buffers;
+import gangway.columnar.Codes;
+import gangway.columnar.DataType;
+import gangway.columnar.Gatherer;
+import gangway.columnar.LongVector;
+import gangway.columnar.Vector;
+import gangway.columnar.simd.ReductionLoops;
+import gangway.engine.context.BatchReader;
+import gangway.engine.key.BitmapKeyIndex;
+import gangway.engine.key.CodeRange;
 import gangway.engine.key.KeyFinder;
 import gangway.engine.key.KeyTable;
-import java.util.List;
-import gangway.columnar.LongVector;
-import com.google.common.primitives.Longs;
-import org.jspecify.annotations.Nullable;
-import java.math.RoundingMode;
+import gangway.engine.vector.Prefetcher;
 import gangway.engine.vector.Selections;
+import gangway.plan.node.JoinKey;
+import java.math.RoundingMode;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Set;
-import gangway.columnar.Vector;
-import static java.util.Objects.requireNonNull;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Numbers keys of which one column, the <em>leading</em> one, is an integer that is spread over a wide range. The range is scaled
  * down to a few cells per key, and a key's id is the rank of its cell in a bitmap. Only a key whose cell is taken goes to a hash
@@ -57,11 +61,20 @@ final class SparseKeyIndex {
 
     private final KeyTable overflow;
 
-    private SparseKeyIndex(List<Batch> keys, int rowCount, int leadingColumn, CodeRange range, @Nullable KeyTable[] codeTables, Runnable checkpoint) {
+    private SparseKeyIndex(
+            List<Batch> keys,
+            int rowCount,
+            int leadingColumn,
+            CodeRange range,
+            @Nullable KeyTable[] codeTables,
+            Runnable checkpoint) {
         this.leadingColumn = leadingColumn;
         this.codeTables = codeTables;
         columnCount = codeTables.length;
-        int cellBits = Ints.min(MAX_CELL_BITS, IntMath.log2(rowCount, RoundingMode.CEILING) + CELL_BITS_PER_KEY, range.getBitCount() + 1);
+        int cellBits = Ints.min(
+                MAX_CELL_BITS,
+                IntMath.log2(rowCount, RoundingMode.CEILING) + CELL_BITS_PER_KEY,
+                range.getBitCount() + 1);
         minimum = range.getMinimum();
         multiplier = Long.divideUnsigned(-1L, range.getSpan() | 1);
         shift = Long.SIZE - cellBits;
@@ -70,7 +83,9 @@ final class SparseKeyIndex {
         BatchReader reader = () -> {
             checkpoint.run();
             Batch batch = Iterators.getNext(batches, null);
-            return batch == null ? null : new Batch(batch.rowCount(), computeCells(batch.columns(), batch.rowCount(), buffer));
+            return batch == null
+                    ? null
+                    : new Batch(batch.rowCount(), computeCells(batch.columns(), batch.rowCount(), buffer));
         };
         cells = new BitmapKeyIndex(reader, 0, 0, (1L << cellBits) - 1);
         storedCodes = new long[Math.multiplyExact(cells.getKeyCount(), columnCount)];
@@ -99,15 +114,19 @@ final class SparseKeyIndex {
             return null;
         }
         CodeRange range = requireNonNull(rows.getRange(keys.get(leadingColumn).buildColumn()));
-        return new SparseKeyIndex(batches, rows.getRowCount(), leadingColumn, range, codeTables, checkpoint).insertAllKeys(batches, rows.getRowCount(), checkpoint);
+        return new SparseKeyIndex(batches, rows.getRowCount(), leadingColumn, range, codeTables, checkpoint)
+                .insertAllKeys(batches, rows.getRowCount(), checkpoint);
     }
 
     private static long countSampledValues(List<Batch> batches, int column) {
         Set<Long> values = new HashSet<>();
-        for (int batchIndex = 0, sampledCount = 0; batchIndex < batches.size() && sampledCount < SAMPLED_ROW_COUNT; batchIndex++) {
+        for (int batchIndex = 0, sampledCount = 0;
+                batchIndex < batches.size() && sampledCount < SAMPLED_ROW_COUNT;
+                batchIndex++) {
             Batch batch = batches.get(batchIndex);
             int count = Math.min(batch.rowCount(), SAMPLED_ROW_COUNT - sampledCount);
-            values.addAll(Longs.asList(((LongVector) batch.getColumn(column)).values()).subList(0, count));
+            values.addAll(Longs.asList(((LongVector) batch.getColumn(column)).values())
+                    .subList(0, count));
             sampledCount += count;
         }
         return values.size();
@@ -131,14 +150,18 @@ final class SparseKeyIndex {
             firstRow += batch.rowCount();
             checkpoint.run();
         }
-        long retainedBytes = cells.getRetainedBytes() + (long) Long.BYTES * storedCodes.length + overflow.getRetainedBytes();
+        long retainedBytes =
+                cells.getRetainedBytes() + (long) Long.BYTES * storedCodes.length + overflow.getRetainedBytes();
         for (KeyTable table : codeTables) {
             retainedBytes += table == null ? 0 : table.getRetainedBytes();
         }
-        return new KeyIndex(() -> new Finder(KeyTable::createFinder), storedCount + overflow.getKeyCount(), retainedBytes, idByRow, null);
+        return new KeyIndex(
+                () -> new Finder(KeyTable::createFinder),
+                storedCount + overflow.getKeyCount(),
+                retainedBytes,
+                idByRow,
+                null);
     }
-
-    
 
     /** Returns the cell of each of {@code keys}, in {@code buffer}. */
     private Vector[] computeCells(Vector[] keys, int rowCount, long[] buffer) {
@@ -149,6 +172,7 @@ final class SparseKeyIndex {
     private final class Finder implements KeyFinder {
         private final KeyFinder cellFinder = cells.createFinder();
         private final KeyFinder overflowFinder;
+        private final Prefetcher prefetcher = new Prefetcher();
         private final @Nullable KeyFinder[] codeFinders = new KeyFinder[columnCount];
         private final long[][] codes = new long[columnCount][0];
         private final long[][] overflowCodes = new long[columnCount][0];
@@ -177,6 +201,11 @@ final class SparseKeyIndex {
             selection = Buffers.ensureCapacity(selection, rowCount);
             secondIds = Buffers.ensureCapacity(secondIds, rowCount);
             cellFinder.findKeys(computeCells(keys, rowCount, scratch), rowCount, ids);
+            if (rowCount > 0 && Prefetcher.exceedsCache((long) Long.BYTES * storedCodes.length)) {
+                ReductionLoops.Bounds bounds = prefetcher.estimateBounds(ids, rowCount, Integer.MAX_VALUE);
+                prefetcher.prefetchRange(
+                        storedCodes, bounds.minimum() * columnCount, bounds.maximum() * columnCount, rowCount);
+            }
             for (int column = 0; column < columnCount; column++) {
                 KeyFinder codeFinder = codeFinders[column];
                 if (codeFinder == null) {
@@ -239,7 +268,8 @@ final class SparseKeyIndex {
         return count;
     }
 
-    private static void scatterCodes(long[] codes, int[] selection, int count, int[] ids, long[] storedCodes, int stride, int column) {
+    private static void scatterCodes(
+            long[] codes, int[] selection, int count, int[] ids, long[] storedCodes, int stride, int column) {
         for (int index = 0; index < count; index++) {
             storedCodes[ids[selection[index]] * stride + column] = codes[selection[index]];
         }

@@ -92,7 +92,7 @@ public final class BitmapKeyIndex {
             bitsUpToKey = Buffers.ensureCapacity(bitsUpToKey, rowCount);
             computeOffsets(((LongVector) keys[0]).values(), rowCount, minimum, absentOffset, ids);
             if (rowCount > 0 && Prefetcher.exceedsCache(getRetainedBytes())) {
-                ReductionLoops.Bounds offsets = ReductionLoops.findBounds(ids, rowCount);
+                ReductionLoops.Bounds offsets = prefetcher.estimateBounds(ids, rowCount, (int) absentOffset);
                 prefetcher.prefetchRange(words, offsets.minimum() >>> 5, offsets.maximum() >>> 5, rowCount);
             }
             loadWords(words, ids, rowCount, bitsUpToKey);

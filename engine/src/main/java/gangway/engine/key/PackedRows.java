@@ -69,7 +69,7 @@ public final class PackedRows {
         public void loadRows(int[] positions, int count) {
             loadedCount = count;
             if (Prefetcher.exceedsCache(getRetainedBytes())) {
-                ReductionLoops.Bounds bounds = ReductionLoops.findBounds(positions, count);
+                ReductionLoops.Bounds bounds = prefetcher.estimateBounds(positions, count, Integer.MAX_VALUE);
                 prefetchRows(bounds.minimum(), bounds.maximum());
             }
             for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {

@@ -1,5 +1,8 @@
 package gangway.engine.vector;
 
+import gangway.columnar.simd.ReductionLoops;
+import java.util.Arrays;
+
 /**
  * Loads the part of a large array that a batch is about to access at random, if that part is narrow. Keys that correlate
  * with load order give such batches, and loads in address order cost a fraction of random cache misses. An instance
@@ -11,6 +14,8 @@ public final class Prefetcher {
 
     private static final int CACHE_LINE_BYTES = 64;
     private static final long MAX_BYTES_PER_ROW = 4 * CACHE_LINE_BYTES;
+
+    private final int[] samples = new int[24];
 
     /** The elements that the previous batch accessed, which are probably still in the cache. */
     private int previousStart;
@@ -39,6 +44,23 @@ public final class Prefetcher {
             bits |= array[index];
         }
         loadedBits = bits;
+    }
+
+    /**
+     * Estimates the range that holds most of the first {@code count} {@code indexes}, of which there is at least one. It ignores
+     * negative indexes, those from {@code limit}, and outliers such as the keys of late rows.
+     */
+    public ReductionLoops.Bounds estimateBounds(int[] indexes, int count, int limit) {
+        int sampleCount = 0;
+        for (int sampleIndex = 0; sampleIndex < samples.length; sampleIndex++) {
+            int index = indexes[sampleIndex * count / samples.length];
+            samples[sampleCount] = index;
+            sampleCount += index >= 0 && index < limit ? 1 : 0;
+        }
+        Arrays.sort(samples, 0, sampleCount);
+        return sampleCount < 3
+                ? new ReductionLoops.Bounds(0, 0)
+                : new ReductionLoops.Bounds(samples[1], samples[sampleCount - 2]);
     }
 
     public static boolean exceedsCache(long arrayBytes) {

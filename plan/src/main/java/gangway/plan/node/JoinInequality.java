@@ -1,18 +1,18 @@
 package gangway.plan.node;
 
-import java.util.BitSet;
-import gangway.expression.Expressions;
 import gangway.columnar.TypeKind;
-import java.util.ArrayList;
-import gangway.expression.Expression.Comparison;
 import gangway.expression.ComparisonOperator;
 import gangway.expression.Expression;
-import java.util.function.IntPredicate;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import gangway.expression.Expression.Or;
+import gangway.expression.Expression.Comparison;
 import gangway.expression.Expression.IsNull;
+import gangway.expression.Expression.Or;
+import gangway.expression.Expressions;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A conjunct {@code probe operator build} of a join's residual, by which a join can search among the build rows of one key.
@@ -25,18 +25,25 @@ public record JoinInequality(Expression probe, ComparisonOperator operator, Expr
         if (conjunct instanceof Or(List<Expression> operands) && operands.size() == 2) {
             List<Expression> ordered = operands.getFirst() instanceof IsNull ? operands : operands.reversed();
             JoinInequality closed = fromConjunct(ordered.getLast(), isProbeColumn);
-            return closed != null && ordered.getFirst() instanceof IsNull(Expression tested)
-                            && (closed.build.equals(tested) || (closed.build instanceof Expression.Cast cast && cast.operand().equals(tested) && tested.type().getRepresentation() == TypeKind.Representation.LONG))
+            return closed != null
+                            && ordered.getFirst() instanceof IsNull(Expression tested)
+                            && (closed.build.equals(tested)
+                                    || (closed.build instanceof Expression.Cast cast
+                                            && cast.operand().equals(tested)
+                                            && tested.type().getRepresentation() == TypeKind.Representation.LONG))
                     ? new JoinInequality(closed.probe, closed.operator, closed.build, true)
                     : null;
         }
-        if (!(conjunct instanceof Comparison(ComparisonOperator operator, Expression left, Expression right)) || !operator.isInequality()) {
+        if (!(conjunct instanceof Comparison(ComparisonOperator operator, Expression left, Expression right))
+                || !operator.isInequality()) {
             return null;
         }
         if (usesOnly(left, isProbeColumn) && usesOnly(right, isProbeColumn.negate())) {
             return new JoinInequality(left, operator, right, false);
         }
-        return usesOnly(right, isProbeColumn) && usesOnly(left, isProbeColumn.negate()) ? new JoinInequality(right, operator.swapOperands(), left, false) : null;
+        return usesOnly(right, isProbeColumn) && usesOnly(left, isProbeColumn.negate())
+                ? new JoinInequality(right, operator.swapOperands(), left, false)
+                : null;
     }
 
     /** Returns those of {@code conjuncts} that have this form. */
@@ -73,7 +80,8 @@ public record JoinInequality(Expression probe, ComparisonOperator operator, Expr
         return acceptsNull ? new Or(List.of(new IsNull(build), comparison)) : comparison;
     }
 
-private static boolean usesOnly(Expression operand, IntPredicate isAllowedColumn) {
-BitSet columns = Expressions.getColumnIndexes(operand);
-return !columns.isEmpty() && columns.stream().allMatch(isAllowedColumn); }
+    private static boolean usesOnly(Expression operand, IntPredicate isAllowedColumn) {
+        BitSet columns = Expressions.getColumnIndexes(operand);
+        return !columns.isEmpty() && columns.stream().allMatch(isAllowedColumn);
+    }
 }

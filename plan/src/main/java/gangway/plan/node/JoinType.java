@@ -41,6 +41,8 @@ public enum JoinType {
         return this == MARK || this == NULL_AWARE_MARK;
     }
 
-/** Returns whether the join emits each matching pair, and not only whether a row has a match. */
-public boolean emitsPairs() { return this == INNER || this == LEFT || this == RIGHT || this == FULL; }
+    /** Returns whether the join emits each matching pair, and not only whether a row has a match. */
+    public boolean emitsPairs() {
+        return this == INNER || this == LEFT || this == RIGHT || this == FULL;
+    }
 }

@@ -13,13 +13,11 @@ import gangway.expression.Expression.Or;
 import gangway.expression.Expressions;
 import gangway.expression.function.FunctionRegistry;
 import gangway.plan.catalog.TableDefinition;
-import gangway.planner.algebra.QueryNode;
 import gangway.planner.algebra.QueryNode.Aggregate;
 import gangway.planner.algebra.QueryNode.Filter;
 import gangway.planner.algebra.QueryNode.Join;
 import gangway.planner.algebra.QueryNode.Mark;
 import gangway.planner.algebra.QueryNode.Scan;
-import gangway.planner.algebra.QueryNodes;
 import java.util.BitSet;
 import java.util.List;
 

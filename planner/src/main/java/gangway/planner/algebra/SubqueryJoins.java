@@ -1,6 +1,5 @@
 package gangway.planner.algebra;
 
-import org.jspecify.annotations.Nullable;
 import com.google.common.collect.Lists;
 import gangway.columnar.DataType;
 import gangway.expression.AggregateFunction;
@@ -27,6 +26,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Chooses the join that evaluates each kind of subquery. */
 public final class SubqueryJoins {
@@ -37,10 +37,10 @@ public final class SubqueryJoins {
 
     private record Search(QueryNode query, Expression condition) {}
 
-/** The searches for a row with which a test is true, and for one with which it is unknown. */
-private record RowSearches(Search forTrue, List<Search> forUnknown) {}
+    /** The searches for a row with which a test is true, and for one with which it is unknown. */
+    private record RowSearches(Search forTrue, List<Search> forUnknown) {}
 
-public SubqueryJoins(ColumnAllocator allocator) {
+    public SubqueryJoins(ColumnAllocator allocator) {
         this.allocator = allocator;
         this.joins = new DependentJoins(allocator);
     }
@@ -68,40 +68,56 @@ public SubqueryJoins(ColumnAllocator allocator) {
         if (expectedResult) {
             return joins.createJoin(Join.Kind.SEMI, outer, query, test);
         }
-        if (test.equals(Constant.TRUE)) { return joins.createJoin(Join.Kind.ANTI, outer, query, test); }
-RowSearches searches = splitRowEquality(outer, query, test);
-if (searches == null) { return joins.createJoin(Join.Kind.ANTI, outer, query, new Coalesce(List.of(test, Constant.TRUE), DataType.BOOLEAN)); }
-QueryNode remaining = outer;
-for (Search search : QueryNodes.concatenate(List.of(searches.forTrue), searches.forUnknown)) {
-remaining = joins.createJoin(Join.Kind.ANTI, remaining, search.query, search.condition); }
-return remaining; }
+        if (test.equals(Constant.TRUE)) {
+            return joins.createJoin(Join.Kind.ANTI, outer, query, test);
+        }
+        RowSearches searches = splitRowEquality(outer, query, test);
+        if (searches == null) {
+            return joins.createJoin(
+                    Join.Kind.ANTI, outer, query, new Coalesce(List.of(test, Constant.TRUE), DataType.BOOLEAN));
+        }
+        QueryNode remaining = outer;
+        for (Search search : QueryNodes.concatenate(List.of(searches.forTrue), searches.forUnknown)) {
+            remaining = joins.createJoin(Join.Kind.ANTI, remaining, search.query, search.condition);
+        }
+        return remaining;
+    }
 
-/**
- * Splits an equality of rows into searches that a hash join can do. It is unknown only if one of the two rows has a NULL, so only
- * those rows are compared with all of the other side. Returns null if {@code test} has another form.
- */
-private @Nullable RowSearches splitRowEquality(QueryNode outer, QueryNode query, Expression test) {
-List<Expression> outerNullTests = new ArrayList<>();
-List<Expression> innerNullTests = new ArrayList<>();
-for (Expression conjunct : Expressions.splitConjuncts(test)) {
-if (!(conjunct instanceof Comparison equality && equality.operator() == ComparisonOperator.EQUAL)) { return null; }
-outerNullTests.add(new IsNull(equality.left()));
-innerNullTests.add(new IsNull(equality.right()));
-}
-if (!Repeatability.isRepeatable(query) && DependentJoins.isDependent(outer, query)) { return null; }
-QueryNode repeatable = Repeatability.makeRepeatable(allocator, query);
-List<Search> forUnknown = new ArrayList<>();
-if (mayBeTrue(innerNullTests, query)) {
-forUnknown.add(new Search(new Filter(repeatable, new Or(innerNullTests)), new IsNull(test))); }
-if (mayBeTrue(outerNullTests, outer)) {
-// As a join key, the constant keeps the outer rows without a NULL from meeting any inner row.
-Definition<Expression> constant = allocator.defineColumn(Constant.TRUE);
-Expression hasNull = new Comparison(ComparisonOperator.EQUAL, new Or(outerNullTests), constant.column());
-forUnknown.add(new Search(new Extend(repeatable, List.of(constant)), new And(List.of(hasNull, new IsNull(test))))); }
-return new RowSearches(new Search(repeatable, test), forUnknown); }
+    /**
+     * Splits an equality of rows into searches that a hash join can do. It is unknown only if one of the two rows has a NULL, so only
+     * those rows are compared with all of the other side. Returns null if {@code test} has another form.
+     */
+    private @Nullable RowSearches splitRowEquality(QueryNode outer, QueryNode query, Expression test) {
+        List<Expression> outerNullTests = new ArrayList<>();
+        List<Expression> innerNullTests = new ArrayList<>();
+        for (Expression conjunct : Expressions.splitConjuncts(test)) {
+            if (!(conjunct instanceof Comparison equality && equality.operator() == ComparisonOperator.EQUAL)) {
+                return null;
+            }
+            outerNullTests.add(new IsNull(equality.left()));
+            innerNullTests.add(new IsNull(equality.right()));
+        }
+        if (!Repeatability.isRepeatable(query) && DependentJoins.isDependent(outer, query)) {
+            return null;
+        }
+        QueryNode repeatable = Repeatability.makeRepeatable(allocator, query);
+        List<Search> forUnknown = new ArrayList<>();
+        if (mayBeTrue(innerNullTests, query)) {
+            forUnknown.add(new Search(new Filter(repeatable, new Or(innerNullTests)), new IsNull(test)));
+        }
+        if (mayBeTrue(outerNullTests, outer)) {
+            // As a join key, the constant keeps the outer rows without a NULL from meeting any inner row.
+            Definition<Expression> constant = allocator.defineColumn(Constant.TRUE);
+            Expression hasNull = new Comparison(ComparisonOperator.EQUAL, new Or(outerNullTests), constant.column());
+            forUnknown.add(
+                    new Search(new Extend(repeatable, List.of(constant)), new And(List.of(hasNull, new IsNull(test)))));
+        }
+        return new RowSearches(new Search(repeatable, test), forUnknown);
+    }
 
-private static boolean mayBeTrue(List<Expression> nullTests, QueryNode node) {
-return nullTests.stream().anyMatch(test -> !Nullability.isNeverNull(node, ((IsNull) test).operand())); }
+    private static boolean mayBeTrue(List<Expression> nullTests, QueryNode node) {
+        return nullTests.stream().anyMatch(test -> !Nullability.isNeverNull(node, ((IsNull) test).operand()));
+    }
 
     /** Ends an uncorrelated {@code query} after {@code rowCount} rows, because it may be unbounded. */
     public static QueryNode limitIfUncorrelated(QueryNode query, long rowCount) {
@@ -147,16 +163,18 @@ return nullTests.stream().anyMatch(test -> !Nullability.isNeverNull(node, ((IsNu
             return joins.joinLateral(outer, aggregateDisjunction(query, test, result));
         }
         RowSearches searches = splitRowEquality(outer, query, test);
-if (searches == null) {
-QueryNode repeatable = Repeatability.makeRepeatable(allocator, query);
-searches = new RowSearches(new Search(repeatable, test), List.of(new Search(repeatable, new IsNull(test)))); }
-QueryNode marked = outer;
-List<Expression> marks = new ArrayList<>();
-for (Search search : QueryNodes.concatenate(List.of(searches.forTrue), searches.forUnknown)) {
-ColumnReference mark = allocator.createColumn(DataType.BOOLEAN);
-marked = joins.createMark(new Mark(marked, search.query, search.condition, null, mark));
-marks.add(mark); }
-return defineDisjunction(marked, result, marks.getFirst(), new Or(marks));
+        if (searches == null) {
+            QueryNode repeatable = Repeatability.makeRepeatable(allocator, query);
+            searches = new RowSearches(new Search(repeatable, test), List.of(new Search(repeatable, new IsNull(test))));
+        }
+        QueryNode marked = outer;
+        List<Expression> marks = new ArrayList<>();
+        for (Search search : QueryNodes.concatenate(List.of(searches.forTrue), searches.forUnknown)) {
+            ColumnReference mark = allocator.createColumn(DataType.BOOLEAN);
+            marked = joins.createMark(new Mark(marked, search.query, search.condition, null, mark));
+            marks.add(mark);
+        }
+        return defineDisjunction(marked, result, marks.getFirst(), new Or(marks));
     }
 
     /** Computes the disjunction of {@code test} in one pass over {@code query}. */

@@ -6,6 +6,7 @@ import gangway.columnar.FrequentValues;
 import gangway.columnar.KeyHash;
 import gangway.columnar.TypeKind;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 
@@ -30,6 +31,9 @@ public record ColumnEstimate(
         double byteCount,
         Map<Long, Double> frequentFractions) {
     private static final int VARIABLE_WIDTH_BYTES = 24;
+
+    /** The fraction of the rows that is left to the other values, even if the frequent ones seem to have all. */
+    private static final double MIN_RARE_FRACTION = 0.001;
 
     public static ColumnEstimate fromStatistics(ColumnStatistics statistics, DataType type, long tableRowCount) {
         double rowCount = Math.max(1, tableRowCount);
@@ -86,6 +90,24 @@ public record ColumnEstimate(
         return frequentFractions.size() < 2 || topValueRowCount >= distinctCount
                 ? distinctCount
                 : topValueRowCount * (1 + Math.log(distinctCount / topValueRowCount));
+    }
+
+    /** Returns the fraction of the non-null rows that have one of {@code members}, which are boxed values. */
+    public double estimateMemberFraction(List<Object> members) {
+        if (frequentFractions.isEmpty()) {
+            return Math.min(1, members.size() / distinctCount);
+        }
+        double rareFraction = 1 - nullFraction;
+        for (double fraction : frequentFractions.values()) {
+            rareFraction -= fraction;
+        }
+        double rareValueFraction =
+                Math.max(MIN_RARE_FRACTION, rareFraction) / Math.max(1, distinctCount - frequentFractions.size());
+        double fraction = 0;
+        for (Object member : members) {
+            fraction += Math.max(rareValueFraction, frequentFractions.getOrDefault(KeyHash.hashValue(member), 0.0));
+        }
+        return Math.min(1, fraction / Math.max(MIN_RARE_FRACTION, 1 - nullFraction));
     }
 
     /** Returns whether the values are those of a stored column. */

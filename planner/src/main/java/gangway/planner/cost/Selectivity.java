@@ -71,7 +71,7 @@ public final class Selectivity {
                         ranges.stream()
                                 .mapToDouble(range -> estimateDomain(column, range))
                                 .sum());
-            case ValueDomain.AnyOf anyOf -> Math.min(1, anyOf.members().size() / column.distinctCount());
+            case ValueDomain.AnyOf anyOf -> column.estimateMemberFraction(anyOf.members());
             case ValueDomain.Range range
             when column.hasRange() -> {
                 double lower = range.lower() instanceof Number bound
@@ -86,6 +86,13 @@ public final class Selectivity {
             case ValueDomain.Range range ->
                 (range.lower() == null ? 1 : INEQUALITY) * (range.upper() == null ? 1 : INEQUALITY);
         };
+    }
+
+    /** Returns the fraction of the distinct values of {@code column} that lie in {@code domain}. */
+    public static double estimateValueFraction(ColumnEstimate column, ValueDomain domain) {
+        return domain instanceof ValueDomain.AnyOf anyOf
+                ? Math.min(1, anyOf.members().size() / column.distinctCount())
+                : estimateDomain(column, domain);
     }
 
     /** Estimates the values of {@code expression}. */

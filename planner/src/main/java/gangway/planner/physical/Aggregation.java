@@ -4,7 +4,6 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import gangway.columnar.DataType;
 import gangway.columnar.TypeKind;
-import gangway.expression.AggregateFunction;
 import gangway.expression.Expression;
 import gangway.expression.Expression.ColumnReference;
 import gangway.plan.node.AggregateCall;
@@ -151,10 +150,23 @@ record Aggregation(List<Expression> keys, List<Measure> measures) {
         // The sum of n different counts is at least n * n / 2.
         double countValueCount = Math.min(rowCount, Math.sqrt(2 * input.rowCount()));
         for (DataType type : Iterables.skip(node.getOutputTypes(), groupColumns.size())) {
-            boolean isCount = !step.emitsStates()
-                    && step != Aggregate.Step.DISJOINT
-                    && calls.get(columns.size() - groupColumns.size()).function() == AggregateFunction.COUNT;
-            columns.add(input.context().createColumn(type, isCount ? countValueCount : rowCount));
+            AggregateCall call = step.emitsStates() || step == Aggregate.Step.DISJOINT
+                    ? null
+                    : calls.get(columns.size() - groupColumns.size());
+            double valueCount = call == null
+                    ? rowCount
+                    : switch (call.function()) {
+                        case COUNT -> countValueCount;
+                        case MIN, MAX, ANY_VALUE ->
+                            step.readsStates()
+                                    ? rowCount
+                                    : input.context()
+                                            .estimateGroups(
+                                                    Lists.transform(call.argumentColumns(), input.columns()::get),
+                                                    rowCount);
+                        default -> rowCount;
+                    };
+            columns.add(input.context().createColumn(type, valueCount));
         }
         return input.addNode(
                 node,

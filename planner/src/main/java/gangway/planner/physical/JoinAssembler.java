@@ -1,30 +1,32 @@
 package gangway.planner.physical;
 
-import java.util.BitSet;
-import java.util.HashMap;
-import gangway.plan.node.JoinInequality;
-import java.util.Map;
-import gangway.planner.algebra.QueryNodes;
-import gangway.expression.function.RowFailures;
-import com.google.common.collect.Streams;
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import gangway.expression.ComparisonOperator;
 import gangway.expression.Expression;
 import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expression.IsNull;
 import gangway.expression.Expression.Not;
 import gangway.expression.Expressions;
+import gangway.expression.function.RowFailures;
 import gangway.plan.Partitioning;
+import gangway.plan.node.JoinInequality;
 import gangway.plan.node.JoinKey;
 import gangway.plan.node.JoinType;
 import gangway.plan.node.PlanNode.Aggregate;
 import gangway.plan.node.PlanNode.Join;
+import gangway.planner.algebra.QueryNodes;
 import gangway.planner.cost.ColumnEstimate;
 import gangway.planner.cost.Costs;
 import gangway.planner.rewrite.Predicates;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -88,14 +90,26 @@ final class JoinAssembler {
         Subplan probe = extendedProbe.plan();
         Subplan build = extendedBuild.plan();
         if (keys.isEmpty() || condition.periodSide() != JoinCondition.PeriodSide.NONE) {
-BitSet probeIds = QueryNodes.getColumnIds(probe.columns());
-List<JoinInequality> inequalities = JoinInequality.fromConjuncts(conjuncts, probeIds::get);
-Map<Expression, Expression> columnsByBound = new HashMap<>();
-probe = precomputeBounds(probe, Lists.transform(inequalities, JoinInequality::probe), columnsByBound);
-build = precomputeBounds(build, Lists.transform(inequalities, JoinInequality::build), columnsByBound);
-conjuncts.replaceAll(conjunct -> JoinInequality.fromConjunct(conjunct, probeIds::get) instanceof JoinInequality(Expression value, ComparisonOperator operator, Expression bound, boolean acceptsNull)
-? new JoinInequality(columnsByBound.getOrDefault(value, value), operator, columnsByBound.getOrDefault(bound, bound), acceptsNull).toConjunct() : conjunct);
-}
+            BitSet probeIds = QueryNodes.getColumnIds(probe.columns());
+            List<JoinInequality> inequalities = JoinInequality.fromConjuncts(conjuncts, probeIds::get);
+            Map<Expression, Expression> columnsByBound = new HashMap<>();
+            probe = precomputeBounds(probe, Lists.transform(inequalities, JoinInequality::probe), columnsByBound);
+            build = precomputeBounds(build, Lists.transform(inequalities, JoinInequality::build), columnsByBound);
+            conjuncts.replaceAll(conjunct -> JoinInequality.fromConjunct(conjunct, probeIds::get)
+                            instanceof
+                            JoinInequality(
+                                    Expression value,
+                                    ComparisonOperator operator,
+                                    Expression bound,
+                                    boolean acceptsNull)
+                    ? new JoinInequality(
+                                    columnsByBound.getOrDefault(value, value),
+                                    operator,
+                                    columnsByBound.getOrDefault(bound, bound),
+                                    acceptsNull)
+                            .toConjunct()
+                    : conjunct);
+        }
         List<ColumnReference> layout = concatenate(probe.columns(), build.columns());
         if (condition.mark() != null) {
             layout.add(condition.mark());
@@ -103,19 +117,15 @@ conjuncts.replaceAll(conjunct -> JoinInequality.fromConjunct(conjunct, probeIds:
         List<ColumnReference> columns = selectColumns(layout, consumers);
         Expression residual =
                 conjuncts.isEmpty() ? null : Subplan.toPositional(Expressions.combineConjuncts(conjuncts), layout);
-        Join node = new Join(
-                condition.type(),
-                probe.node(),
-                build.node(),
-                keys,
-                residual,
-                columns.stream().map(layout::indexOf).toList());
+        Join node =
+                new Join(condition.type(), probe.node(), build.node(), keys, residual, findPositions(columns, layout));
 
         restrictKeyEstimates(probe.context(), condition);
         int taskCount = strategy.locality().taskCount();
         double work = getWorkOfAllTasks(probe, taskCount)
                 + getWorkOfAllTasks(build, taskCount)
-                + JoinStrategies.estimateJoinWork(probe.context(), describeInput(probe), describeInput(build), condition, taskCount)
+                + JoinStrategies.estimateJoinWork(
+                        probe.context(), describeInput(probe), describeInput(build), condition, taskCount)
                 + Costs.estimateCopy(rowCount, probe.context().estimateRowBytes(columns));
         return new Subplan(probe.context(), node, columns, strategy.locality(), rowCount, work)
                 .prepareToEvaluate(condition.getExpressions());
@@ -123,22 +133,28 @@ conjuncts.replaceAll(conjunct -> JoinInequality.fromConjunct(conjunct, probeIds:
 
     /**
      * Moves {@code operands} of inequalities, such as {@code starts_at - interval '1 hour'}, into columns, by which the engine can
- * search. Adds those to {@code columnsByBound}.
- */
-private static Subplan precomputeBounds(Subplan input, List<Expression> operands, Map<Expression, Expression> columnsByBound) {
-List<Expression> bounds = operands.stream().filter(JoinAssembler::isSum).toList();
-Subplan.Extension extension = input.addColumns(bounds);
-Streams.forEachPair(bounds.stream(), extension.positions().stream().map(extension.plan().columns()::get), columnsByBound::put);
-return extension.plan(); }
+     * search. Adds those to {@code columnsByBound}.
+     */
+    private static Subplan precomputeBounds(
+            Subplan input, List<Expression> operands, Map<Expression, Expression> columnsByBound) {
+        List<Expression> bounds = operands.stream().filter(JoinAssembler::isSum).toList();
+        Subplan.Extension extension = input.addColumns(bounds);
+        Streams.forEachPair(
+                bounds.stream(),
+                extension.positions().stream().map(extension.plan().columns()::get),
+                columnsByBound::put);
+        return extension.plan();
+    }
 
     /** Returns whether {@code expression} only adds, subtracts and widens, so that no other conjunct is meant to guard it. */
     private static boolean isSum(Expression expression) {
         List<Expression> children = Expressions.getChildren(expression);
         boolean isNodeAllowed = switch (expression) {
             case Expression.Call call -> Set.of("+", "-").contains(call.getName());
-            case Expression.Cast cast -> !cast.isExplicit() || Predicates.isInvariant(cast) || !RowFailures.canFail(cast);
+            case Expression.Cast cast ->
+                !cast.isExplicit() || Predicates.isInvariant(cast) || !RowFailures.canFail(cast);
             case Expression.Coalesce _ -> true;
-default -> children.isEmpty();
+            default -> children.isEmpty();
         };
         return isNodeAllowed && children.stream().allMatch(JoinAssembler::isSum);
     }
@@ -203,6 +219,16 @@ default -> children.isEmpty();
         return availableColumns.stream()
                 .filter(neededColumns::contains)
                 .distinct()
+                .toList();
+    }
+
+    private static List<Integer> findPositions(List<ColumnReference> columns, List<ColumnReference> layout) {
+        Map<Integer, Integer> positionsById = new HashMap<>();
+        for (int position = 0; position < layout.size(); position++) {
+            positionsById.putIfAbsent(layout.get(position).index(), position);
+        }
+        return columns.stream()
+                .map(column -> requireNonNull(positionsById.get(column.index())))
                 .toList();
     }
 

@@ -16,9 +16,14 @@ record JoinCondition(
         JoinType type,
         List<KeyPair> keys,
         List<Expression> residual,
-        @Nullable ColumnReference mark, PeriodSide periodSide) {
-/** The input whose rows are periods, in which the residual looks up a value of the other input. */
-enum PeriodSide { NONE, PROBE, BUILD }
+        @Nullable ColumnReference mark,
+        PeriodSide periodSide) {
+    /** The input whose rows are periods, in which the residual looks up a value of the other input. */
+    enum PeriodSide {
+        NONE,
+        PROBE,
+        BUILD
+    }
 
     /** Returns the same join with probe and build side exchanged, or null if the engine has no such join. */
     @Nullable
@@ -36,7 +41,15 @@ enum PeriodSide { NONE, PROBE, BUILD }
         return swappedType == null
                 ? null
                 : new JoinCondition(
-                        swappedType, keys.stream().map(KeyPair::swapSides).toList(), residual, mark, switch (periodSide) { case NONE -> PeriodSide.NONE; case PROBE -> PeriodSide.BUILD; case BUILD -> PeriodSide.PROBE; });
+                        swappedType,
+                        keys.stream().map(KeyPair::swapSides).toList(),
+                        residual,
+                        mark,
+                        switch (periodSide) {
+                            case NONE -> PeriodSide.NONE;
+                            case PROBE -> PeriodSide.BUILD;
+                            case BUILD -> PeriodSide.PROBE;
+                        });
     }
 
     /**

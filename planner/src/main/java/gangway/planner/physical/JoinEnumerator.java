@@ -138,12 +138,21 @@ final class JoinEnumerator {
                     context.estimateValues(key.probe()), context.estimateValues(key.build())));
         }
         // The periods of a key are taken to be disjoint, so that a value lies in at most one of them.
-double periodFraction = switch (edge.condition().periodSide()) {
-case NONE -> 1;
-case PROBE -> Cardinality.estimateGroups(Lists.transform(keys, Cardinality.KeyEstimate::probe), left.rowCount) / left.rowCount;
-case BUILD -> Cardinality.estimateGroups(Lists.transform(keys, Cardinality.KeyEstimate::build), right.rowCount) / right.rowCount;
-};
-double rowCount = Cardinality.estimateJoin(edge.condition().type(), left.rowCount, right.rowCount, keys, periodFraction < 1 ? periodFraction : edge.residualSelectivity());
+        double periodFraction = switch (edge.condition().periodSide()) {
+            case NONE -> 1;
+            case PROBE ->
+                Cardinality.estimateGroups(Lists.transform(keys, Cardinality.KeyEstimate::probe), left.rowCount)
+                        / left.rowCount;
+            case BUILD ->
+                Cardinality.estimateGroups(Lists.transform(keys, Cardinality.KeyEstimate::build), right.rowCount)
+                        / right.rowCount;
+        };
+        double rowCount = Cardinality.estimateJoin(
+                edge.condition().type(),
+                left.rowCount,
+                right.rowCount,
+                keys,
+                periodFraction < 1 ? periodFraction : edge.residualSelectivity());
         return new Split(left, right, edge, Cardinality.clampRowCount(rowCount * edge.filterSelectivity()));
     }
 

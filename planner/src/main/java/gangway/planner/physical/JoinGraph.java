@@ -1,12 +1,9 @@
 package gangway.planner.physical;
 
-import java.util.BitSet;
-import gangway.plan.node.JoinInequality;
-import gangway.planner.algebra.QueryNodes;
-import com.google.common.collect.Sets;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import gangway.expression.ComparisonOperator;
 import gangway.expression.Expression;
 import gangway.expression.Expression.ColumnReference;
@@ -14,9 +11,12 @@ import gangway.expression.Expression.Comparison;
 import gangway.expression.Expression.Or;
 import gangway.expression.Expressions;
 import gangway.expression.function.FunctionRegistry;
+import gangway.plan.node.JoinInequality;
 import gangway.plan.node.JoinType;
+import gangway.planner.algebra.QueryNodes;
 import gangway.planner.rewrite.Predicates;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -219,7 +219,8 @@ final class JoinGraph {
         List<Conjunct> residual = extractKeys(attached == null ? newConjuncts : attached.conjuncts, left, right, keys);
         if (attached == null) {
             return new Edge(
-                    new JoinCondition(JoinType.INNER, keys, getExpressions(residual), null, findPeriodSide(residual, left)),
+                    new JoinCondition(
+                            JoinType.INNER, keys, getExpressions(residual), null, findPeriodSide(residual, left)),
                     List.of(),
                     multiplySelectivities(residual),
                     1);
@@ -229,20 +230,33 @@ final class JoinGraph {
             keys.add(attachment.inComparison);
         }
         return new Edge(
-                new JoinCondition(attachment.type, keys, getExpressions(residual), attachment.mark, findPeriodSide(residual, left)),
+                new JoinCondition(
+                        attachment.type,
+                        keys,
+                        getExpressions(residual),
+                        attachment.mark,
+                        findPeriodSide(residual, left)),
                 getExpressions(newConjuncts),
                 multiplySelectivities(residual),
                 multiplySelectivities(newConjuncts));
     }
 
     private JoinCondition.PeriodSide findPeriodSide(List<Conjunct> residual, long probeSet) {
-if (residual.size() < 2) { return JoinCondition.PeriodSide.NONE; }
-List<Expression> expressions = getExpressions(residual);
-BitSet probeIds = QueryNodes.getColumnIds(Sets.filter(Predicates.findColumns(expressions), column -> contains(probeSet, getInput(column))));
-if (JoinInequality.findPeriod(JoinInequality.fromConjuncts(expressions, probeIds::get)) != null) { return JoinCondition.PeriodSide.BUILD; }
-return JoinInequality.findPeriod(JoinInequality.fromConjuncts(expressions, id -> !probeIds.get(id))) != null ? JoinCondition.PeriodSide.PROBE : JoinCondition.PeriodSide.NONE; }
+        if (residual.size() < 2) {
+            return JoinCondition.PeriodSide.NONE;
+        }
+        List<Expression> expressions = getExpressions(residual);
+        BitSet probeIds = QueryNodes.getColumnIds(
+                Sets.filter(Predicates.findColumns(expressions), column -> contains(probeSet, getInput(column))));
+        if (JoinInequality.findPeriod(JoinInequality.fromConjuncts(expressions, probeIds::get)) != null) {
+            return JoinCondition.PeriodSide.BUILD;
+        }
+        return JoinInequality.findPeriod(JoinInequality.fromConjuncts(expressions, id -> !probeIds.get(id))) != null
+                ? JoinCondition.PeriodSide.PROBE
+                : JoinCondition.PeriodSide.NONE;
+    }
 
-static boolean contains(long set, long subset) {
+    static boolean contains(long set, long subset) {
         return (subset & ~set) == 0;
     }
 

@@ -12,6 +12,7 @@ import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expression.Comparison;
 import gangway.expression.Expressions;
 import gangway.plan.node.JoinType;
+import gangway.planner.algebra.Nullability;
 import gangway.planner.algebra.QueryNode;
 import gangway.planner.algebra.QueryNode.Extend;
 import gangway.planner.algebra.QueryNode.Filter;
@@ -19,9 +20,9 @@ import gangway.planner.algebra.QueryNode.Join;
 import gangway.planner.algebra.QueryNode.Mark;
 import gangway.planner.algebra.QueryNodes;
 import gangway.planner.physical.JoinGraph.Attachment;
-import gangway.planner.algebra.Nullability;
 import gangway.planner.rewrite.Predicates;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -123,18 +124,22 @@ final class JoinGraphBuilder {
                 Stream.concat(predicates.stream(), semiJoinConjuncts).toList());
         Subplan[] plans = new Subplan[inputs.size()];
         for (boolean isScan : List.of(true, false)) {
+            if (!isScan && Arrays.asList(plans).contains(null)) {
+                reducer.chooseSources();
+            }
             for (int index = 0; index < plans.length; index++) {
                 GraphInput input = inputs.get(index);
-                if (SemiJoinReducer.isRepeatable(input.node) != isScan) {
+                Attachment attachment = attachments.get(index);
+                boolean isMarked = attachment != null && attachment.mark() != null;
+                if ((SemiJoinReducer.isRepeatable(input.node) && !isMarked) != isScan) {
                     continue;
                 }
                 List<Integer> slots =
                         input.getSlots().stream().filter(usedSlots::get).boxed().toList();
-                Attachment attachment = attachments.get(index);
                 List<Expression> ownConjuncts =
                         attachment == null || attachment.type() == JoinType.FULL ? List.of() : attachment.conjuncts();
                 Subplan plan = planner.planExpressions(
-                        isScan ? input.node : reducer.reduceInput(input, ownConjuncts),
+                        isScan ? input.node : reducer.reduceInput(input, ownConjuncts, isMarked),
                         Lists.transform(slots, input::getField));
                 Streams.forEachPair(slots.stream(), plan.columns().stream(), columnsBySlot::put);
                 plans[index] = plan;

@@ -46,16 +46,37 @@ final class JoinStrategies {
     }
 
     /** Returns the work of all tasks of a join whose inputs are in place. */
-    static double estimateJoinWork(PlanContext context, Input probe, Input build, JoinCondition condition, int taskCount) {
+    static double estimateJoinWork(
+            PlanContext context, Input probe, Input build, JoinCondition condition, int taskCount) {
         double probeRowCount = probe.rowCount / (probe.locality.isPartitioned() ? taskCount : 1);
         double buildRowCount = build.rowCount / (build.locality.isPartitioned() ? taskCount : 1);
-        double rowsPerKey = condition.residual().isEmpty() ? 1 : Math.min(buildRowCount, build.rowCount / context.estimateGroups(Lists.transform(condition.keys(), KeyPair::build), build.rowCount));
-boolean searchesPeriods = condition.periodSide() == JoinCondition.PeriodSide.BUILD;
-if (condition.keys().isEmpty() && !searchesPeriods) { return taskCount * Costs.estimateNestedLoop(probeRowCount, buildRowCount, build.rowBytes); }
-// A semi, anti or mark join stops testing a row at its first match.
-double testsPerRow = searchesPeriods || !condition.type().emitsPairs() ? Math.log(Math.max(1, rowsPerKey)) : Math.max(0, rowsPerKey - 1);
-double matchedRowCount = Math.min(probeRowCount, probeRowCount * (build.rowCount / rowsPerKey) / (testsPerRow == 0 ? 1 : context.estimateGroups(Lists.transform(condition.keys(), KeyPair::probe), probe.rowCount)));
-return taskCount * (Costs.estimateHashJoin(probeRowCount, buildRowCount, build.rowBytes) + Costs.estimateNestedLoop(matchedRowCount, testsPerRow, 0)); }
+        double rowsPerKey = condition.residual().isEmpty()
+                ? 1
+                : Math.min(
+                        buildRowCount,
+                        build.rowCount
+                                / context.estimateGroups(
+                                        Lists.transform(condition.keys(), KeyPair::build), build.rowCount));
+        boolean searchesPeriods = condition.periodSide() == JoinCondition.PeriodSide.BUILD;
+        if (condition.keys().isEmpty() && !searchesPeriods) {
+            return taskCount * Costs.estimateNestedLoop(probeRowCount, buildRowCount, build.rowBytes);
+        }
+        // A semi, anti or mark join stops testing a row at its first match.
+        double testsPerRow = searchesPeriods || !condition.type().emitsPairs()
+                ? Math.log(Math.max(1, rowsPerKey))
+                : Math.max(0, rowsPerKey - 1);
+        double matchedRowCount = Math.min(
+                probeRowCount,
+                probeRowCount
+                        * (build.rowCount / rowsPerKey)
+                        / (testsPerRow == 0
+                                ? 1
+                                : context.estimateGroups(
+                                        Lists.transform(condition.keys(), KeyPair::probe), probe.rowCount)));
+        return taskCount
+                * (Costs.estimateHashJoin(probeRowCount, buildRowCount, build.rowBytes)
+                        + Costs.estimateNestedLoop(matchedRowCount, testsPerRow, 0));
+    }
 
     private boolean needsNoMovement() {
         if (!probe.locality.isPartitioned()) {
@@ -141,7 +162,8 @@ return taskCount * (Costs.estimateHashJoin(probeRowCount, buildRowCount, build.r
             Input sentBuild =
                     new Input(build.locality, build.rowCount * (1 + replicatedFraction * taskCount), build.rowBytes);
             double cost = Costs.weighWork(
-                            estimateJoinWork(context, probe.moveTo(locality), sentBuild.moveTo(locality), condition, taskCount),
+                            estimateJoinWork(
+                                    context, probe.moveTo(locality), sentBuild.moveTo(locality), condition, taskCount),
                             1.0 / taskCount)
                     + estimateMovement(probe, Movement.REPARTITION, 0, taskCount)
                     + estimateMovement(sentBuild, Movement.REPARTITION, 0, taskCount);
@@ -162,8 +184,8 @@ return taskCount * (Costs.estimateHashJoin(probeRowCount, buildRowCount, build.r
                 estimateLargestShare(keys, KeyPair::probe, condition.type().emitsUnmatchedProbeRows());
         double buildShare =
                 estimateLargestShare(keys, KeyPair::build, condition.type().emitsUnmatchedBuildRows());
-        double joinWork =
-                estimateJoinWork(context, probe.moveTo(probeLocality), build.moveTo(buildLocality), condition, taskCount);
+        double joinWork = estimateJoinWork(
+                context, probe.moveTo(probeLocality), build.moveTo(buildLocality), condition, taskCount);
         double cost = Costs.weighWork(joinWork, Math.max(1.0 / taskCount, probeShare))
                 + estimateMovement(probe, probeMovement, probeShare, taskCount)
                 + estimateMovement(build, buildMovement, buildShare, taskCount);

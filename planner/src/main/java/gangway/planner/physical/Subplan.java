@@ -107,7 +107,8 @@ record Subplan(
         context.splitPredicate(condition)
                 .domains()
                 .forEach((columnId, domain) -> context.updateEstimate(
-                        columnId, estimate -> estimate.restrictDomain(Selectivity.estimateDomain(estimate, domain))));
+                        columnId,
+                        estimate -> estimate.restrictDomain(Selectivity.estimateValueFraction(estimate, domain))));
     }
 
     /** Returns a plan whose columns are exactly {@code expressions}. A column reference keeps its id. */

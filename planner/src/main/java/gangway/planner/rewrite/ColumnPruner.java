@@ -86,6 +86,11 @@ final class ColumnPruner {
                 || !(pruneDefinitions(join.right(), QueryNodes.getUsedIds(join)) instanceof Aggregate groups)) {
             return false;
         }
+        return matchesOneGroup(join, groups);
+    }
+
+    /** Returns whether the condition of {@code join} selects at most one of {@code groups} for each left row. */
+    static boolean matchesOneGroup(Join join, Aggregate groups) {
         BitSet rightIds = QueryNodes.getOutputIds(groups);
         List<Expression> conjuncts = Expressions.splitConjuncts(join.condition());
         return QueryNodes.isDeterministic(join)

@@ -1,10 +1,11 @@
 package gangway.planner.rewrite;
 
-import gangway.planner.algebra.Nullability;
 import static gangway.planner.algebra.QueryNodes.addFilter;
 import static gangway.planner.algebra.QueryNodes.concatenate;
 
+import com.google.common.collect.Streams;
 import gangway.expression.Checkpoints;
+import gangway.expression.ComparisonOperator;
 import gangway.expression.Expression;
 import gangway.expression.Expression.And;
 import gangway.expression.Expression.ColumnReference;
@@ -16,6 +17,7 @@ import gangway.expression.Expressions;
 import gangway.expression.function.FunctionRegistry;
 import gangway.planner.algebra.Conjuncts;
 import gangway.planner.algebra.Definition;
+import gangway.planner.algebra.Nullability;
 import gangway.planner.algebra.QueryNode;
 import gangway.planner.algebra.QueryNode.Aggregate;
 import gangway.planner.algebra.QueryNode.Expand;
@@ -24,6 +26,7 @@ import gangway.planner.algebra.QueryNode.Filter;
 import gangway.planner.algebra.QueryNode.Generate;
 import gangway.planner.algebra.QueryNode.Join;
 import gangway.planner.algebra.QueryNode.Mark;
+import gangway.planner.algebra.QueryNode.Rows;
 import gangway.planner.algebra.QueryNode.Sort;
 import gangway.planner.algebra.QueryNode.Union;
 import gangway.planner.algebra.QueryNode.Window;
@@ -140,11 +143,18 @@ final class FilterPushdown {
                     new Extend(join, List.of(new Definition<>(mark.mark(), isSemi ? Constant.TRUE : Constant.FALSE))),
                     kept);
         }
-        List<Expression> own = Conjuncts.factorConjuncts(mark.condition());
+        List<Expression> own =
+                Conjuncts.factorConjuncts(isTwoValued ? new And(List.of(mark.condition(), test)) : mark.condition());
         QueryNode left = pushConjuncts(mark.left(), removeCovered(kept, mark.left()));
         QueryNode right = pushConjuncts(mark.right(), removeCovered(own, mark.right()));
         return addFilter(
-                new Mark(left, right, Expressions.combineConjuncts(own), mark.membershipTest(), mark.mark()), kept);
+                new Mark(
+                        left,
+                        right,
+                        Expressions.combineConjuncts(own),
+                        isTwoValued ? null : mark.membershipTest(),
+                        mark.mark()),
+                kept);
     }
 
     /** Omits the padded rows that {@code conjuncts} reject anyway. */
@@ -164,6 +174,12 @@ final class FilterPushdown {
 
     private static QueryNode pushIntoJoin(Join join, List<Expression> conjuncts) {
         Join.Kind kind = join.kind();
+        if (kind == Join.Kind.INNER && (isConstantRow(join.left()) || isConstantRow(join.right()))) {
+            QueryNode extended = isConstantRow(join.right())
+                    ? appendConstantRow(join.left(), join.right())
+                    : appendConstantRow(join.right(), join.left());
+            return pushConjuncts(extended, mergeConjuncts(join.condition(), conjuncts));
+        }
         List<Expression> kept = new ArrayList<>(kind == Join.Kind.INNER ? List.of() : conjuncts);
         if (kind == Join.Kind.LEFT && kept.removeIf(conjunct -> selectsPaddedRows(conjunct, join))) {
             List<Definition<Expression>> padding = QueryNodes.getOutputColumns(join.right()).stream()
@@ -173,6 +189,8 @@ final class FilterPushdown {
                     new Extend(new Join(Join.Kind.ANTI, join.left(), join.right(), join.condition()), padding), kept);
         }
         List<Expression> own = mergeConjuncts(join.condition(), kind == Join.Kind.INNER ? conjuncts : List.of());
+        QueryNode matches = new Join(Join.Kind.INNER, join.left(), join.right(), new And(List.copyOf(own)));
+        own.replaceAll(conjunct -> strengthenEquality(conjunct, matches));
         List<Expression> leftConjuncts = new ArrayList<>();
         List<Expression> rightConjuncts = List.of();
         if (kind == Join.Kind.INNER || kind == Join.Kind.SEMI) {
@@ -189,6 +207,35 @@ final class FilterPushdown {
                         pushConjuncts(join.right(), rightConjuncts),
                         Expressions.combineConjuncts(own)),
                 kept);
+    }
+
+    /** Returns whether {@code node} is one row of invariant values, such as a {@code WITH} item of report parameters. */
+    private static boolean isConstantRow(QueryNode node) {
+        return ((node instanceof Rows rows && rows.rows().size() == 1)
+                        || (node instanceof Extend extend && isConstantRow(extend.input())))
+                && QueryNodes.isDeterministic(node);
+    }
+
+    private static QueryNode appendConstantRow(QueryNode input, QueryNode row) {
+        if (row instanceof Extend extend) {
+            return new Extend(appendConstantRow(input, extend.input()), extend.definitions());
+        }
+        return QueryNodes.addColumns(
+                input,
+                Streams.zip(
+                                QueryNodes.getDefinedColumns(row).stream(),
+                                QueryNodes.getExpressions(row).stream(),
+                                Definition<Expression>::new)
+                        .toList());
+    }
+
+    /** Turns {@code IS NOT DISTINCT FROM} into an equality, which is transitive and filters scans, if {@code rows} have no NULL there. */
+    private static Expression strengthenEquality(Expression conjunct, QueryNode rows) {
+        return conjunct instanceof Comparison(ComparisonOperator operator, Expression left, Expression right)
+                        && operator == ComparisonOperator.NOT_DISTINCT
+                        && (Nullability.isNeverNull(rows, left) || Nullability.isNeverNull(rows, right))
+                ? new Comparison(ComparisonOperator.EQUAL, left, right)
+                : conjunct;
     }
 
     /** Returns whether {@code conjunct} is true exactly for the rows that a left join pads. */

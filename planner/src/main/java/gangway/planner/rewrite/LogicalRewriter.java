@@ -13,24 +13,23 @@ public final class LogicalRewriter {
     private static final int MAX_INFERENCE_ROUNDS = 3;
 
     private final SharedQueries sharedQueries;
-private final ColumnAllocator allocator;
+    private final ColumnAllocator allocator;
 
     private LogicalRewriter(QueryNode tree) {
         sharedQueries = new SharedQueries(tree);
-allocator = ColumnAllocator.continueAfter(tree);
+        allocator = ColumnAllocator.continueAfter(tree);
     }
 
     /** Returns a plan that computes only what {@code outputs} need, with each predicate as close to the scans as it can be. */
     public static LogicalPlan rewriteQuery(QueryNode tree, List<Expression> outputs) {
         LogicalRewriter rewriter = new LogicalRewriter(tree);
         QueryNode root = rewriter.rewriteTree(tree, QueryNodes.getColumnIds(outputs));
-        return new LogicalPlan(
-                root,
-                rewriter.sharedQueries.rewriteQueries(rewriter::rewriteTree), rewriter.allocator);
+        return new LogicalPlan(root, rewriter.sharedQueries.rewriteQueries(rewriter::rewriteTree), rewriter.allocator);
     }
 
     private QueryNode rewriteTree(QueryNode tree, BitSet outputIds) {
-        QueryNode pruned = ColumnPruner.pruneColumns(sharedQueries.replaceReferences(tree), outputIds);
+        QueryNode pruned = ColumnPruner.pruneColumns(
+                SubqueryMerger.mergeSubqueries(sharedQueries.replaceReferences(tree)), outputIds);
         QueryNode node =
                 FilterPushdown.pushFilters(BarrierRules.removeUnneededBarriers(FilterPushdown.pushFilters(pruned)));
         for (int round = 0; round < MAX_INFERENCE_ROUNDS; round++) {
@@ -40,7 +39,8 @@ allocator = ColumnAllocator.continueAfter(tree);
             }
             node = FilterPushdown.pushFilters(inferred);
         }
-        node = ColumnPruner.pruneColumns(RowLists.convertToJoins(node, allocator), outputIds);
+        node = DisjunctiveJoins.addHashKeys(RowLists.convertToJoins(node, allocator), allocator);
+        node = ColumnPruner.pruneColumns(node, outputIds);
         sharedQueries.recordReads(node);
         return node;
     }

@@ -1,47 +1,31 @@
 package gangway.planner.rewrite;
 
-import java.util.ArrayList;
-import gangway.expression.function.CoercionContext;
-import gangway.planner.algebra.ColumnAllocator;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Streams;
+import gangway.columnar.DataType;
+import gangway.expression.ComparisonOperator;
+import gangway.expression.Expression;
+import gangway.expression.Expression.And;
 import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expression.Comparison;
-import gangway.expression.ComparisonOperator;
-import gangway.columnar.DataType;
-import gangway.expression.Expression;
+import gangway.expression.Expression.InList;
+import gangway.expression.Expression.Or;
 import gangway.expression.Expressions;
-import java.util.function.Function;
+import gangway.expression.function.CoercionContext;
+import gangway.expression.function.TypeCoercion;
+import gangway.planner.algebra.ColumnAllocator;
+import gangway.planner.algebra.QueryNode;
+import gangway.planner.algebra.QueryNode.Filter;
+import gangway.planner.algebra.QueryNode.Join;
+import gangway.planner.algebra.QueryNode.Rows;
+import gangway.planner.algebra.QueryNodes;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import gangway.planner.algebra.QueryNode;
-import gangway.planner.algebra.QueryNodes;
-import com.google.common.collect.Streams;
-import gangway.expression.function.TypeCoercion;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
-import static java.util.Objects.requireNonNull;
-import gangway.planner.algebra.QueryNode.Scan;
-import gangway.planner.algebra.QueryNode.Rows;
-import gangway.planner.algebra.QueryNode.Filter;
-import gangway.planner.algebra.QueryNode.Extend;
-import gangway.planner.algebra.QueryNode.Generate;
-import gangway.planner.algebra.QueryNode.Expand;
-import gangway.planner.algebra.QueryNode.Aggregate;
-import gangway.planner.algebra.QueryNode.Window;
-import gangway.planner.algebra.QueryNode.Sort;
-import gangway.planner.algebra.QueryNode.Join;
-import gangway.planner.algebra.QueryNode.Mark;
-import gangway.planner.algebra.QueryNode.Recursion;
-import gangway.planner.algebra.QueryNode.WorkTable;
-import gangway.planner.algebra.QueryNode.Union;
-import gangway.planner.algebra.QueryNode.Shared;
-import gangway.planner.algebra.QueryNode.SharedScan;
-import gangway.expression.Expression.And;
-import gangway.expression.Expression.Or;
-import gangway.expression.Expression.Not;
-import gangway.expression.Expression.IsNull;
-import gangway.expression.Expression.Call;
-import gangway.expression.Expression.Cast;
-import gangway.expression.Expression.InList;
 
 /** Turns a long list of rows, as in {@code (a, b) IN ((1, 2), (3, 4))}, into a semi join, whose time does not grow with the list. */
 final class RowLists {
@@ -51,7 +35,8 @@ final class RowLists {
     private RowLists() {}
 
     static QueryNode convertToJoins(QueryNode original, ColumnAllocator allocator) {
-        QueryNode node = QueryNodes.mapNode(original, input -> convertToJoins(input, allocator), UnaryOperator.identity());
+        QueryNode node =
+                QueryNodes.mapNode(original, input -> convertToJoins(input, allocator), UnaryOperator.identity());
         if (!(node instanceof Filter filter)) {
             return node;
         }
@@ -65,11 +50,20 @@ final class RowLists {
             }
             List<ColumnReference> columns = new ArrayList<>();
             List<Expression> equalities = new ArrayList<>();
-            List<List<Expression>> values = rows.stream().<List<Expression>>map(_ -> new ArrayList<>()).toList();
+            List<List<Expression>> values =
+                    rows.stream().<List<Expression>>map(_ -> new ArrayList<>()).toList();
             for (ColumnReference key : rows.getFirst().keySet()) {
-                List<Expression> members = rows.stream().map(row -> requireNonNull(row.get(key))).toList();
-                DataType type = members.stream().map(Expression::type).distinct().reduce(TypeCoercion::getKeyType).orElseThrow();
-                Streams.forEachPair(values.stream(), members.stream(), (row, member) -> row.add(TypeCoercion.coerce(member, type, CoercionContext.IMPLICIT)));
+                List<Expression> members =
+                        rows.stream().map(row -> requireNonNull(row.get(key))).toList();
+                DataType type = members.stream()
+                        .map(Expression::type)
+                        .distinct()
+                        .reduce(TypeCoercion::getKeyType)
+                        .orElseThrow();
+                Streams.forEachPair(
+                        values.stream(),
+                        members.stream(),
+                        (row, member) -> row.add(TypeCoercion.coerce(member, type, CoercionContext.IMPLICIT)));
                 columns.add(allocator.createColumn(type));
                 equalities.add(new Comparison(ComparisonOperator.EQUAL, key, columns.getLast()));
                 // The list of each column selects shards and blocks.
@@ -77,7 +71,9 @@ final class RowLists {
             }
             joins.add(input -> new Join(Join.Kind.SEMI, input, new Rows(columns, values), new And(equalities)));
         }
-        return joins.stream().reduce(Function.identity(), Function::andThen).apply(QueryNodes.addFilter(filter.input(), conjuncts));
+        return joins.stream()
+                .reduce(Function.identity(), Function::andThen)
+                .apply(QueryNodes.addFilter(filter.input(), conjuncts));
     }
 
     /** Returns the values that each disjunct requires, or no rows unless all only equate the same columns with invariant values. */
@@ -91,7 +87,9 @@ final class RowLists {
             rows.add(row);
             for (Expression term : Expressions.splitConjuncts(disjunct)) {
                 if (!(term instanceof Comparison(ComparisonOperator operator, ColumnReference key, Expression value))
-                        || operator != ComparisonOperator.EQUAL || !Predicates.isInvariant(value) || row.put(key, value) != null) {
+                        || operator != ComparisonOperator.EQUAL
+                        || !Predicates.isInvariant(value)
+                        || row.put(key, value) != null) {
                     return List.of();
                 }
             }
