@@ -93,6 +93,14 @@ class TransactionTest extends ClientTestBase {
         client.assertRows("SELECT id FROM inbox ORDER BY id", "1", "2", "3");
     }
 
+    @Test
+    void refusesAReadAfterTheTicketOfAnEarlierWriteWasCancelled() throws SQLException {
+        client.execute("BEGIN", "CREATE TABLE abandoned AS SELECT 1", "TABLE abandoned");
+        otherClient.execute("CANCEL TICKETS WHERE sql LIKE 'INSERT%abandoned%'");
+
+        client.assertError("40001", "TABLE abandoned");
+    }
+
     private void createInbox() throws SQLException {
         client.execute(
                 "DROP SCHEMA IF EXISTS mail CASCADE",

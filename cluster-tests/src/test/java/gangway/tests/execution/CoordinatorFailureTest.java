@@ -47,9 +47,14 @@ class CoordinatorFailureTest extends ExecutionTestBase {
                 nodes.resumeNode("coordinator-1");
             }
 
-            assertThat(answers)
+            assertThatThrownBy(answers.getLast()::get)
+                    .cause()
+                    .isInstanceOfSatisfying(
+                            SQLException.class,
+                            failure -> assertThat(failure.getSQLState()).isEqualTo("40001"));
+            assertThat(answers.subList(0, 3))
                     .extracting(answer -> answer.get())
-                    .containsExactly("10 at 9", "10 at 9", "1 at 0", "2 at 0");
+                    .containsExactly("10 at 9", "10 at 9", "1 at 0");
             assertThat(
                             nodes.queryRows(
                                     "SELECT state, count(*) FROM gangway.tickets WHERE team = 'adopted' AND coordinator = 'coordinator-0' GROUP BY 1"))

@@ -291,7 +291,10 @@ public final class CoordinatorController {
             case Event.PlanRequired(long ticketId) -> queries.onPlanRequired(ticketId);
             case Event.TicketAdopted(long ticketId, QueryRequest request) ->
                 queries.onAdopted(allocateId(), ticketId, request);
-            case Event.TicketRevoked(long ticketId, SqlError error) -> queries.onRevoked(ticketId, error);
+            case Event.TicketRevoked(long ticketId, SqlError error) -> {
+                effects.add(new CoordinatorEffect.TicketRevoked(ticketId));
+                queries.onRevoked(ticketId, error);
+            }
             case Event.RequestCompleted completed -> requests.onCompleted(completed, nowMillis);
         }
     }

@@ -24,6 +24,9 @@ public sealed interface CoordinatorEffect {
     /** The lease has ended, and with it every snapshot pin that was requested so far. */
     record SnapshotsLost() implements CoordinatorEffect {}
 
+    /** The managers have ended a ticket or taken it away. If it had a write that awaited its commit, that is aborted. */
+    record TicketRevoked(long ticketId) implements CoordinatorEffect {}
+
     /** The worker has died or restarted, so attempts that still wait for it will not complete. */
     record WorkerLost(int workerIndex) implements CoordinatorEffect {}
 

@@ -26,7 +26,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedTransferQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -68,6 +70,7 @@ public final class ControlPlane {
     private final Map<Long, CompletableFuture<ReadResult>> pendingReads = new HashMap<>();
     private final Map<Long, SnapshotPin> pinsByRequestId = new HashMap<>();
     private final CompletableFuture<Integer> registration = new CompletableFuture<>();
+    private final Set<Long> openWriteTicketIds = ConcurrentHashMap.newKeySet();
     private volatile Catalog catalog = Catalog.INITIAL;
 
     /** {@code queryEffects} receives the effects that concern queries, in order and under a lock, so it only enqueues. */
@@ -122,6 +125,11 @@ public final class ControlPlane {
             return controller.pinSnapshot(requestId);
         });
         return pin;
+    }
+
+    /** Returns the tickets of open transactions' writes. Transactions maintain the set, and an abort by the managers removes from it. */
+    public Set<Long> getOpenWriteTicketIds() {
+        return openWriteTicketIds;
     }
 
     /** Rolls back writes. Their tickets end with {@code error}. */
@@ -239,7 +247,9 @@ public final class ControlPlane {
             case CoordinatorEffect.SnapshotsLost() -> {
                 pinsByRequestId.values().forEach(SnapshotPin::markEnded);
                 pinsByRequestId.clear();
+                openWriteTicketIds.clear();
             }
+            case CoordinatorEffect.TicketRevoked(long ticketId) -> openWriteTicketIds.remove(ticketId);
             case CoordinatorEffect.RequestCompleted completed -> {
                 CompletableFuture<Catalog> future = requireNonNull(pendingRequests.remove(completed.requestId()));
                 SqlError error = completed.error();

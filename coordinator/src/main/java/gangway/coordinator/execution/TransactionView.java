@@ -1,21 +1,30 @@
 package gangway.coordinator.execution;
 
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a transaction sees: its uncommitted changes on top of a committed catalog. Thread-safe.
  *
  * @param snapshot the completed pin of a {@code REPEATABLE READ} transaction, or null to read the latest version
+ * @param areWritesOpen false once the managers have aborted one of the writes, whose files are then deleted
  */
 public record TransactionView(
-        List<CatalogChange> changes, @Nullable SnapshotPin snapshot) {
-    public static final TransactionView EMPTY = new TransactionView(List.of(), null);
+        List<CatalogChange> changes, @Nullable SnapshotPin snapshot, BooleanSupplier areWritesOpen) {
+    public static final TransactionView EMPTY = new TransactionView(List.of(), null, () -> true);
 
-    /** Returns the committed version that the transaction reads. Throws 40001 if its snapshot has been lost. */
+    /** Returns the committed version that the transaction reads. Throws 40001 if its snapshot or a write has been lost. */
     public Catalog selectBase(Catalog latest) {
+        if (!areWritesOpen.getAsBoolean()) {
+            throw new SqlException(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "an earlier write of the transaction was lost, because its ticket was cancelled or its coordinator's lease expired");
+        }
         if (snapshot == null) {
             return latest;
         }

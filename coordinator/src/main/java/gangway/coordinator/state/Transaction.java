@@ -120,7 +120,11 @@ public final class Transaction {
     }
 
     public TransactionView captureView() {
-        return new TransactionView(getChanges(), snapshot == null ? null : snapshot.pin());
+        List<Long> ticketIds = writes.stream().map(Write::ticketId).toList();
+        return new TransactionView(
+                getChanges(),
+                snapshot == null ? null : snapshot.pin(),
+                () -> controlPlane.getOpenWriteTicketIds().containsAll(ticketIds));
     }
 
     public boolean hasSnapshot() {
@@ -176,6 +180,7 @@ public final class Transaction {
         result.writeIds().forEach(writeId -> writes.add(new Write(writeId, ticketId)));
         // All changes are applied as one commit, in which a write does not conflict with earlier ones.
         changes.addAll(result.changes());
+        controlPlane.getOpenWriteTicketIds().add(ticketId);
         overlay = null;
         if (snapshot != null) {
             // As in PostgreSQL, a write fails at once if its rows have changed since the snapshot.
@@ -289,7 +294,7 @@ public final class Transaction {
             cancellation.throwIfCanceled();
             List<Write> committedWrites = List.copyOf(writes);
             // From here on the commit command decides the outcome of the writes, so they must not be aborted.
-            writes.clear();
+            truncateWrites(0);
             awaitCommit(
                     controlPlane.commitTransaction(getChanges(), listWriteIds(committedWrites), request),
                     committedWrites);
@@ -316,7 +321,7 @@ public final class Transaction {
         Savepoint savepoint = savepoints.getLast();
         if (writes.size() > savepoint.writeCount()) {
             controlPlane.abortWrites(listWriteIds(writes.subList(savepoint.writeCount(), writes.size())), cause);
-            truncateList(writes, savepoint.writeCount());
+            truncateWrites(savepoint.writeCount());
         }
         truncateList(changes, savepoint.changeCount());
         guards.truncateGuards(savepoint.guardCount());
@@ -344,6 +349,12 @@ public final class Transaction {
         if (snapshot != null) {
             snapshot.close();
             snapshot = null;
+        }
+    }
+
+    private void truncateWrites(int writeCount) {
+        while (writes.size() > writeCount) {
+            controlPlane.getOpenWriteTicketIds().remove(writes.removeLast().ticketId());
         }
     }
 

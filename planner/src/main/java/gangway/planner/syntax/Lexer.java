@@ -275,7 +275,9 @@ final class Lexer {
     }
 
     static boolean isDigit(char character, int radix) {
-        return character < 128 && Character.digit(character, radix) >= 0;
+        return radix == 10
+                ? character >= '0' && character <= '9'
+                : character < 128 && Character.digit(character, radix) >= 0;
     }
 
     private static boolean isIdentifierStart(char character) {

@@ -154,7 +154,7 @@ final class SimulatedCoordinator extends SimulatedNode {
             case CoordinatorEffect.SendToManager send -> sendMessage(send.address(), send.message());
             case CoordinatorEffect.SendToWorker send -> sendMessage(send.address(), send.message());
 
-            case CoordinatorEffect.SnapshotsLost() -> {}
+            case CoordinatorEffect.SnapshotsLost _, CoordinatorEffect.TicketRevoked _ -> {}
             case CoordinatorEffect.CatalogUpdated _,
                     CoordinatorEffect.HealthUpdated _,
                     CoordinatorEffect.DrainStarted _,
