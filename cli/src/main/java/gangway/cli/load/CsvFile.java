@@ -40,6 +40,9 @@ final class CsvFile implements SourceFile {
     /** The field index of each of {@link #columns}. A field with neither a name nor a value is no column. */
     private final int[] fieldIndexes;
 
+    /** Whether a column name starts with a digit. */
+    private final boolean hasNumberedName;
+
     private int batchRowCount;
     private int batchBytes;
 
@@ -49,6 +52,7 @@ final class CsvFile implements SourceFile {
         options = context.options;
         layout = CsvLayout.detectLayout(path, options);
         List<String> header = layout.firstRow().fields();
+        hasNumberedName = header.stream().anyMatch(name -> name.matches("\\s*\\d.*"));
         profiles = Stream.generate(ColumnProfile::new).limit(header.size()).toList();
         visitRows("Analyzing", this::profileRow);
         fieldIndexes = IntStream.range(0, header.size())
@@ -138,7 +142,8 @@ final class CsvFile implements SourceFile {
 
     /** Returns whether the record is the header of another file that was appended to this one. */
     private boolean repeatsHeader(CsvRecords records, List<String> header) throws LoadException {
-        if (!hasColumnNames() || !header.contains(foldName(records.getField(0)))) {
+        boolean startsWithDigit = !records.isMissing(0) && Character.isDigit(records.getBytes()[records.getStart(0)]);
+        if (!hasColumnNames() || (startsWithDigit && !hasNumberedName) || !header.contains(foldName(records.getField(0)))) {
             return false;
         }
         List<String> names = foldNames(records.getFields());

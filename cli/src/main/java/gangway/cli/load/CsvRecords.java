@@ -1,5 +1,6 @@
 package gangway.cli.load;
 
+import gangway.columnar.Buffers;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -40,6 +41,10 @@ final class CsvRecords implements AutoCloseable {
     private final byte[] chunk = new byte[64 << 10];
     private boolean isInputEnded;
 
+    // The bounds of each value of the current record. An unquoted empty field has equal bounds too.
+    private int[] starts = {};
+    private int[] ends = {};
+
     /** {@code verb} names the pass in progress reports. */
     CsvRecords(Path path, char delimiter, FileOptions options, String verb) throws IOException {
         nullText = options.nullText.getBytes(UTF_8);
@@ -76,6 +81,7 @@ final class CsvRecords implements AutoCloseable {
             while (true) {
                 while (scanner.scanRecord()) {
                     if (hasValueFrom(0)) {
+                        findValueBounds();
                         return true;
                     }
                 }
@@ -118,21 +124,31 @@ final class CsvRecords implements AutoCloseable {
     }
 
     int getStart(int index) {
-        return scanner.getStart(index) + (isTextFormula(index) ? 2 : 0);
+        return starts[index];
     }
 
     int getEnd(int index) {
-        return scanner.getEnd(index) - (isTextFormula(index) ? 1 : 0);
+        return ends[index];
     }
 
     /** Returns whether a field that is not missing has the form ="01067", which makes a spreadsheet keep it as text. */
     boolean isTextFormula(int index) {
+        return ends[index] != scanner.getEnd(index);
+    }
+
+    private void findValueBounds() {
+        starts = Buffers.ensureCapacity(starts, scanner.getFieldCount());
+        ends = Buffers.ensureCapacity(ends, scanner.getFieldCount());
         byte[] bytes = scanner.getBytes();
-        int start = scanner.getStart(index);
-        int length = scanner.getEnd(index) - start;
-        return length > 2
-                && bytes[start] == '='
-                && TEXT_FORMULA.matcher(new String(bytes, start, length, UTF_8)).matches();
+        for (int index = 0; index < scanner.getFieldCount(); index++) {
+            int end = scanner.getEnd(index);
+            int start = scanner.isNull(index) ? end : scanner.getStart(index);
+            boolean isFormula = end - start > 2
+                    && bytes[start] == '='
+                    && TEXT_FORMULA.matcher(new String(bytes, start, end - start, UTF_8)).matches();
+            starts[index] = isFormula ? start + 2 : start;
+            ends[index] = isFormula ? end - 1 : end;
+        }
     }
 
     String getLocation() {
@@ -141,7 +157,7 @@ final class CsvRecords implements AutoCloseable {
 
     /** Returns whether the field is absent, empty or the text of {@code --null}. */
     boolean isMissing(int index) {
-        if (index >= scanner.getFieldCount() || scanner.isNull(index)) {
+        if (index >= scanner.getFieldCount()) {
             return true;
         }
         int start = getStart(index);
@@ -152,7 +168,7 @@ final class CsvRecords implements AutoCloseable {
     }
 
     String getField(int index) {
-        return index >= scanner.getFieldCount() || scanner.isNull(index)
+        return index >= scanner.getFieldCount()
                 ? ""
                 : new String(scanner.getBytes(), getStart(index), getEnd(index) - getStart(index), UTF_8);
     }
