@@ -33,6 +33,8 @@ import java.util.TreeMap;
  * and makes the segments durable on the shards' replicas. Confined to one driver.
  */
 final class TableWriter implements BatchSink, AutoCloseable {
+    private static final long MAX_SCRATCH_BYTES = 24L << 20;
+
     private final PlanNode.TableWrite node;
     private final QueryContext query;
     private final TaskServices services;
@@ -198,7 +200,7 @@ final class TableWriter implements BatchSink, AutoCloseable {
 
     /** Ends the largest row groups early while the quota does not cover the buffered rows. */
     private void reserveMemory() {
-        while (retainedBytes > reservedBytes && !query.getMemoryQuota().tryReserve(retainedBytes - reservedBytes)) {
+        while (getRequiredBytes() > reservedBytes && !query.getMemoryQuota().tryReserve(getRequiredBytes() - reservedBytes)) {
             SegmentEncoder largest = writersByShard.values().stream()
                     .map(ShardWriter::getEncoder)
                     .max(Comparator.comparingLong(SegmentEncoder::getRetainedBytes))
@@ -207,7 +209,12 @@ final class TableWriter implements BatchSink, AutoCloseable {
             largest.flushRowGroup();
             retainedBytes += largest.getRetainedBytes();
         }
-        reservedBytes = Math.max(reservedBytes, retainedBytes);
+        reservedBytes = Math.max(reservedBytes, getRequiredBytes());
+    }
+
+    /** Includes an estimate of the arrays that sorting and encoding one row group take. */
+    private long getRequiredBytes() {
+        return retainedBytes + Math.min(retainedBytes, MAX_SCRATCH_BYTES);
     }
 
     private ShardWriter getWriter(int shard) {
