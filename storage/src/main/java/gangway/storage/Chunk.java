@@ -34,8 +34,6 @@ record Chunk(
         @Nullable Chunk scales,
         @Nullable ValueIndex index) {
 
-    private static final int MAX_SMALL_DICTIONARY_SIZE = 64;
-
     /** The meaning of a row's integer. The names are part of the format. */
     enum Encoding {
         /** The element of a {@code LongVector}. */
@@ -152,10 +150,6 @@ record Chunk(
         if (index != null) {
             visitor.accept(index.extent());
         }
-    }
-
-    boolean hasLargeDictionary() {
-        return dictionary != null && dictionary.getSize() > MAX_SMALL_DICTIONARY_SIZE;
     }
 
     boolean isText() {

@@ -53,10 +53,6 @@ final class FilterEvaluator {
         return match == ZoneMatch.ALL && chunk.hasNulls() ? ZoneMatch.UNKNOWN : match;
     }
 
-    boolean usesIndex() {
-        return getChunk().index() != null && filter.fingerprints() != null;
-    }
-
     /** Clears the bits of the granules that the chunk's index excludes, and returns false if none remains. */
     boolean retainIndexedGranules(RowGroup rowGroup, ExtentReader indexReader, int[] granulesByBlock) {
         ValueIndex index = getChunk().index();

@@ -44,15 +44,6 @@ final class RowGroupFilter {
         return true;
     }
 
-    /** Returns whether {@link #enterRowGroup} has read an index or searched a large dictionary. */
-    boolean isCostlyToEnter() {
-        boolean isCostly = false;
-        for (int index = 0; index < groupFilterCount; index++) {
-            isCostly |= groupFilters[index].usesIndex() || groupFilters[index].getChunk().hasLargeDictionary();
-        }
-        return isCostly;
-    }
-
     /** Returns the greatest size of a row in the columns that are still to be tested. */
     int getBytesPerRow() {
         int bytesPerRow = 0;

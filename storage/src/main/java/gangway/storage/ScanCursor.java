@@ -42,7 +42,6 @@ public final class ScanCursor {
     private int nextRow;
     private int endRow;
     private int maxBatchRowCount;
-    private boolean staysInRowGroup;
     private long scannedRowCount;
 
     ScanCursor(TableScan scan, List<StoredColumn> columns, List<PreparedFilter> filters) {
@@ -115,10 +114,6 @@ public final class ScanCursor {
     }
 
     private boolean advanceToMorsel() {
-        if (source != null && !staysInRowGroup) {
-            scan.requeueRowGroup(source);
-            source = null;
-        }
         Morsel morsel = source == null ? null : scan.takeMorsel(source);
         while (morsel == null) {
             source = scan.takeRowGroup();
@@ -127,7 +122,6 @@ public final class ScanCursor {
             }
             if (filter.enterRowGroup(source.rowGroup)) {
                 maxBatchRowCount = computeMaxBatchRowCount(source.rowGroup);
-                staysInRowGroup = filter.isCostlyToEnter() || readsLargeDictionary(source.rowGroup);
                 morsel = scan.takeMorsel(source);
             } else {
                 source.skipAllBlocks();
@@ -136,16 +130,6 @@ public final class ScanCursor {
         blockIndex = morsel.startBlockIndex();
         endBlockIndex = morsel.endBlockIndex();
         return true;
-    }
-
-    private boolean readsLargeDictionary(RowGroup rowGroup) {
-        for (ColumnReader reader : readers) {
-            Chunk chunk = reader.findChunk(rowGroup);
-            if (chunk != null && chunk.hasLargeDictionary()) {
-                return true;
-            }
-        }
-        return false;
     }
 
     private int computeMaxBatchRowCount(RowGroup rowGroup) {

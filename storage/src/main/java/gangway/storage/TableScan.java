@@ -15,9 +15,8 @@ import org.roaringbitmap.RoaringBitmap;
  * One pass over some shards of a table. Together its cursors return each live, matching row exactly once; a single cursor
  * returns each shard's rows in stored order. Thread-safe.
  *
- * <p>The shards advance in step. Rows that were loaded together tend to have nearby keys, so the parts of join and group
- * tables that one shard's morsel brings into the CPU cache serve the other shards' too. A cursor stays in a row group,
- * though, if it has used an index or a large dictionary there, whose translation it would otherwise repeat.
+ * <p>A cursor stays in one row group until it ends, so that what it and the operators derive from a dictionary is used
+ * for all of the group's rows. When no row group is left, cursors share the morsels of the unfinished ones.
  */
 public final class TableScan {
     private static final int BLOCKS_PER_MORSEL = 4;
@@ -33,10 +32,6 @@ public final class TableScan {
         private PendingRowGroup(RowGroup rowGroup, @Nullable RoaringBitmap deletedRows) {
             this.rowGroup = rowGroup;
             this.deletedRows = deletedRows;
-        }
-
-        private boolean isExhausted() {
-            return takenBlockCount.get() >= rowGroup.getBlockCount();
         }
 
         /** Records that no row can match. */
@@ -90,23 +85,13 @@ public final class TableScan {
         return sortBound.needsBlock(block.minimum(), block.maximum(), block.hasNulls());
     }
 
-    /** Lets the other shards' row groups of the round go before the remaining morsels of {@code pending}. */
-    synchronized void requeueRowGroup(PendingRowGroup pending) {
-        if (roundIndex < rounds.size() && !pending.isExhausted() && startedRowGroups.remove(pending)) {
-            getCurrentRound().add(pending);
-        }
-    }
-
-    private Queue<PendingRowGroup> getCurrentRound() {
-        return rounds.get(isReversed ? rounds.size() - 1 - roundIndex : roundIndex);
-    }
-
     /** Returns a row group that may have morsels left, or null at the end of the scan. */
     synchronized @Nullable PendingRowGroup takeRowGroup() {
-        startedRowGroups.removeIf(PendingRowGroup::isExhausted);
+        startedRowGroups.removeIf(started -> started.takenBlockCount.get() >= started.rowGroup.getBlockCount());
         PendingRowGroup pending = null;
         while (pending == null && roundIndex < rounds.size()) {
-            pending = getCurrentRound().poll();
+            pending = rounds.get(isReversed ? rounds.size() - 1 - roundIndex : roundIndex)
+                    .poll();
             roundIndex += pending == null ? 1 : 0;
         }
         pending = pending == null ? startedRowGroups.poll() : pending;

@@ -143,7 +143,9 @@ final class CsvFile implements SourceFile {
     /** Returns whether the record is the header of another file that was appended to this one. */
     private boolean repeatsHeader(CsvRecords records, List<String> header) throws LoadException {
         boolean startsWithDigit = !records.isMissing(0) && Character.isDigit(records.getBytes()[records.getStart(0)]);
-        if (!hasColumnNames() || (startsWithDigit && !hasNumberedName) || !header.contains(foldName(records.getField(0)))) {
+        if (!hasColumnNames()
+                || (startsWithDigit && !hasNumberedName)
+                || !header.contains(foldName(records.getField(0)))) {
             return false;
         }
         List<String> names = foldNames(records.getFields());

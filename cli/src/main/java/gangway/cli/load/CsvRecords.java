@@ -1,12 +1,12 @@
 package gangway.cli.load;
 
-import gangway.columnar.Buffers;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
 import com.google.common.io.CharSource;
 import com.google.common.io.CountingInputStream;
+import gangway.columnar.Buffers;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.formats.RecordScanner;
@@ -145,7 +145,9 @@ final class CsvRecords implements AutoCloseable {
             int start = scanner.isNull(index) ? end : scanner.getStart(index);
             boolean isFormula = end - start > 2
                     && bytes[start] == '='
-                    && TEXT_FORMULA.matcher(new String(bytes, start, end - start, UTF_8)).matches();
+                    && TEXT_FORMULA
+                            .matcher(new String(bytes, start, end - start, UTF_8))
+                            .matches();
             starts[index] = isFormula ? start + 2 : start;
             ends[index] = isFormula ? end - 1 : end;
         }

@@ -200,7 +200,8 @@ final class TableWriter implements BatchSink, AutoCloseable {
 
     /** Ends the largest row groups early while the quota does not cover the buffered rows. */
     private void reserveMemory() {
-        while (getRequiredBytes() > reservedBytes && !query.getMemoryQuota().tryReserve(getRequiredBytes() - reservedBytes)) {
+        while (getRequiredBytes() > reservedBytes
+                && !query.getMemoryQuota().tryReserve(getRequiredBytes() - reservedBytes)) {
             SegmentEncoder largest = writersByShard.values().stream()
                     .map(ShardWriter::getEncoder)
                     .max(Comparator.comparingLong(SegmentEncoder::getRetainedBytes))
