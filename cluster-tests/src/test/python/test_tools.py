@@ -25,6 +25,29 @@ def test_asyncpg_pool_resets_its_connection():
     assert asyncio.run(run_queries()) == [2, []]
 
 
+def test_schema_dump_recreates_the_definitions(connection, schema):
+    def dump_schema():
+        program = Path(sys.executable).with_name("pg_dump")
+        command = [program, "--schema-only", "--restrict-key=key", "--schema", schema]
+        return subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True).stdout
+
+    connection.execute("""
+        CREATE TABLE lanes (id int NOT NULL, "Origin" varchar(3) DEFAULT 'HAM', rate numeric(6, 2))
+            WITH (shards = 3) DISTRIBUTED BY (id, "Origin") CLUSTER BY ("Origin", rate);
+        CREATE TABLE ports (code text) DISTRIBUTED REPLICATED;
+        CREATE VIEW cheap_lanes AS SELECT id FROM lanes WHERE rate < 5;
+        COMMENT ON COLUMN lanes.rate IS 'Per tonne';
+        GRANT SELECT ON lanes TO PUBLIC
+    """)
+    dump = dump_schema()
+    for text in ["id integer NOT NULL", "HAM", "shards='3'", "cluster_by", "replicated", "rate < 5", "Per tonne", "TO PUBLIC"]:
+        assert text in dump
+
+    connection.execute(f"DROP SCHEMA {schema} CASCADE")
+    run_psql(dump)
+    assert dump_schema() == dump
+
+
 @pytest.mark.parametrize(
     "sql, expected",
     [

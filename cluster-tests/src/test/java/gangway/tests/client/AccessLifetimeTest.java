@@ -120,6 +120,22 @@ final class AccessLifetimeTest extends ClientTestBase {
     }
 
     @Test
+    void appliesAUsersDefaultSettingsToNewConnections() throws Exception {
+        client.execute(
+                "CREATE USER lee TEAM finance",
+                "ALTER USER lee SET search_path = finance, public",
+                "ALTER USER lee SET statement_timeout = 60000");
+        try (SqlClient user = connect(1, "lee")) {
+            user.assertRows("SELECT id, current_setting('statement_timeout') FROM pay", "1|1min");
+            user.assertError("42501", "ALTER USER sam RESET ALL");
+            user.execute("ALTER USER lee RESET statement_timeout");
+        }
+        try (SqlClient user = connect(0, "lee")) {
+            user.assertRows("SELECT id, current_setting('statement_timeout') FROM pay", "1|0");
+        }
+    }
+
+    @Test
     void refusesPasswordHashesOfOtherFormats() {
         client.assertError("0A000", "ALTER USER sam PASSWORD 'md5" + "0a".repeat(16) + "'");
         client.assertError("0A000", "ALTER USER sam PASSWORD 'SCRAM-SHA-256$4096:c2FsdA==$a:b'");

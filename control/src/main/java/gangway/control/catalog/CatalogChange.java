@@ -114,6 +114,8 @@ public sealed interface CatalogChange {
     /** Leaves the user's teams as they are at the commit, so that it cannot undo a concurrent revocation. */
     record SetPassword(String userName, String passwordVerifier) implements MembershipChange {}
 
+    record SetUserSettings(String userName, Map<String, String> settings) implements MembershipChange {}
+
     record DropUser(String name) implements MembershipChange {}
 
     record RegisterWorker(Worker worker) implements MembershipChange {}

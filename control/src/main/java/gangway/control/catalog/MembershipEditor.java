@@ -38,11 +38,10 @@ final class MembershipEditor {
                 checkUserExists(user.name());
                 putUser(user);
             }
-            case CatalogChange.SetPassword(String name, String passwordVerifier) -> {
-                checkUserExists(name);
-                User user = requireNonNull(draft.users.get(name));
-                putUser(new User(name, passwordVerifier, user.teams(), user.isAdministrator(), user.id()));
-            }
+            case CatalogChange.SetPassword(String name, String passwordVerifier) ->
+                putUser(getUser(name).withPassword(passwordVerifier));
+            case CatalogChange.SetUserSettings update ->
+                putUser(getUser(update.userName()).withSettings(update.settings()));
             case CatalogChange.DropUser(String name) -> {
                 checkUserExists(name);
                 draft.users.remove(name);
@@ -130,6 +129,11 @@ final class MembershipEditor {
             throw createUndefinedError("team", name);
         }
         return team;
+    }
+
+    private User getUser(String name) {
+        checkUserExists(name);
+        return requireNonNull(draft.users.get(name));
     }
 
     private void checkUserExists(String name) {

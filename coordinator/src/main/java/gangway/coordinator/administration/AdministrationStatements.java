@@ -57,6 +57,8 @@ public final class AdministrationStatements {
                         "CREATE ROLE",
                         users.createUser(
                                 create, session.getServices().getControlPlane().allocateObjectId()));
+            case AdministrationStatement.AlterUserSetting alter ->
+                applyChanges("ALTER ROLE", users.changeSetting(alter));
             case AdministrationStatement.AlterUser alter -> applyChanges("ALTER ROLE", List.of(users.alterUser(alter)));
             case AdministrationStatement.DropUser drop
             when drop.ifExists() && !catalog.users().containsKey(drop.name()) -> skipDrop("role", drop.name());

@@ -2,19 +2,26 @@ package gangway.coordinator.administration;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Lists;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.TeamOptions;
 import gangway.control.catalog.User;
+import gangway.coordinator.pgcatalog.Identifiers;
 import gangway.coordinator.security.AccessControl;
 import gangway.coordinator.security.Authenticator;
 import gangway.coordinator.security.ScramVerifier;
+import gangway.coordinator.state.Setting;
+import gangway.coordinator.state.Settings;
 import gangway.planner.syntax.AdministrationStatement;
+import gangway.planner.syntax.SessionStatement;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 
 /** Authorizes and translates the statements about users. A password leaves this class only as a SCRAM verifier. */
 final class UserChanges {
@@ -34,8 +41,8 @@ final class UserChanges {
         if (name.equals(Authenticator.ADMINISTRATOR_NAME)) {
             throw new SqlException(SqlState.DUPLICATE_OBJECT, "user \"%s\" already exists".formatted(name));
         }
-        CatalogChange creation = new CatalogChange.CreateUser(
-                applyAttributes(new User(name, null, List.of(name), false, userId), statement.attributes()));
+        CatalogChange creation =
+                new CatalogChange.CreateUser(applyAttributes(new User(name, userId), statement.attributes()));
         return statement.attributes().teams().isEmpty()
                 ? List.of(new CatalogChange.CreateTeam(name, TeamOptions.NONE, true), creation)
                 : List.of(creation);
@@ -61,6 +68,37 @@ final class UserChanges {
                 : storeUser(user);
     }
 
+    List<CatalogChange> changeSetting(AdministrationStatement.AlterUserSetting statement) {
+        if (!statement.name().equals(access.identity().userName())) {
+            access.requireAdministrator("alter a user");
+        }
+        User user = requireUser(statement.name());
+        Map<String, String> settings = new TreeMap<>();
+        if (statement.change() instanceof SessionStatement.SetSetting set) {
+            Setting setting = Setting.findSetting(set.name());
+            if (setting == Setting.REQUEST_ID || setting == Setting.ROLE) {
+                throw SqlException.createUnsupported("a user's default of " + set.name());
+            }
+            String name = Settings.resolveName(set.name());
+            settings.putAll(user.settings());
+            settings.compute(
+                    name,
+                    (_, _) -> set.values().isEmpty()
+                            ? null
+                            : Settings.normalizeValue(
+                                    name,
+                                    String.join(
+                                            ", ",
+                                            setting == Setting.SEARCH_PATH
+                                                    ? Lists.transform(set.values(), Identifiers::quoteIfNeeded)
+                                                    : set.values())));
+        }
+        return List.of(
+                access.catalog().users().containsKey(user.name())
+                        ? new CatalogChange.SetUserSettings(user.name(), settings)
+                        : storeUser(user.withSettings(settings)));
+    }
+
     static CatalogChange dropUser(String name) {
         protectAdministrator(name);
         return new CatalogChange.DropUser(name);
@@ -78,8 +116,7 @@ final class UserChanges {
                 throw new SqlException(
                         SqlState.OBJECT_IN_USE, "user \"%s\" must belong to at least one team".formatted(name));
             }
-            changes.add(storeUser(
-                    new User(name, user.passwordVerifier(), List.copyOf(teams), user.isAdministrator(), user.id())));
+            changes.add(storeUser(user.withAccess(List.copyOf(teams), user.isAdministrator())));
         }
         return changes;
     }
@@ -104,14 +141,13 @@ final class UserChanges {
         if (password != null && password.isEmpty()) {
             throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "password must not be empty");
         }
-        return new User(
-                user.name(),
-                password == null
-                        ? user.passwordVerifier()
-                        : ScramVerifier.fromPassword(password).formatText(),
-                attributes.teams().isEmpty() ? user.teams() : attributes.teams(),
-                requireNonNullElse(attributes.isAdministrator(), user.isAdministrator()),
-                user.id());
+        return user.withPassword(
+                        password == null
+                                ? user.passwordVerifier()
+                                : ScramVerifier.fromPassword(password).formatText())
+                .withAccess(
+                        attributes.teams().isEmpty() ? user.teams() : attributes.teams(),
+                        requireNonNullElse(attributes.isAdministrator(), user.isAdministrator()));
     }
 
     private static void protectAdministrator(String name) {

@@ -10,12 +10,15 @@ import gangway.control.catalog.Privilege;
 import gangway.coordinator.local.ScanRequest;
 import gangway.coordinator.security.Authenticator;
 import gangway.coordinator.state.CatalogView;
+import gangway.coordinator.state.Setting;
+import gangway.coordinator.state.SettingValue;
 import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.TableDefinition;
 import gangway.plan.catalog.ViewDefinition;
 import gangway.planner.analysis.StoredTexts;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -46,8 +49,12 @@ record CatalogObjects(ScanRequest request) {
 
         @Nullable
         String findViewSql(ScanRequest request) {
+            String name = Setting.SEARCH_PATH.getSqlName();
+            List<String> searchPath =
+                    new SettingValue(name, requireNonNull(request.settings().apply(name))).parseIdentifiers();
             return isReadable && relation instanceof ViewDefinition view
-                    ? StoredTexts.formatCurrentQuery(view, request::findRelation, Identifiers::quoteIfNeeded)
+                    ? StoredTexts.formatCurrentQuery(
+                            view, request::findRelation, Identifiers::quoteIfNeeded, searchPath)
                     : null;
         }
 

@@ -24,6 +24,21 @@ public final class Oids {
     private static final ImmutableMap<String, Integer> BUILT_IN_SCHEMAS =
             ImmutableMap.of("pg_catalog", 11, "public", 2200);
 
+    /** pg_dump compares {@code tableoid} with these constants. */
+    private static final ImmutableMap<String, Integer> BUILT_IN_TABLES = ImmutableMap.of(
+            "pg_type",
+            1247,
+            "pg_proc",
+            1255,
+            "pg_class",
+            1259,
+            "pg_am",
+            2601,
+            "pg_namespace",
+            2615,
+            "pg_collation",
+            3456);
+
     private Oids() {}
 
     /**
@@ -48,7 +63,7 @@ public final class Oids {
     }
 
     static int getVirtualTableOid(QualifiedName name) {
-        return hashKey("virtual table " + name, 1 << PAYLOAD_BITS);
+        return BUILT_IN_TABLES.getOrDefault(name.name(), hashKey("virtual table " + name, 1 << PAYLOAD_BITS));
     }
 
     static int getRelationOid(Catalog catalog, QualifiedName name) {

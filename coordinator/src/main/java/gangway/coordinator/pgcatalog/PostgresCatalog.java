@@ -96,6 +96,7 @@ public final class PostgresCatalog {
             case "pg_class" -> RelationRows.listClasses(objects);
             case "pg_attribute" -> RelationRows.listAttributes(objects);
             case "pg_attrdef" -> RelationRows.listDefaults(objects);
+            case "pg_constraint" -> RelationRows.listNotNullConstraints(objects);
             case "pg_namespace" -> RelationRows.listNamespaces(objects);
             case "pg_default_acl" -> RelationRows.listDefaultPrivileges(objects);
             case "pg_description" -> RelationRows.listDescriptions(objects);

@@ -106,6 +106,26 @@ final class RelationRows {
                         .set("adbin", column.definition().defaultSql()));
     }
 
+    static Stream<CatalogRow> listNotNullConstraints(CatalogObjects objects) {
+        return objects.listRelations()
+                .filter(entry -> objects.mayMatch("conrelid", (long) entry.oid()))
+                .flatMap(RelationEntry::listColumns)
+                .filter(column -> !column.definition().isNullable())
+                .map(column -> new CatalogRow()
+                        .set("oid", Oids.getPartOid(column.owner().oid(), column.number()))
+                        .set(
+                                "conname",
+                                column.owner().getName() + "_"
+                                        + column.definition().name() + "_not_null")
+                        .set("connamespace", Oids.getSchemaOid(column.owner().getSchema()))
+                        .set("contype", "n")
+                        .set("conenforced", true)
+                        .set("convalidated", true)
+                        .set("conislocal", true)
+                        .set("conrelid", column.owner().oid())
+                        .set("conkey", List.of((long) column.number())));
+    }
+
     static Stream<CatalogRow> listDescriptions(CatalogObjects objects) {
         int relationClass = objects.getSystemTableOid("pg_class");
         int schemaClass = objects.getSystemTableOid("pg_namespace");

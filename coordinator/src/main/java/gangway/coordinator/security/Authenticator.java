@@ -161,9 +161,11 @@ public final class Authenticator {
             return user;
         }
         if (userName.equals(ADMINISTRATOR_NAME)) {
-            return new User(userName, initialAdministratorVerifier, List.of(userName), true, 0);
+            return new User(userName, 0)
+                    .withPassword(initialAdministratorVerifier)
+                    .withAccess(List.of(userName), true);
         }
-        return isPasswordRequired() ? null : new User(userName, null, List.of(userName), false, 0);
+        return isPasswordRequired() ? null : new User(userName, 0);
     }
 
     private ScramVerifier fetchVerifier(String userName) {

@@ -6,6 +6,7 @@ import com.google.common.base.Strings;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.Privilege;
+import gangway.control.catalog.User;
 import gangway.control.ticket.QueryRequest;
 import gangway.coordinator.activity.SessionDirectory;
 import gangway.coordinator.ddl.RelationCreator;
@@ -48,7 +49,9 @@ public final class SessionManager {
 
     /** Opens a session with the connection's {@code database}, {@code options} and settings as {@code parameters}. */
     public Session openSession(Identity identity, Map<String, String> parameters, SessionClient client) {
-        Settings settings = StartupParameters.createSettings(identity, parameters);
+        User user = services.getControlPlane().getCatalog().users().get(identity.userName());
+        Settings settings =
+                StartupParameters.createSettings(identity, user == null ? Map.of() : user.settings(), parameters);
         String temporarySchema = temporarySchemas.allocateName();
         SessionDirectory.Registration registration = directory.registerSession(
                 processId -> new SessionState(services, client, identity, settings, processId, temporarySchema));

@@ -20,7 +20,8 @@ final class StartupParameters {
 
     private StartupParameters() {}
 
-    static Settings createSettings(Identity identity, Map<String, String> parameters) {
+    static Settings createSettings(
+            Identity identity, Map<String, String> userDefaults, Map<String, String> parameters) {
         Map<String, String> namedValues = new HashMap<>(parameters);
         String database = namedValues.remove("database");
         if (database != null && !database.isEmpty() && !database.equals(CatalogView.DATABASE_NAME)) {
@@ -29,7 +30,8 @@ final class StartupParameters {
                     "database \"%s\" does not exist".formatted(database),
                     "The only database is \"%s\".".formatted(CatalogView.DATABASE_NAME));
         }
-        Map<String, String> values = parseOptions(requireNonNullElse(namedValues.remove("options"), ""));
+        Map<String, String> values = new LinkedHashMap<>(userDefaults);
+        values.putAll(parseOptions(requireNonNullElse(namedValues.remove("options"), "")));
         values.putAll(namedValues);
         return Settings.create(identity, values);
     }

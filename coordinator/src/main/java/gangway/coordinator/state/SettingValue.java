@@ -75,7 +75,7 @@ public record SettingValue(String name, String text) {
     }
 
     /** Parses a comma-separated list of identifiers, each with or without quotes. */
-    List<String> parseIdentifiers() {
+    public List<String> parseIdentifiers() {
         List<String> identifiers = new ArrayList<>();
         Matcher matcher = LIST_ELEMENT.matcher(text);
         int endIndex = 0;

@@ -69,7 +69,7 @@ public final class Settings {
                 SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"%s\"".formatted(name));
     }
 
-    static String normalizeValue(String name, String value) {
+    public static String normalizeValue(String name, String value) {
         if (value.length() > MAX_VALUE_LENGTH) {
             throw new SqlException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,

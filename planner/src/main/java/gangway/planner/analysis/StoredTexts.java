@@ -90,8 +90,9 @@ public final class StoredTexts {
     public static String formatCurrentQuery(
             ViewDefinition view,
             Function<QualifiedName, @Nullable Relation> relations,
-            UnaryOperator<String> identifierQuoter) {
-        ViewFormatter formatter = new ViewFormatter(view, identifierQuoter);
+            UnaryOperator<String> identifierQuoter,
+            List<String> searchPath) {
+        ViewFormatter formatter = new ViewFormatter(view, identifierQuoter, searchPath);
         if (view.dependencies().stream()
                 .map(relations)
                 .allMatch(relation -> relation == null || formatter.isUnchanged(relation))) {

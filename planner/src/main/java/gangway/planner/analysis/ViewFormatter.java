@@ -7,6 +7,7 @@ import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.ViewDefinition;
 import gangway.planner.syntax.FromItem;
 import gangway.planner.syntax.SqlEditor;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
@@ -25,13 +26,18 @@ final class ViewFormatter {
     private final ViewDefinition view;
     private final UnaryOperator<String> quoter;
 
-    ViewFormatter(ViewDefinition view, UnaryOperator<String> quoter) {
+    private final List<String> searchPath;
+
+    /** A relation outside {@code searchPath} gets a qualified name. */
+    ViewFormatter(ViewDefinition view, UnaryOperator<String> quoter, List<String> searchPath) {
+        this.searchPath = searchPath;
         this.view = view;
         this.quoter = quoter;
     }
 
     boolean isUnchanged(Relation relation) {
-        return view.getOriginalName(relation.name()).equals(relation.name())
+        return searchPath.contains(relation.name().schema())
+                && view.getOriginalName(relation.name()).equals(relation.name())
                 && view.getOriginalColumnNames(relation).equals(ViewDefinition.getColumnNames(relation));
     }
 
@@ -41,7 +47,10 @@ final class ViewFormatter {
             QualifiedName name = read.relation().name();
             QualifiedName originalName = view.getOriginalName(name);
             String selectList = findSelectList(read, references.getReferencedColumnIds(view, read.relation()), editor);
-            if (selectList == null && name.equals(originalName)) {
+            if (selectList == null
+                    && name.equals(originalName)
+                    && (searchPath.contains(name.schema())
+                            || read.reference().name().getQualifier() != null)) {
                 continue;
             }
             String item = quoter.apply(name.schema()) + "." + quoter.apply(name.name());

@@ -67,4 +67,7 @@ public sealed interface AdministrationStatement extends Statement {
 
     /** {@code CANCEL TICKETS WHERE}, with the source text of a condition on {@code gangway.tickets}. */
     record CancelTickets(String conditionText) implements AdministrationStatement {}
+
+    /** {@code ALTER USER} with {@code SET} or {@code RESET}. */
+    record AlterUserSetting(String name, SessionStatement change) implements AdministrationStatement {}
 }

@@ -51,6 +51,13 @@ final class AdministrationStatementParser {
     private AdministrationStatement parseAlter() {
         String objectKind = tokens.next().value();
         String name = tokens.parseIdentifier();
+        if (objectKind.equals("user") && tokens.isAtAny("set", "reset")) {
+            SessionStatement change = new SessionStatementParser(tokens, new QueryParser(tokens)).parseStatement();
+            if (change instanceof SessionStatement.SetTransaction) {
+                throw tokens.createSyntaxError();
+            }
+            return new AdministrationStatement.AlterUserSetting(name, change);
+        }
         if (objectKind.equals("user")) {
             return new AlterUser(name, parseUserAttributes());
         }
