@@ -120,7 +120,11 @@ test("pauses and resumes a team, and keeps the plan of its slow query", async ()
   await clickButton(page, "Resume");
   await openRoute(page, `queries/${ticketId}`);
   await waitForText(page, "succeeded");
-  await waitForText(page, "1 of 1");
+  await page.getByRole("row", { name: /1 of 1 .* \d[\d.]* s$/ }).waitFor();
+  await page
+    .getByRole("region", { name: "Plan" })
+    .getByText(/Scan public.parcels.* ms/)
+    .waitFor();
 });
 
 test("finds a slow query among later ones, and keeps the list when going back", async () => {

@@ -14,6 +14,7 @@ import gangway.planner.BoundQuery;
 import gangway.planner.ExecutionTarget;
 import gangway.planner.scheduling.PlanResizer;
 import gangway.rpc.query.NodeTimer;
+import gangway.rpc.query.QueryReport;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -123,15 +124,20 @@ final class PlanSelector {
         return usesDeadWorker || ++suspicionReplanCount <= MAX_SUSPICION_REPLAN_COUNT ? createPlan(catalog) : plan;
     }
 
-    /** Returns the profile of the current plan, without progress, or null if there is no plan yet. */
+    /** Returns the profile of the current plan, with the measurements of {@code reports} in its text, or null if there is no plan yet. */
     @Nullable
-    QueryProfile createProfile(Catalog catalog) {
+    QueryProfile createProfile(Catalog catalog, List<QueryReport> reports) {
         return plan == null
                 ? null
                 : QueryProfile.fromPlan(
                         plan,
                         work.planner() instanceof StatementPlanner(BoundQuery query)
-                                ? query.explainPlan(plan, catalog, _ -> List.of())
+                                ? query.explainPlan(
+                                        plan,
+                                        catalog,
+                                        reports.isEmpty()
+                                                ? _ -> List.of()
+                                                : new QueryStatistics(plan, catalog, reports))
                                 : List.of());
     }
 

@@ -423,7 +423,8 @@ final class QueryExecution implements Attempt.Listener {
     }
 
     private CompletableFuture<Optional<QueryProfile>> collectProfile() {
-        QueryProfile profile = isEnded || plans == null ? null : plans.createProfile(controlPlane.getCatalog());
+        QueryProfile profile =
+                isEnded || plans == null ? null : plans.createProfile(controlPlane.getCatalog(), List.of());
         return profile == null || attempt == null
                 ? CompletableFuture.completedFuture(Optional.ofNullable(profile))
                 : attempt.fetchProgress(profile).thenApply(Optional::of);
@@ -431,7 +432,7 @@ final class QueryExecution implements Attempt.Listener {
 
     private void retainProfile(List<QueryReport> reports) {
         try {
-            QueryProfile profile = requireNonNull(plans).createProfile(controlPlane.getCatalog());
+            QueryProfile profile = requireNonNull(plans).createProfile(controlPlane.getCatalog(), reports);
             services.profiles()
                     .retainProfile(currentTicketId, requireNonNull(profile).addReports(reports));
         } catch (RuntimeException exception) {

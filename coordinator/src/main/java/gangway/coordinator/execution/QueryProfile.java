@@ -24,7 +24,9 @@ public record QueryProfile(List<String> planLines, ResourceVector vector, List<S
             long scannedRowCount,
             long outputRowCount,
             long outputBytes,
-            long spilledBytes) {
+            long spilledBytes,
+            long cpuNanos,
+            long longestTaskNanos) {
         private StageProgress addTask(TaskReport task, boolean isFinished) {
             return new StageProgress(
                     stageId,
@@ -35,7 +37,9 @@ public record QueryProfile(List<String> planLines, ResourceVector vector, List<S
                     scannedRowCount + task.scannedRowCount(),
                     outputRowCount + task.outputRowCount(),
                     outputBytes + task.outputBytes(),
-                    spilledBytes + task.spilledBytes());
+                    spilledBytes + task.spilledBytes(),
+                    cpuNanos + task.cpuNanos(),
+                    Math.max(longestTaskNanos, task.elapsedNanos()));
         }
     }
 
@@ -45,8 +49,8 @@ public record QueryProfile(List<String> planLines, ResourceVector vector, List<S
                 planLines,
                 plan.vector(),
                 plan.stages().stream()
-                        .map(stage ->
-                                new StageProgress(stage.id(), stage.phase(), stage.workers().length, 0, 0, 0, 0, 0, 0))
+                        .map(stage -> new StageProgress(
+                                stage.id(), stage.phase(), stage.workers().length, 0, 0, 0, 0, 0, 0, 0, 0))
                         .toList());
     }
 

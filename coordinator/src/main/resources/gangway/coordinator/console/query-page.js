@@ -20,11 +20,16 @@ import { HeatMap } from "./heat-map.js";
 import { formatRunTime, formatWait } from "./ticket-card.js";
 
 /**
- * @param {Ticket & { blocked_by_team: string | null }} ticket
+ * @param {Ticket & { profile: QueryProfile | null, blocked_by_team: string | null }} ticket
  * @param {Identity} identity
  */
 function createSummary(ticket, identity) {
   const { blocked_by_ticket_id: blockerId, blocked_by_team: blockerTeam } = ticket;
+  // The managers learn the CPU time only from a release, which a running or cancelled ticket has not had.
+  const cpuMillis = Math.max(
+    ticket.cpu_ms,
+    sumBy(ticket.profile?.stages ?? [], (stage) => stage.cpuNanos / 1e6),
+  );
   return [
     createDiv(
       "heading",
@@ -75,8 +80,8 @@ function createSummary(ticket, identity) {
       ),
       createStatistic(
         "CPU time",
-        ticket.finished_at === null ? "–" : formatDuration(ticket.cpu_ms),
-        "reported when the query ends",
+        cpuMillis > 0 || ticket.state === "succeeded" ? formatDuration(cpuMillis) : "–",
+        "as reported by the workers",
       ),
     ),
     createCard("Statement", [], createElement("pre", { className: "statement" }, ticket.sql)),
@@ -105,6 +110,8 @@ function createStageTable(stages) {
       createNumberColumn("Rows produced", (stage) => formatCount(stage.outputRowCount)),
       createNumberColumn("Sent", (stage) => formatBytes(stage.outputBytes)),
       createNumberColumn("Spilled", (stage) => formatBytes(stage.spilledBytes)),
+      createNumberColumn("CPU time", (stage) => formatDuration(stage.cpuNanos / 1e6)),
+      createNumberColumn("Longest task", (stage) => formatDuration(stage.longestTaskNanos / 1e6)),
     ],
     "No plan is available. A coordinator has the plans of its unfinished queries, and of recent ones that ran for at least 1 s.",
   );

@@ -107,6 +107,8 @@ export interface StageProgress {
   outputRowCount: number;
   outputBytes: number;
   spilledBytes: number;
+  cpuNanos: number;
+  longestTaskNanos: number;
 }
 
 export interface QueryProfile {
