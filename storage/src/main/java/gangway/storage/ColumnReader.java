@@ -15,6 +15,7 @@ import gangway.columnar.TextVector;
 import gangway.columnar.ValueCodec;
 import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes the selected rows of one column into vectors, each valid until the next call. Not thread-safe. */
@@ -23,6 +24,10 @@ final class ColumnReader {
     private final IntegerBlockReader integers = new IntegerBlockReader();
     private final PayloadReader payloads = new PayloadReader(integers);
     private final VectorBuilder builder;
+    /** Copies of {@link #constantValue}, for row groups that lack the column. */
+    private final VectorBuilder constants;
+
+    private @Nullable Object constantValue;
     private @Nullable RowGroup currentRowGroup;
     private @Nullable Chunk currentChunk;
     private final IntegerBlockReader scales = new IntegerBlockReader();
@@ -32,6 +37,7 @@ final class ColumnReader {
     ColumnReader(StoredColumn column) {
         this.column = column;
         builder = new VectorBuilder(column.type());
+        constants = new VectorBuilder(column.type());
     }
 
     StoredColumn getColumn() {
@@ -69,18 +75,23 @@ final class ColumnReader {
     }
 
     private Vector generateVector(RowRange range, RowSelection selection) {
-        builder.clear();
-        boolean isRowIndex = column.columnId() == StoredColumn.ROW_INDEX.columnId();
-        long firstRowIndex = range.getFirstRowIndex();
-        Object constant = range.rowGroup().getConstantValue(column);
-        for (int index = 0; index < selection.getCount(); index++) {
-            if (isRowIndex) {
-                builder.appendLong(firstRowIndex + selection.getRows()[index]);
-            } else {
-                builder.appendValue(constant);
+        if (column.columnId() == StoredColumn.ROW_INDEX.columnId()) {
+            builder.clear();
+            int[] rows = selection.getRows();
+            for (int index = 0; index < selection.getCount(); index++) {
+                builder.appendLong((long) range.getFirstRowIndex() + rows[index]);
             }
+            return builder.build();
         }
-        return builder.build();
+        Object value = range.rowGroup().getConstantValue(column);
+        if (!Objects.equals(value, constantValue)) {
+            constantValue = value;
+            constants.clear();
+        }
+        while (constants.getRowCount() < selection.getCount()) {
+            constants.appendValue(value);
+        }
+        return constants.build();
     }
 
     private LongVector readLongs(RowRange range, IntegerBlock block, RowSelection selection) {

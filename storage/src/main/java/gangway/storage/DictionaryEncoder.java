@@ -15,9 +15,9 @@ final class DictionaryEncoder {
     /** Up to this many entries are worthwhile even if no value repeats, as in a small dimension table. */
     private static final int SMALL_ENTRY_COUNT = 1024;
 
-    private static final int MIN_ROWS_PER_ENTRY = 8;
+    private static final int MIN_ROWS_PER_ENTRY = 4;
     /** Dictionaries are cached on the heap, unlike payloads. */
-    private static final int MAX_DICTIONARY_BYTES = 128 * 1024;
+    private static final int MAX_DICTIONARY_BYTES = 512 * 1024;
 
     private DictionaryEncoder() {}
 

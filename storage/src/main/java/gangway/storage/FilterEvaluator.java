@@ -78,6 +78,9 @@ final class FilterEvaluator {
         if (domain instanceof ValueDomain.OnlyNull) {
             return block.hasNulls() ? ZoneMatch.UNKNOWN : ZoneMatch.NONE;
         }
+        if (block.minimum() > block.maximum()) {
+            return ZoneMatch.NONE;
+        }
         ZoneMatch match = switch (chunk.encoding()) {
             case INTEGER, FLOAT, DECIMAL, DICTIONARY -> matchZone(chunk, block.minimum(), block.maximum());
             case TEXT -> {
@@ -95,6 +98,10 @@ final class FilterEvaluator {
         IntegerBlock block = chunk.blocks().get(range.blockIndex());
         if (domain instanceof ValueDomain.OnlyNull) {
             integerFilter.filterNulls(range, block, selection);
+            return;
+        }
+        if (domain.equals(ValueDomain.Range.NOT_NULL)) {
+            integerFilter.filterRows(range, block, IntegerDomain.ofRange(block.minimum(), block.maximum()), selection);
             return;
         }
         if (rangeUnion != null) {

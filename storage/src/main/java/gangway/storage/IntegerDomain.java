@@ -1,6 +1,10 @@
 package gangway.storage;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Suppliers;
 import gangway.columnar.FloatKeys;
+import gangway.columnar.KeyHash;
 import gangway.columnar.ValueDomain;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -8,6 +12,7 @@ import java.math.RoundingMode;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,8 +20,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param lower the least accepted integer; greater than {@code upper} if the domain is empty
  * @param members the accepted integers in ascending order, or null if all between the bounds are accepted
+ * @param memberPositions finds a member by {@link KeyHash#hashLong}, which is exact because that function is a bijection
  */
-record IntegerDomain(long lower, long upper, long @Nullable [] members) {
+record IntegerDomain(long lower, long upper, long @Nullable [] members, Supplier<HashPositions> memberPositions) {
     private static final IntegerDomain EMPTY = new IntegerDomain(Long.MAX_VALUE, Long.MIN_VALUE, null);
     private static final BigInteger LEAST_KEY = BigInteger.valueOf(Long.MIN_VALUE);
     private static final BigInteger GREATEST_KEY = BigInteger.valueOf(Long.MAX_VALUE);
@@ -26,6 +32,16 @@ record IntegerDomain(long lower, long upper, long @Nullable [] members) {
         EqualKeys(long first, long last) {
             this(BigInteger.valueOf(first), BigInteger.valueOf(last));
         }
+    }
+
+    IntegerDomain(long lower, long upper, long @Nullable [] members) {
+        this(
+                lower,
+                upper,
+                members,
+                Suppliers.memoize(() -> new HashPositions(Arrays.stream(requireNonNull(members))
+                        .map(KeyHash::hashLong)
+                        .toArray())));
     }
 
     /** Translates {@code domain} for the encodings of numbers. Numerics are stored at {@code scale}. */

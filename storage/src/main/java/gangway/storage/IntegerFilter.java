@@ -1,7 +1,7 @@
 package gangway.storage;
 
+import gangway.columnar.KeyHash;
 import gangway.columnar.RowSelection;
-import java.util.Arrays;
 
 /** Evaluates an {@link IntegerDomain} on a block's stored distances, without decoding them. Not thread-safe. */
 final class IntegerFilter {
@@ -46,18 +46,17 @@ final class IntegerFilter {
             selection.retainMarked();
             return;
         }
-        if (!block.isWide() && end - start <= FLAG_COUNT) {
+        if (!block.isWide() && block.getDistance(block.maximum()) < FLAG_COUNT - 1) {
             setFlags(block, members, start, end, (byte) 1);
             int[] distances = reader.readDistances(range, block, selection);
             replaceByFlags(distances, selection.getCount(), flags);
             selection.retainAccepted(distances);
             setFlags(block, members, start, end, (byte) 0);
-            if (block.getDistance(block.maximum()) < FLAG_COUNT - 1) {
-                return; // No two distances share a flag, so the flags were exact.
-            }
+            return;
         }
         long[] values = reader.readValues(range, block, selection);
-        selection.retainIf(index -> Arrays.binarySearch(members, start, end, values[index]) >= 0
+        HashPositions positions = domain.memberPositions().get();
+        selection.retainIf(index -> positions.findPosition(KeyHash.hashLong(values[index])) >= 0
                 && !(block.hasNulls() && values[index] == block.nullMarker()));
     }
 
@@ -107,7 +106,7 @@ final class IntegerFilter {
         for (int index = start; index < end; index++) {
             int distance = block.getDistance(members[index]);
             if (block.minimum() + block.step() * distance == members[index]) {
-                flags[distance % FLAG_COUNT] = flag;
+                flags[distance] = flag;
             }
         }
     }

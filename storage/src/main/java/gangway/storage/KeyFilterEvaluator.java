@@ -52,6 +52,8 @@ final class KeyFilterEvaluator {
 
     private @Nullable IntegerBlock findBlock(RowGroup rowGroup, int blockIndex) {
         Chunk chunk = reader.findChunk(rowGroup);
-        return chunk == null ? null : chunk.blocks().get(blockIndex);
+        return chunk == null || chunk.encoding() != Chunk.Encoding.INTEGER
+                ? null
+                : chunk.blocks().get(blockIndex);
     }
 }

@@ -78,7 +78,7 @@ public final class TableScan {
             return true;
         }
         Chunk chunk = rowGroup.findChunk(sortColumnId);
-        if (chunk == null) {
+        if (chunk == null || chunk.encoding() != Chunk.Encoding.INTEGER) {
             return true;
         }
         IntegerBlock block = chunk.blocks().get(blockIndex);

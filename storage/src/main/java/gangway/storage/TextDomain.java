@@ -2,11 +2,14 @@ package gangway.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import gangway.columnar.ByteWords;
 import gangway.columnar.Dictionary;
+import gangway.columnar.KeyHash;
 import gangway.columnar.TextVector;
 import gangway.columnar.ValueDomain;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The non-null strings of a {@link ValueDomain}, as disjoint half-open ranges of UTF-8 bytes. */
 final class TextDomain {
@@ -15,6 +18,12 @@ final class TextDomain {
 
     /** Ascending. Elements alternate between an inclusive start and an exclusive end. */
     private final byte[][] boundaries;
+
+    /** The first eight bytes of each boundary, which decide most comparisons. */
+    private final long[] prefixes;
+
+    /** Null for a range. */
+    private final @Nullable HashPositions memberPositions;
 
     TextDomain(ValueDomain domain) {
         boundaries = switch (domain) {
@@ -38,6 +47,11 @@ final class TextDomain {
                 yield Arrays.compareUnsigned(start, end) < 0 ? new byte[][] {start, end} : new byte[0][];
             }
         };
+        prefixes = new long[boundaries.length];
+        Arrays.setAll(prefixes, index -> readPrefix(boundaries[index], 0, boundaries[index].length));
+        long[] hashes = new long[boundaries.length / 2];
+        Arrays.setAll(hashes, index -> KeyHash.hashBytes(boundaries[2 * index], 0, boundaries[2 * index].length));
+        memberPositions = domain instanceof ValueDomain.AnyOf ? new HashPositions(hashes) : null;
     }
 
     /** Returns the accepted codes of a sorted dictionary. It searches the longer of the two lists for the shorter one's values. */
@@ -85,9 +99,22 @@ final class TextDomain {
     }
 
     boolean containsRow(TextVector vector, int rowIndex) {
-        int[] offsets = vector.offsets();
-        return !vector.isNull(rowIndex)
-                && countBoundariesUpTo(vector.bytes(), offsets[rowIndex], offsets[rowIndex + 1]) % 2 == 1;
+        if (vector.isNull(rowIndex)) {
+            return false;
+        }
+        int start = vector.offsets()[rowIndex];
+        int end = vector.offsets()[rowIndex + 1];
+        if (memberPositions != null) {
+            int position = memberPositions.findPosition(KeyHash.hashText(vector, rowIndex));
+            if (position < 0) {
+                return false;
+            }
+            byte[] member = boundaries[2 * position];
+            if (Arrays.equals(member, 0, member.length, vector.bytes(), start, end)) {
+                return true;
+            }
+        }
+        return countBoundariesUpTo(vector.bytes(), start, end) % 2 == 1;
     }
 
     /** Matches a zone whose values lie between two inclusive bounds. */
@@ -100,6 +127,12 @@ final class TextDomain {
     }
 
     private int countBoundariesUpTo(byte[] bytes, int start, int end) {
+        if (boundaries.length == 2) {
+            long prefix = readPrefix(bytes, start, end);
+            if (prefix != prefixes[0] && prefix != prefixes[1]) {
+                return (prefixes[0] < prefix ? 1 : 0) + (prefixes[1] < prefix ? 1 : 0);
+            }
+        }
         int low = 0;
         int high = boundaries.length;
         while (low < high) {
@@ -111,6 +144,14 @@ final class TextDomain {
             }
         }
         return low;
+    }
+
+    /** Returns a signed integer that sorts as the first eight bytes do. */
+    private static long readPrefix(byte[] bytes, int start, int end) {
+        long word = end - start < Long.BYTES
+                ? ByteWords.readPartialWord(bytes, start, end - start)
+                : ByteWords.readWord(bytes, start);
+        return Long.reverseBytes(word) ^ Long.MIN_VALUE;
     }
 
     /** Returns the bytes of {@code value}, or if {@code isSuccessor} those of the least string above it. */
