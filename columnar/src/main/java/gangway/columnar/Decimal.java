@@ -45,6 +45,10 @@ public final class Decimal {
         return POWER_LOWS[exponent];
     }
 
+    public static long getPowerHigh(int exponent) {
+        return POWER_HIGHS[exponent];
+    }
+
     /** Returns the double that is nearest to a power of ten, which is exact up to 10^22. */
     public static double estimatePower(int exponent) {
         return POWER_ESTIMATES[exponent];

@@ -1,9 +1,8 @@
 package gangway.engine.operator;
 
-import com.google.common.collect.Lists;
 import gangway.columnar.Batch;
-import gangway.columnar.BatchBuilder;
 import gangway.columnar.Vector;
+import gangway.columnar.VectorBuilder;
 import gangway.engine.pipeline.Driver;
 import gangway.engine.pipeline.Operator;
 import gangway.engine.pipeline.StreamingOperator;
@@ -12,21 +11,19 @@ import gangway.engine.vector.Columns;
 import gangway.expression.Expression;
 import gangway.expression.evaluation.SetEvaluator;
 import gangway.plan.node.PlanNode;
-import java.util.ArrayList;
-import java.util.Iterator;
+import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Repeats each input row beside the rows that set-returning calls produce for it. */
 public final class ProjectSetOperator extends StreamingOperator {
 
     private final Driver driver;
     private final SetEvaluator[] evaluators;
-    private final List<Iterator<@Nullable Object>> generators = new ArrayList<>();
-    private final List<@Nullable Object> values = new ArrayList<>();
+
     private final BatchGatherer inputGatherer;
-    private final BatchBuilder generatedRows;
+    private final VectorBuilder[] generatedColumns;
     private final int[] inputRows = new int[Batch.MAX_ROW_COUNT];
+    private int rowCount;
 
     public ProjectSetOperator(PlanNode.ProjectSet node, Driver driver, Operator downstream) {
         super(downstream);
@@ -36,7 +33,8 @@ public final class ProjectSetOperator extends StreamingOperator {
                 .map(call -> new SetEvaluator(call, driver.context()))
                 .toArray(SetEvaluator[]::new);
         inputGatherer = new BatchGatherer(node.input().getOutputTypes());
-        generatedRows = new BatchBuilder(Lists.transform(calls, Expression::type));
+        generatedColumns =
+                calls.stream().map(call -> new VectorBuilder(call.type())).toArray(VectorBuilder[]::new);
     }
 
     @Override
@@ -45,47 +43,46 @@ public final class ProjectSetOperator extends StreamingOperator {
             evaluator.evaluateArguments(batch);
         }
         for (int rowIndex = 0; rowIndex < batch.rowCount() && needsInput(); rowIndex++) {
-            generators.clear();
+
             for (SetEvaluator evaluator : evaluators) {
-                generators.add(evaluator.generateRows(rowIndex));
+                evaluator.startSet(rowIndex);
             }
             expandRow(batch, rowIndex);
         }
         flushRows(batch);
     }
 
+    /** A set that is shorter than another is padded with NULL. */
     private void expandRow(Batch batch, int rowIndex) {
-        while (true) {
-            boolean hasRow = false;
-            values.clear();
-            for (Iterator<@Nullable Object> generator : generators) {
-                hasRow |= generator.hasNext();
-                values.add(generator.hasNext() ? generator.next() : null);
+        do {
+            int firstRow = rowCount;
+            for (int index = 0; index < evaluators.length; index++) {
+                evaluators[index].appendValues(generatedColumns[index], Batch.MAX_ROW_COUNT);
+                rowCount = Math.max(rowCount, generatedColumns[index].getRowCount());
             }
-            if (!hasRow) {
-                return;
-            }
-            inputRows[generatedRows.getRowCount()] = rowIndex;
-            generatedRows.appendRow(values);
-            if (generatedRows.getRowCount() == Batch.MAX_ROW_COUNT) {
-                flushRows(batch);
-                if (!needsInput()) {
-                    return;
+            for (VectorBuilder column : generatedColumns) {
+                while (column.getRowCount() < rowCount) {
+                    column.appendNull();
                 }
             }
-        }
+            Arrays.fill(inputRows, firstRow, rowCount, rowIndex);
+            if (rowCount < Batch.MAX_ROW_COUNT) {
+                return;
+            }
+            flushRows(batch);
+        } while (needsInput());
     }
 
     private void flushRows(Batch batch) {
-        int count = generatedRows.getRowCount();
-        if (count > 0) {
-            Vector[] inputColumns =
-                    inputGatherer.gatherRows(batch.columns(), inputRows, count).columns();
-            downstream.processBatch(new Batch(
-                    count,
-                    Columns.concatenateColumns(
-                            inputColumns, generatedRows.build().columns())));
-            generatedRows.clear();
+        if (rowCount > 0) {
+            Vector[] inputColumns = inputGatherer
+                    .gatherRows(batch.columns(), inputRows, rowCount)
+                    .columns();
+            Vector[] values =
+                    Arrays.stream(generatedColumns).map(VectorBuilder::build).toArray(Vector[]::new);
+            downstream.processBatch(new Batch(rowCount, Columns.concatenateColumns(inputColumns, values)));
+            Arrays.asList(generatedColumns).forEach(VectorBuilder::clear);
+            rowCount = 0;
             driver.checkpoint();
         }
     }

@@ -39,6 +39,8 @@ import java.util.Map;
 
 /** Translates an expression to a tree of nodes. Buffers are allocated on first use, so this takes microseconds. */
 final class NodeCompiler {
+    private static final int MAX_COMPARED_NUMERIC_COUNT = 10;
+
     private final EvaluationContext context;
     private final Map<Expression, SharedNode.Result> sharedResults;
 
@@ -176,11 +178,15 @@ final class NodeCompiler {
 
     /** Tests the non-null constants as one set, and each other member with its own comparison. */
     private Node compileInList(InList inList, boolean isNullFalse) {
+        // A set of numerics without a fixed scale is searched with boxed values.
+        boolean usesSet = !inList.operand().type().equals(DataType.NUMERIC)
+                || inList.members().size() > MAX_COMPARED_NUMERIC_COUNT
+                || !(inList.operand() instanceof ColumnReference);
         List<Object> values = new ArrayList<>();
         List<Expression> constants = new ArrayList<>();
         List<Expression> tests = new ArrayList<>();
         for (Expression member : inList.members()) {
-            if (member instanceof Constant(Object value, DataType _) && value != null) {
+            if (usesSet && member instanceof Constant(Object value, DataType _) && value != null) {
                 values.add(value);
                 constants.add(member);
             } else {
@@ -191,7 +197,9 @@ final class NodeCompiler {
             return new KernelNode(
                     new InSetKernel(inList.operand().type(), values), true, compileValue(inList.operand()));
         }
-        tests.addFirst(new InList(inList.operand(), constants));
+        if (!constants.isEmpty()) {
+            tests.addFirst(new InList(inList.operand(), constants));
+        }
         return compileLogical(false, tests, isNullFalse);
     }
 

@@ -2,13 +2,16 @@ package gangway.expression.evaluation;
 
 import gangway.columnar.Batch;
 import gangway.columnar.Vector;
+import gangway.columnar.VectorBuilder;
 import gangway.expression.EvaluationContext;
 import gangway.expression.Expression.Call;
 import gangway.expression.kernel.Row;
 import gangway.expression.library.FunctionCatalog;
 import gangway.expression.library.FunctionDefinition;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Iterator;
+import java.util.PrimitiveIterator;
 import org.jspecify.annotations.Nullable;
 
 /** Computes the rows of a set-returning call for each row of a batch. Confined to one driver. */
@@ -17,6 +20,7 @@ public final class SetEvaluator {
     private final Row row;
     private final Evaluator[] arguments;
     private final Vector[] vectors;
+    private Iterator<@Nullable Object> generator = Collections.<@Nullable Object>emptyIterator();
 
     public SetEvaluator(Call call, EvaluationContext context) {
         definition = FunctionCatalog.getDefinition(call.signature());
@@ -32,9 +36,22 @@ public final class SetEvaluator {
         row.setVectors(vectors);
     }
 
-    /** Returns the boxed rows for one row of the last batch, lazily. They are valid until the next call. */
-    public Iterator<@Nullable Object> generateRows(int rowIndex) {
+    /** Starts the set for one row of the last batch. */
+    public void startSet(int rowIndex) {
         row.moveToRow(rowIndex);
-        return definition.generateRows(row);
+        generator = definition.generateRows(row);
+    }
+
+    /** Appends the next values of the set until it ends or {@code target} has {@code maxRowCount} rows. */
+    public void appendValues(VectorBuilder target, int maxRowCount) {
+        if ((Iterator<?>) generator instanceof PrimitiveIterator.OfLong longs) {
+            while (target.getRowCount() < maxRowCount && longs.hasNext()) {
+                target.appendLong(longs.nextLong());
+            }
+        } else {
+            while (target.getRowCount() < maxRowCount && generator.hasNext()) {
+                target.appendValue(generator.next());
+            }
+        }
     }
 }

@@ -85,7 +85,10 @@ public final class ComparisonKernel implements Kernel {
                 int rightStart = right.getStart(rowIndex);
                 int rightEnd = right.getEnd(rowIndex);
                 results[rowIndex] = getResult(
-                        isEquality && leftEnd - leftStart != rightEnd - rightStart
+                        isEquality
+                                        && (leftEnd - leftStart != rightEnd - rightStart
+                                                || (leftEnd > leftStart
+                                                        && left.bytes()[leftEnd - 1] != right.bytes()[rightEnd - 1]))
                                 ? 1
                                 : Arrays.compareUnsigned(
                                         left.bytes(), leftStart, leftEnd, right.bytes(), rightStart, rightEnd));
@@ -99,16 +102,21 @@ public final class ComparisonKernel implements Kernel {
             decimalKernel = new DecimalKernel(
                             List.of(leftType, rightType), DataType.BOOLEAN, this::compareDecimals, this::compareBoxed)
                     .setBatchFunction((left, right, rowCount, results) -> {
-                        boolean isAligned = aligner.alignRows(left, right, rowCount, results.scales());
-                        compareLongs(
-                                aligner.getFirstValues(rowCount),
-                                aligner.getSecondValues(rowCount),
-                                results.lows(),
-                                rowCount);
+                        boolean isAligned = aligner.addRows(left, -1, right, rowCount, results);
+                        testSigns(results.highs(), results.lows(), rowCount);
                         return isAligned ? DecimalKernel.Coverage.ALL : DecimalKernel.Coverage.NONE;
                     });
         }
         return decimalKernel;
+    }
+
+    /** Replaces the low word of each difference by the result. */
+    private void testSigns(long[] highs, long[] lows, int rowCount) {
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            long bits = highs[rowIndex] | lows[rowIndex];
+            long sign = (highs[rowIndex] >> 63) | ((bits | -bits) >>> 63);
+            lows[rowIndex] = (resultBits >> (sign + 1)) & 1;
+        }
     }
 
     private boolean compareDecimals(Decimal left, Decimal right) {

@@ -38,18 +38,30 @@ public final class DateTimeKernels {
     public static Kernel createIntervalEpoch(Kernel fallback) {
         Buffers buffers = new Buffers();
         return (arguments, rowCount, nulls) -> {
-            IntervalVector intervals = (IntervalVector) arguments[1];
             long[] results = buffers.getLongs(rowCount);
-            long excessBits = 0;
-            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-                long days = intervals.days()[rowIndex];
-                long micros = intervals.micros()[rowIndex];
-                excessBits |= intervals.months()[rowIndex]
-                        | ((days ^ (days >> 63)) >> 25)
-                        | ((micros ^ (micros >> 63)) >> 62);
-                results[rowIndex] = days * MICROS_PER_DAY + micros;
-            }
-            return excessBits == 0 ? new LongVector(results, nulls) : fallback.apply(arguments, rowCount, nulls);
+            return convertToMicros((IntervalVector) arguments[1], rowCount, results)
+                    ? new LongVector(results, nulls)
+                    : fallback.apply(arguments, rowCount, nulls);
+        };
+    }
+
+    /** Creates a kernel that adds or subtracts intervals without months, in a zone whose days all have 24 hours. */
+    public static Kernel createIntervalAddition(ArithmeticOperator operator, Kernel fallback) {
+        Buffers buffers = new Buffers();
+        return (arguments, rowCount, nulls) -> {
+            long[] timestamps = ((LongVector) arguments[0]).values();
+            long[] results = buffers.getLongs(rowCount);
+            boolean isExact = convertToMicros((IntervalVector) arguments[1], rowCount, results)
+                    && (operator == ArithmeticOperator.ADD
+                            ? LongLoops.add(timestamps, results, results, rowCount)
+                            : LongLoops.subtract(timestamps, results, results, rowCount))
+                    && LongLoops.areInRange(
+                            results,
+                            nulls,
+                            rowCount,
+                            DateTimes.MIN_DATE * MICROS_PER_DAY,
+                            DateTimes.TIMESTAMP_END_DATE * MICROS_PER_DAY - 1);
+            return isExact ? new LongVector(results, nulls) : fallback.apply(arguments, rowCount, nulls);
         };
     }
 
@@ -76,5 +88,18 @@ public final class DateTimeKernels {
             }
             return new LongVector(dates, nulls);
         };
+    }
+
+    /** Returns false if an interval has months, or is so long that its microseconds might overflow. */
+    private static boolean convertToMicros(IntervalVector intervals, int rowCount, long[] results) {
+        long excessBits = 0;
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            long days = intervals.days()[rowIndex];
+            long micros = intervals.micros()[rowIndex];
+            excessBits |=
+                    intervals.months()[rowIndex] | ((days ^ (days >> 63)) >> 25) | ((micros ^ (micros >> 63)) >> 62);
+            results[rowIndex] = days * MICROS_PER_DAY + micros;
+        }
+        return excessBits == 0;
     }
 }

@@ -20,16 +20,9 @@ final class DecimalLoops {
 
     static DecimalKernel.BatchFunction createSum(ArithmeticOperator operator) {
         ScaleAligner aligner = new ScaleAligner();
-        return (first, second, rowCount, results) -> {
-            long[] left = aligner.getFirstValues(rowCount);
-            long[] right = aligner.getSecondValues(rowCount);
-            boolean isExact = aligner.alignRows(first, second, rowCount, results.scales())
-                    && (operator == ArithmeticOperator.ADD
-                            ? LongLoops.add(left, right, results.lows(), rowCount)
-                            : LongLoops.subtract(left, right, results.lows(), rowCount));
-            DecimalVector.extendSigns(results.lows(), rowCount, results.highs());
-            return isExact ? Coverage.ALL : Coverage.NONE;
-        };
+        int sign = operator == ArithmeticOperator.ADD ? 1 : -1;
+        return (first, second, rowCount, results) ->
+                aligner.addRows(first, sign, second, rowCount, results) ? Coverage.ALL : Coverage.NONE;
     }
 
     static Coverage multiplyRows(DecimalVector first, DecimalVector second, int rowCount, DecimalVector results) {
@@ -51,7 +44,7 @@ final class DecimalLoops {
         if (!dividends.fitsInLongs(rowCount) || !divisors.fitsInLongs(rowCount)) {
             return Coverage.NONE;
         }
-        computeQuotientScales(dividends, divisors, rowCount, results.scales());
+        computeQuotientScales(dividends, divisors, rowCount, results);
         Coverage coverage = Coverage.ALL;
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             int exponent = results.scales()[rowIndex]
@@ -110,14 +103,32 @@ final class DecimalLoops {
         return 0.5 - Math.abs(estimate - rounded) > Math.abs(estimate) * MAX_RELATIVE_ERROR;
     }
 
+    /** Uses the words of {@code results} as scratch space. */
     private static void computeQuotientScales(
-            DecimalVector dividends, DecimalVector divisors, int rowCount, byte[] scales) {
+            DecimalVector dividends, DecimalVector divisors, int rowCount, DecimalVector results) {
+        computeRanks(dividends, rowCount, results.highs());
+        computeRanks(divisors, rowCount, results.lows());
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            int scale = Numerics.getQuotientScale(
-                    Math.abs(dividends.lows()[rowIndex]) & Long.MAX_VALUE,
-                            dividends.scales()[rowIndex],
-                    Math.abs(divisors.lows()[rowIndex]) & Long.MAX_VALUE, divisors.scales()[rowIndex]);
-            scales[rowIndex] = (byte) Math.min(scale, DEFERRED);
+            int minScale = Math.max(dividends.scales()[rowIndex], divisors.scales()[rowIndex]);
+            results.scales()[rowIndex] = (byte) Math.min(
+                    Numerics.getQuotientScale(
+                            (int) results.highs()[rowIndex], (int) results.lows()[rowIndex], minScale),
+                    DEFERRED);
+        }
+    }
+
+    private static void computeRanks(DecimalVector values, int rowCount, long[] ranks) {
+        long[] lows = values.lows();
+        byte[] scales = values.scales();
+        boolean isConstant = rowCount > 1
+                && Arrays.equals(lows, 0, rowCount - 1, lows, 1, rowCount)
+                && Arrays.equals(scales, 0, rowCount - 1, scales, 1, rowCount);
+        int computedCount = isConstant ? 1 : rowCount;
+        for (int rowIndex = 0; rowIndex < computedCount; rowIndex++) {
+            ranks[rowIndex] = Numerics.getLeadingRank(Math.abs(lows[rowIndex]) & Long.MAX_VALUE, scales[rowIndex]);
+        }
+        if (isConstant) {
+            Arrays.fill(ranks, 1, rowCount, ranks[0]);
         }
     }
 
@@ -141,7 +152,7 @@ final class DecimalLoops {
     }
 
     /** Returns the least n for which no magnitude exceeds 2^n. */
-    private static int findBitLength(DecimalVector values, int rowCount) {
+    static int findBitLength(DecimalVector values, int rowCount) {
         long highBits = 0;
         long lowBits = 0;
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {

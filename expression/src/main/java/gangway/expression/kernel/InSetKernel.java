@@ -11,6 +11,7 @@ import gangway.expression.text.TextRows;
 import gangway.expression.text.TextSet;
 import java.math.BigDecimal;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,10 @@ public final class InSetKernel implements Kernel {
     private final DataType type;
     private final Object[] members;
     private final Buffers buffers = new Buffers();
+
+    /** Rejects most values before the binary search. */
+    private final BitSet memberHashes = new BitSet();
+
     private long @Nullable [] longMembers;
     private @Nullable TextSet textMembers;
 
@@ -51,6 +56,9 @@ public final class InSetKernel implements Kernel {
     private void findLongs(long[] values, long[] results, int rowCount) {
         if (longMembers == null) {
             longMembers = unboxMembers();
+            for (long member : longMembers) {
+                memberHashes.set(hashMember(member));
+            }
         }
         if (longMembers.length <= MAX_SCANNED_MEMBER_COUNT) {
             Arrays.fill(results, 0, rowCount, 0);
@@ -59,9 +67,17 @@ public final class InSetKernel implements Kernel {
             }
         } else {
             for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-                results[rowIndex] = Arrays.binarySearch(longMembers, values[rowIndex]) >= 0 ? 1 : 0;
+                results[rowIndex] = memberHashes.get(hashMember(values[rowIndex]))
+                                && Arrays.binarySearch(longMembers, values[rowIndex]) >= 0
+                        ? 1
+                        : 0;
             }
         }
+    }
+
+    /** Returns a bit index. At most one bit in 32 is set. */
+    private int hashMember(long value) {
+        return (int) ((value * 0x9E3779B97F4A7C15L) >>> Long.numberOfLeadingZeros(32L * members.length));
     }
 
     /** Omits the numerics that no long of the argument's scale can equal. */

@@ -86,9 +86,15 @@ public final class Row {
     }
 
     public void moveToRow(int newRowIndex) {
-        if (++callCount % CHECKPOINT_ROW_COUNT == 0) {
+        selectRow(newRowIndex);
+        if (callCount % CHECKPOINT_ROW_COUNT == 0) {
             context.checkpoint();
         }
+    }
+
+    /** Like {@link #moveToRow} without checkpoints, for a function whose time is linear in its input or that passes its own. */
+    void selectRow(int newRowIndex) {
+        callCount++;
         rowIndex = newRowIndex;
         isResultNull = false;
     }
@@ -209,7 +215,11 @@ public final class Row {
     }
 
     public void formatValue(int index, OutputBuffer output) {
-        getCodec(index).formatRow(vectors[index], rowIndex, output);
+        if (types[index].kind() == TypeKind.TEXT || types[index].kind() == TypeKind.VARCHAR) {
+            textRows[index].writeRow(rowIndex, output);
+        } else {
+            getCodec(index).formatRow(vectors[index], rowIndex, output);
+        }
     }
 
     private TextCodec getCodec(int index) {

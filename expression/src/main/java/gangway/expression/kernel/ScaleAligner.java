@@ -1,43 +1,55 @@
 package gangway.expression.kernel;
 
+import gangway.columnar.Decimal;
 import gangway.columnar.DecimalVector;
-import gangway.expression.value.Numerics;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
-/** Gives the two operands of each row the greater of their scales, in 64-bit arithmetic. Not thread-safe. */
+/** Gives the two operands of each row the greater of their scales, and adds or subtracts them. Not thread-safe. */
 final class ScaleAligner {
-    private final Buffers firstBuffers = new Buffers();
-    private final Buffers secondBuffers = new Buffers();
+    private DecimalVector alignedSecond = DecimalVector.EMPTY;
 
-    /** Writes the common scales to {@code scales}, and returns false if an aligned value might exceed a long. */
-    boolean alignRows(DecimalVector first, DecimalVector second, int rowCount, byte[] scales) {
+    /** Writes each row's sum, or its difference if {@code sign} is -1, or returns false if one might exceed a {@link Decimal}. */
+    boolean addRows(DecimalVector first, int sign, DecimalVector second, int rowCount, DecimalVector results) {
+        byte[] scales = results.scales();
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             scales[rowIndex] = (byte) Math.max(first.scales()[rowIndex], second.scales()[rowIndex]);
         }
-        return first.fitsInLongs(rowCount)
-                && second.fitsInLongs(rowCount)
-                && extendScales(first, scales, rowCount, getFirstValues(rowCount))
-                && extendScales(second, scales, rowCount, getSecondValues(rowCount));
+        alignedSecond = alignedSecond.ensureCapacity(rowCount);
+        DecimalVector left = extendScales(first, scales, rowCount, results);
+        DecimalVector right = extendScales(second, scales, rowCount, alignedSecond);
+        if (left == null || right == null) {
+            return false;
+        }
+        // a - b is the complement of ~a + b.
+        long inversion = sign >> 1;
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            long low = (left.lows()[rowIndex] ^ inversion) + right.lows()[rowIndex];
+            long carry = Decimal.getBorrow(low, right.lows()[rowIndex]);
+            results.highs()[rowIndex] =
+                    ((left.highs()[rowIndex] ^ inversion) + right.highs()[rowIndex] + carry) ^ inversion;
+            results.lows()[rowIndex] = low ^ inversion;
+        }
+        return true;
     }
 
-    long[] getFirstValues(int rowCount) {
-        return firstBuffers.getLongs(rowCount);
-    }
-
-    long[] getSecondValues(int rowCount) {
-        return secondBuffers.getLongs(rowCount);
-    }
-
-    private static boolean extendScales(DecimalVector source, byte[] newScales, int rowCount, long[] results) {
-        long[] values = source.lows();
+    /** Returns the unscaled values for {@code newScales}, in {@code target} if any changes, or null if one might be too large to add. */
+    private static @Nullable DecimalVector extendScales(
+            DecimalVector source, byte[] newScales, int rowCount, DecimalVector target) {
         byte[] scales = source.scales();
-        long overflowBits = 0;
+        int spareBitCount = Decimal.MAX_BIT_LENGTH - 1 - DecimalLoops.findBitLength(source, rowCount);
+        if (Arrays.equals(scales, 0, rowCount, newScales, 0, rowCount)) {
+            return spareBitCount < 0 ? null : source;
+        }
+        int maxExponent = 0;
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             int exponent = newScales[rowIndex] - scales[rowIndex];
-            long factor = Numerics.getPowerOfTen(exponent & 15);
-            long product = values[rowIndex] * factor;
-            overflowBits |= (exponent >> 4) | (Math.multiplyHigh(values[rowIndex], factor) ^ (product >> 63));
-            results[rowIndex] = product;
+            long low = source.lows()[rowIndex];
+            maxExponent = Math.max(maxExponent, exponent);
+            target.highs()[rowIndex] = Decimal.multiplyHigh(
+                    source.highs()[rowIndex], low, Decimal.getPowerHigh(exponent), Decimal.getPowerLow(exponent));
+            target.lows()[rowIndex] = low * Decimal.getPowerLow(exponent);
         }
-        return overflowBits == 0;
+        return maxExponent <= Decimal.estimateExponent(spareBitCount) ? target : null;
     }
 }

@@ -24,7 +24,7 @@ public final class UnboxedKernels {
             long[] results = buffers.getLongs(rowCount);
             for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
                 if (nulls == null || !nulls[rowIndex]) {
-                    row.moveToRow(rowIndex);
+                    row.selectRow(rowIndex);
                     results[rowIndex] = function.applyAsLong(row);
                 }
             }
@@ -39,7 +39,7 @@ public final class UnboxedKernels {
             double[] results = buffers.getDoubles(rowCount);
             for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
                 if (nulls == null || !nulls[rowIndex]) {
-                    row.moveToRow(rowIndex);
+                    row.selectRow(rowIndex);
                     results[rowIndex] = function.applyAsDouble(row);
                 }
             }
@@ -59,7 +59,7 @@ public final class UnboxedKernels {
             for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
                 resultNulls[rowIndex] = nulls != null && nulls[rowIndex];
                 if (!resultNulls[rowIndex]) {
-                    row.moveToRow(rowIndex);
+                    row.selectRow(rowIndex);
                     function.writeResult(row, output);
                     row.reserveResults(output.getLength());
                     resultNulls[rowIndex] = row.isResultNull();

@@ -11,8 +11,11 @@ import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.columnar.TypeKind;
 import gangway.expression.Volatility;
+import gangway.expression.kernel.ArithmeticOperator;
 import gangway.expression.kernel.DateTimeKernels;
+import gangway.expression.kernel.Kernel;
 import gangway.expression.kernel.Row;
+import gangway.expression.kernel.UnboxedKernels;
 import gangway.expression.text.TextCodec;
 import gangway.expression.value.DateTimes;
 import gangway.expression.value.Intervals;
@@ -20,8 +23,10 @@ import gangway.expression.value.TimeZones;
 import gangway.expression.value.ValueErrors;
 import gangway.expression.value.ZoneConverter;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -77,16 +82,22 @@ final class DateTimeFunctions {
         UnaryOperator<String> declare = template -> ArithmeticFunctions.declareFor(kind, template);
         Function<Row, ZoneId> zone = row -> DateTimeFieldFunctions.getZone(row, kind);
         Volatility volatility = DateTimeFieldFunctions.getVolatility(kind);
-        library.defineUnboxedLong(
-                        declare.apply("+(T,interval) T"),
-                        row -> DateTimes.addInterval(row.getLong(0), row.getInterval(1), zone.apply(row)))
-                .setVolatility(volatility);
+        for (ArithmeticOperator operator : List.of(ArithmeticOperator.ADD, ArithmeticOperator.SUBTRACT)) {
+            ToLongFunction<Row> function = row -> DateTimes.addInterval(
+                    row.getLong(0),
+                    operator == ArithmeticOperator.ADD ? row.getInterval(1) : Intervals.negate(row.getInterval(1)),
+                    zone.apply(row));
+            library.define(declare.apply(operator.getSymbol() + "(T,interval) T"), function::applyAsLong)
+                    .setVolatility(volatility)
+                    .setKernel((call, context, _) -> {
+                        Row row = new Row(call.arguments(), context);
+                        Kernel general = UnboxedKernels.createLongKernel(row, function);
+                        return zone.apply(row) instanceof ZoneOffset
+                                ? DateTimeKernels.createIntervalAddition(operator, general)
+                                : general;
+                    });
+        }
         library.defineCommuted(declare.apply("+(interval,T) T"), declare.apply("+(T,interval)"));
-        library.defineUnboxedLong(
-                        declare.apply("-(T,interval) T"),
-                        row -> DateTimes.addInterval(
-                                row.getLong(0), Intervals.negate(row.getInterval(1)), zone.apply(row)))
-                .setVolatility(volatility);
         library.define(
                         declare.apply("-(T,T) interval"),
                         row -> DateTimes.subtractTimestamps(row.getLong(0), row.getLong(1)))

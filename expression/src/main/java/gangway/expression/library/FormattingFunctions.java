@@ -15,8 +15,11 @@ import gangway.expression.template.DateTimeWriter;
 import gangway.expression.template.NumberReader;
 import gangway.expression.template.NumberTemplate;
 import gangway.expression.template.NumberWriter;
+import gangway.expression.text.OutputBuffer;
 import gangway.expression.text.SqlQuoting;
+import gangway.expression.value.DateTimes;
 import gangway.expression.value.Texts;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
@@ -28,18 +31,13 @@ final class FormattingFunctions {
     private FormattingFunctions() {}
 
     static void defineFunctions(FunctionLibrary library) {
-        library.define(
-                        "to_char(timestamp,text) text",
-                        row -> formatFields(row, CalendarFields.fromTimestamp(row.getLong(0), null)))
-                .setInfinityRule(_ -> null);
-        library.define(
-                        "to_char(timestamptz,text) text",
-                        row -> formatFields(row, CalendarFields.fromTimestamp(row.getLong(0), row.getZone())))
-                .setInfinityRule(_ -> null)
+        library.defineUnboxedText("to_char(timestamp,text) text", (row, output) -> writeTimestamp(row, null, output));
+        library.defineUnboxedText(
+                        "to_char(timestamptz,text) text", (row, output) -> writeTimestamp(row, row.getZone(), output))
                 .setVolatility(Volatility.STABLE);
-        library.define(
+        library.defineUnboxedText(
                 "to_char(interval,text) text",
-                row -> formatFields(row, CalendarFields.fromInterval(row.getInterval(0))));
+                (row, output) -> writeFields(row, CalendarFields.fromInterval(row.getInterval(0)), output));
         library.define("to_date(text,text) date", row -> readFields(row).getDate());
         library.define(
                         "to_timestamp(text,text) timestamptz",
@@ -88,13 +86,24 @@ final class FormattingFunctions {
                 .apply(requireNonNull(row.getValue(0))));
     }
 
-    private static @Nullable String formatFields(Row row, CalendarFields fields) {
-        return row.getText(1).isEmpty()
-                ? null
-                : DateTimeWriter.formatFields(
-                        row.getCompiled(row.getText(1), DateTimeTemplate::parse),
-                        fields,
-                        row.getSession().timeZone());
+    private static void writeTimestamp(Row row, @Nullable ZoneId zone, OutputBuffer output) {
+        if (DateTimes.isInfinite(row.getLong(0))) {
+            row.setResultNull();
+        } else {
+            writeFields(row, CalendarFields.fromTimestamp(row.getLong(0), zone), output);
+        }
+    }
+
+    private static void writeFields(Row row, CalendarFields fields, OutputBuffer output) {
+        if (row.getText(1).isEmpty()) {
+            row.setResultNull();
+        } else {
+            DateTimeWriter.writeFields(
+                    row.getCompiled(row.getText(1), DateTimeTemplate::parse),
+                    fields,
+                    row.getSession().timeZone(),
+                    output);
+        }
     }
 
     private static DateTimeReader readFields(Row row) {

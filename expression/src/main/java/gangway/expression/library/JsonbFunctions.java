@@ -9,6 +9,7 @@ import gangway.expression.text.JsonText;
 import gangway.expression.text.JsonText.Member;
 import gangway.expression.text.JsonbSortKeys;
 import gangway.expression.text.JsonbText;
+import gangway.expression.text.Utf8Slice;
 import gangway.expression.value.Texts;
 import gangway.expression.value.ValueErrors;
 import java.math.BigDecimal;
@@ -26,15 +27,21 @@ import org.jspecify.annotations.Nullable;
 
 /** The operators and functions that only jsonb has. */
 final class JsonbFunctions {
+    private static final int MAX_SEARCHED_OBJECT_LENGTH = 200;
+
     private JsonbFunctions() {}
 
     static void defineFunctions(FunctionLibrary library) {
-        library.define(
-                "@>(jsonb,jsonb) bool",
-                row -> containsValue(
-                        row.getText(0), isArray(row.getText(0)) ? wrapScalar(row.getText(1)) : row.getText(1)));
+        library.defineUnboxedLong("@>(jsonb,jsonb) bool", row -> containsDocument(row) ? 1 : 0);
         library.defineCommuted("<@(jsonb,jsonb) bool", "@>(jsonb,jsonb)");
-        library.define("?(jsonb,text) bool", row -> listKeys(row.getText(0)).contains(row.getText(1)));
+        library.defineUnboxedLong("?(jsonb,text) bool", row -> {
+            Utf8Slice json = row.getUtf8(0);
+            return (isObject(json)
+                            ? JsonText.selectField(json, row.getUtf8(1))
+                            : listKeys(row.getText(0)).contains(row.getText(1)))
+                    ? 1
+                    : 0;
+        });
         library.define(
                 "?|(jsonb,text[]) bool", row -> !Collections.disjoint(listKeys(row.getText(0)), getKeyArguments(row)));
         library.define("?&(jsonb,text[]) bool", row -> listKeys(row.getText(0)).containsAll(getKeyArguments(row)));
@@ -65,6 +72,26 @@ final class JsonbFunctions {
 
     static boolean isScalar(String json) {
         return !isObject(json) && !isArray(json);
+    }
+
+    private static boolean isObject(Utf8Slice json) {
+        return json.getBytes()[json.getStart()] == '{';
+    }
+
+    /** Of an object, decodes only the members whose keys a small expected object has. */
+    private static boolean containsDocument(Row row) {
+        String expected = row.getText(1);
+        if (!isObject(row.getUtf8(0)) || !isObject(expected) || expected.length() > MAX_SEARCHED_OBJECT_LENGTH) {
+            return containsValue(row.getText(0), isArray(row.getText(0)) ? wrapScalar(expected) : expected);
+        }
+        for (Member member : row.getCompiled(expected, JsonText::getMembers)) {
+            Utf8Slice value = row.getUtf8(0);
+            if (!JsonText.selectField(value, Utf8Slice.of(member.key()))
+                    || !containsValue(value.toString(), member.value())) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private static boolean containsValue(String container, String contained) {

@@ -10,6 +10,7 @@ import java.math.BigDecimal;
 import java.time.ZoneId;
 import java.util.Iterator;
 import java.util.List;
+import java.util.PrimitiveIterator;
 import org.jspecify.annotations.Nullable;
 
 /** {@code generate_series}. Rows are produced on demand. */
@@ -18,15 +19,10 @@ final class SeriesFunctions {
 
     static void defineFunctions(FunctionLibrary library) {
         for (TypeKind kind : List.of(TypeKind.INTEGER, TypeKind.BIGINT)) {
-            library.define(ArithmeticFunctions.declareFor(kind, "generate_series(T,T,T?) T"), row -> {
-                        long step = row.getCount() > 2 ? row.getLong(2) : 1;
-                        long lastSafeValue = (step > 0 ? Long.MAX_VALUE : Long.MIN_VALUE) - step;
-                        return generateSeries(
-                                row.getLong(0),
-                                row.getLong(1),
-                                Long.signum(step),
-                                value -> isBeyond(value, lastSafeValue, Long.signum(step)) ? null : value + step);
-                    })
+            library.define(
+                            ArithmeticFunctions.declareFor(kind, "generate_series(T,T,T?) T"),
+                            row -> new IntegerSeries(
+                                    row.getLong(0), row.getLong(1), row.getCount() > 2 ? row.getLong(2) : 1))
                     .markSetReturning();
         }
         library.define("generate_series(numeric,numeric,numeric?) numeric", row -> {
@@ -62,9 +58,7 @@ final class SeriesFunctions {
 
     private static <T extends Comparable<T>> Iterator<T> generateSeries(
             T start, T stop, int direction, Successor<T> successor) {
-        if (direction == 0) {
-            throw ValueErrors.createInvalidParameter("step size cannot equal zero");
-        }
+        checkDirection(direction);
         return new AbstractSequentialIterator<T>(isBeyond(start, stop, direction) ? null : start) {
             @Override
             protected @Nullable T computeNext(T previous) {
@@ -72,5 +66,38 @@ final class SeriesFunctions {
                 return next == null || isBeyond(next, stop, direction) ? null : next;
             }
         };
+    }
+
+    private static void checkDirection(int direction) {
+        if (direction == 0) {
+            throw ValueErrors.createInvalidParameter("step size cannot equal zero");
+        }
+    }
+
+    private static final class IntegerSeries implements PrimitiveIterator.OfLong {
+        private final long stop;
+        private final long step;
+        private long nextValue;
+        private boolean hasOverflowed;
+
+        IntegerSeries(long start, long stop, long step) {
+            checkDirection(Long.signum(step));
+            this.stop = stop;
+            this.step = step;
+            nextValue = start;
+        }
+
+        @Override
+        public boolean hasNext() {
+            return !hasOverflowed && (step > 0 ? nextValue <= stop : nextValue >= stop);
+        }
+
+        @Override
+        public long nextLong() {
+            long value = nextValue;
+            nextValue += step;
+            hasOverflowed = (nextValue < value) != (step < 0);
+            return value;
+        }
     }
 }

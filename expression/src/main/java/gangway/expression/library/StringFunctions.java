@@ -98,9 +98,13 @@ final class StringFunctions {
         library.defineKernel(
                 "upper(text) text", row -> TextKernels.createCaseConversion(CaseConverter.createToUpper(), row));
         library.defineUnboxedText("initcap(text) text", (row, output) -> capitalizeWords(row.getUtf8(0), output));
-        library.define(
-                "reverse(text) text",
-                row -> new StringBuilder(row.getText(0)).reverse().toString());
+        library.defineUnboxedText("reverse(text) text", (row, output) -> {
+            Utf8Slice text = row.getUtf8(0);
+            for (int offset = text.getEnd(); offset > text.getStart(); ) {
+                offset = Utf8Text.findPreviousCodePoint(text.getBytes(), offset);
+                output.writeCodePoint(text.getCodePointAt(offset));
+            }
+        });
 
         library.defineUnboxedText(
                 "translate(text,text,text) text",
@@ -137,7 +141,11 @@ final class StringFunctions {
         long length = fillLength == 0 ? 0 : row.getLong(1) - row.getUtf8(0).countCodePoints();
         Texts.checkResultLength(length);
         for (; length > 0; length -= fillLength) {
-            fill.writeCodePoints(0, length, output);
+            if (fill.getByteCount() == 1) {
+                output.writeByte(fill.getBytes()[fill.getStart()]);
+            } else {
+                fill.writeCodePoints(0, length, output);
+            }
         }
     }
 

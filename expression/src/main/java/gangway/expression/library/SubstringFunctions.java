@@ -77,7 +77,7 @@ final class SubstringFunctions {
         int end;
         do {
             end = findPartEnd(text, delimiter, start);
-            parts.add(new Utf8Slice().setRange(text.getBytes(), start, end).toString());
+            parts.add(text.decodeRange(start, end));
             Texts.checkElementCount(parts.size());
             start = end + delimiter.getByteCount();
         } while (end < text.getEnd());

@@ -23,7 +23,12 @@ public final class DateTimeTemplate {
             TemplateToken token,
             String keyword,
             boolean isUnpadded,
-            @Nullable TemplateToken ordinal) {}
+            @Nullable TemplateToken ordinal,
+            int digitCount) {
+        Item(TemplateToken token, String keyword, boolean isUnpadded, @Nullable TemplateToken ordinal) {
+            this(token, keyword, isUnpadded, ordinal, getDigitCount(keyword));
+        }
+    }
 
     final List<Item> items;
 

@@ -6,6 +6,7 @@ import static gangway.expression.value.DateTimes.MICROS_PER_SECOND;
 
 import com.google.common.base.Strings;
 import gangway.columnar.Interval;
+import gangway.expression.text.OutputBuffer;
 import gangway.expression.value.DateTimeField;
 import gangway.expression.value.DateTimes;
 import gangway.expression.value.FieldExtraction;
@@ -16,27 +17,32 @@ import gangway.expression.value.TimeZones;
 public final class DateTimeWriter {
     private DateTimeWriter() {}
 
-    public static String formatFields(DateTimeTemplate template, CalendarFields fields, String zoneSetting) {
-        StringBuilder output = new StringBuilder();
+    public static void writeFields(
+            DateTimeTemplate template, CalendarFields fields, String zoneSetting, OutputBuffer output) {
         for (DateTimeTemplate.Item item : template.items) {
             String keyword = item.keyword();
-            int digitCount = DateTimeTemplate.getDigitCount(keyword);
+            int digitCount = item.digitCount();
             if (digitCount == 0) {
-                output.append(formatText(item, fields, zoneSetting));
+                output.writeUtf8(keyword.isEmpty() ? item.token().text() : formatText(item, fields, zoneSetting));
                 continue;
             }
             long number = getNumber(keyword, digitCount, fields);
-            boolean isFraction = keyword.equals("MS") || keyword.equals("US") || keyword.startsWith("FF");
-            int width = (item.isUnpadded() && !isFraction) || keyword.startsWith("SSSS") ? 0 : digitCount;
+            int width = (item.isUnpadded() && !isFraction(keyword)) || keyword.startsWith("SSSS") ? 0 : digitCount;
             // The sign of an interval's days or fraction counts toward the width.
             boolean includesSign =
                     number < 0 && (keyword.startsWith("D") || keyword.equals("MS") || keyword.equals("US"));
-            output.append(number < 0 ? "-" : "").append(padDigits(number, includesSign ? width - 1 : width));
+            if (number < 0) {
+                output.writeByte('-');
+            }
+            output.writeDigits(number, Math.max(includesSign ? width - 1 : width, 1));
             if (item.ordinal() != null) {
-                output.append(item.ordinal().getOrdinalSuffix(number));
+                output.writeUtf8(item.ordinal().getOrdinalSuffix(number));
             }
         }
-        return output.toString();
+    }
+
+    private static boolean isFraction(String keyword) {
+        return keyword.equals("MS") || keyword.equals("US") || keyword.startsWith("FF");
     }
 
     private static long getNumber(String keyword, int digitCount, CalendarFields fields) {

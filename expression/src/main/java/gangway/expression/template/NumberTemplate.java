@@ -5,6 +5,7 @@ import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /** A parsed number template. Immutable. */
@@ -23,21 +24,28 @@ public final class NumberTemplate {
     /** The index among the integer digits of the first {@code 0}, or {@link #integerDigitCount} if there is none. */
     final int firstZeroIndex;
 
+    /** The position of the last {@code 0} after the point, which is not positive if there is none. */
+    final int requiredFractionDigitCount;
+
     final boolean hasPoint;
     /** Whether {@code S} follows the digits. */
     final boolean hasTrailingSign;
 
     private final List<String> keywords;
+    private final Set<String> keywordSet;
 
     public NumberTemplate(String template) {
         tokens = TemplateToken.splitTemplate(template, KEYWORDS);
         keywords = tokens.stream()
                 .map(token -> token.getKeyword().equals("D") ? "." : token.getKeyword())
                 .toList();
+        keywordSet = Set.copyOf(keywords);
         hasPoint = hasKeyword(".");
         integerDigitCount = countDigitsBefore(".");
         int digitCount = countDigits(keywords);
         fractionDigitCount = digitCount - integerDigitCount;
+        requiredFractionDigitCount =
+                countDigits(keywords.subList(0, keywords.lastIndexOf("0") + 1)) - integerDigitCount;
         shiftCount = digitCount - countDigitsBefore("V");
         firstZeroIndex = Math.min(countDigitsBefore("0"), integerDigitCount);
         hasTrailingSign = hasKeyword("S") && countDigitsBefore("S") >= integerDigitCount;
@@ -51,7 +59,7 @@ public final class NumberTemplate {
     }
 
     boolean hasKeyword(String keyword) {
-        return keywords.contains(keyword);
+        return keywordSet.contains(keyword);
     }
 
     /** Counts all digits if the template has no {@code keyword}. */

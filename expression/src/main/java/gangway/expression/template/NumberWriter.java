@@ -8,7 +8,6 @@ import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.Locale;
-import java.util.stream.Collectors;
 
 /** {@code to_char} for one number. */
 public final class NumberWriter {
@@ -88,7 +87,7 @@ public final class NumberWriter {
             fraction = fraction.substring(
                     0,
                     Math.clamp(
-                            countRequiredFractionDigits(),
+                            template.requiredFractionDigitCount,
                             CharMatcher.is('0').trimTrailingFrom(fraction).length(),
                             fraction.length()));
         }
@@ -98,15 +97,6 @@ public final class NumberWriter {
         return Strings.padStart(zeroPadded, template.integerDigitCount, ' ')
                 + (value.scale() > 0 ? point : "")
                 + fraction;
-    }
-
-    /** Returns the position of the template's last {@code 0} after the point. */
-    private int countRequiredFractionDigits() {
-        String digits = template.tokens.stream()
-                .map(TemplateToken::getKeyword)
-                .filter(keyword -> keyword.equals("0") || keyword.equals("9"))
-                .collect(Collectors.joining());
-        return digits.lastIndexOf('0') + 1 - template.integerDigitCount;
     }
 
     private String writeTokens() {

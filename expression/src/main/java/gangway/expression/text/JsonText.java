@@ -2,6 +2,7 @@ package gangway.expression.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import gangway.columnar.ByteWords;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.expression.Checkpoints;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes JSON apart. Values stay source text, because the json type preserves white space, key order and duplicate keys. */
 public final class JsonText {
-    private static final Utf8Slice BACKSLASH = Utf8Slice.of("\\");
+
     private static final String ESCAPE_LETTERS = "\"\\bfnrt";
     private static final String ESCAPED_CHARACTERS = "\"\\\b\f\n\r\t";
 
@@ -138,9 +139,21 @@ public final class JsonText {
         return value.toString();
     }
 
-    private static Utf8Slice unquoteString(Utf8Slice literal) {
-        return literal.findText(BACKSLASH, literal.getStart()) < 0
-                ? literal.setRange(literal.getStart() + 1, literal.getEnd() - 1)
-                : Utf8Slice.of(unquoteString(literal.toString()));
+    static boolean hasEscapes(Utf8Slice literal) {
+        byte[] bytes = literal.getBytes();
+        for (int offset = literal.getStart(); offset < literal.getEnd(); offset += Long.BYTES) {
+            long differences = ByteWords.readWord(bytes, offset) ^ ('\\' * ByteWords.LANE_ONES);
+            long matches = (differences - ByteWords.LANE_ONES) & ~differences & (ByteWords.LANE_ONES << 7);
+            if (matches != 0) {
+                return offset + Long.numberOfTrailingZeros(matches) / Byte.SIZE < literal.getEnd();
+            }
+        }
+        return false;
+    }
+
+    static Utf8Slice unquoteString(Utf8Slice literal) {
+        return hasEscapes(literal)
+                ? Utf8Slice.of(unquoteString(literal.toString()))
+                : literal.setRange(literal.getStart() + 1, literal.getEnd() - 1);
     }
 }

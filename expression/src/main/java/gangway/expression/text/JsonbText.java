@@ -1,14 +1,12 @@
 package gangway.expression.text;
 
-import com.google.common.base.Utf8;
 import gangway.columnar.DataType;
-import gangway.columnar.Values;
 import gangway.expression.Checkpoints;
 import gangway.expression.SessionValues;
 import gangway.expression.text.JsonText.Member;
 import gangway.expression.value.Texts;
-import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -19,23 +17,34 @@ import java.util.stream.Stream;
 
 /** Builds the text of jsonb values: fixed white space, and distinct keys in PostgreSQL's order. */
 public final class JsonbText {
-    private static final Comparator<String> KEY_ORDER =
-            Comparator.<String>comparingInt(Utf8::encodedLength).thenComparing(Values::compareValues);
+    private static final int MAX_PLAIN_NUMBER_LENGTH = 1000;
+    private static final Utf8Slice MEMBER_SEPARATOR = Utf8Slice.of(", ");
+    private static final Utf8Slice KEY_SEPARATOR = Utf8Slice.of(": ");
+    private static final Comparator<Utf8Slice> KEY_ORDER = Comparator.comparingInt(Utf8Slice::getByteCount)
+            .thenComparing((left, right) -> Arrays.compareUnsigned(
+                    left.getBytes(),
+                    left.getStart(),
+                    left.getEnd(),
+                    right.getBytes(),
+                    right.getStart(),
+                    right.getEnd()));
 
     private JsonbText() {}
 
     /** Converts JSON text to jsonb, or throws 22P02. */
     public static String normalizeJson(String json) {
         JsonText.validate(Utf8Slice.of(json));
-        return normalizeValue(json.strip());
+        OutputBuffer output = new OutputBuffer();
+        writeValue(Utf8Slice.of(json.strip()), output);
+        return output.toString();
     }
 
     /** Returns the object of {@code members}, whose values are jsonb. Of several with one key, the last counts. */
     public static String formatObject(Stream<Member> members) {
-        Map<String, String> valuesByKey = new TreeMap<>(KEY_ORDER);
-        members.forEachOrdered(member -> valuesByKey.put(member.key(), member.value()));
+        Map<Utf8Slice, String> valuesByKey = new TreeMap<>(KEY_ORDER);
+        members.forEachOrdered(member -> valuesByKey.put(Utf8Slice.of(member.key()), member.value()));
         StringJoiner object = new StringJoiner(", ", "{", "}");
-        valuesByKey.forEach((key, value) -> object.add(JsonText.quoteString(key) + ": " + value));
+        valuesByKey.forEach((key, value) -> object.add(JsonText.quoteString(key.toString()) + ": " + value));
         return object.toString();
     }
 
@@ -48,25 +57,67 @@ public final class JsonbText {
         return container.startsWith("{") ? formatObject(members) : formatArray(members);
     }
 
-    private static String normalizeValue(String json) {
-        return switch (JsonText.getTypeName(json)) {
-            case "object", "array" -> {
-                List<Member> members = new ArrayList<>();
-                long length = 0;
-                for (Member member : JsonText.getMembers(json)) {
-                    members.add(new Member(member.key(), normalizeValue(member.value())));
-                    length += members.getLast().value().length(); // A number such as 1e100000 grows.
-                    Texts.checkResultLength(length);
-                    Checkpoints.passIfDue(members.getLast().value().length());
-                }
-                yield replaceMembers(json, members.stream());
+    /** A member with its decoded key, which is empty for an element of an array. */
+    private record SourceMember(Utf8Slice name, Utf8Slice key, Utf8Slice value) {}
+
+    private static void writeValue(Utf8Slice json, OutputBuffer output) {
+        byte firstByte = json.getBytes()[json.getStart()];
+        if (firstByte == '{' || firstByte == '[') {
+            writeContainer(json, firstByte == '{', output);
+        } else if (firstByte == '"' && JsonText.hasEscapes(json)) {
+            output.writeUtf8(JsonText.quoteString(JsonText.unquoteString(json.toString())));
+        } else if (firstByte != '"' && firstByte <= '9' && !isPlainNumber(json)) {
+            TextCodec codec = TextCodec.forType(DataType.NUMERIC, SessionValues.DEFAULT);
+            output.writeUtf8(codec.formatValue(codec.parseValue(json.toString())));
+        } else {
+            json.writeTo(output);
+        }
+    }
+
+    private static void writeContainer(Utf8Slice json, boolean isObject, OutputBuffer output) {
+        byte[] bytes = json.getBytes();
+        List<SourceMember> members = new ArrayList<>();
+        JsonScanner.scanDocument(json, (keyStart, keyEnd, valueStart, valueEnd) -> {
+            Utf8Slice key = new Utf8Slice().setRange(bytes, keyStart, keyEnd);
+            Utf8Slice name = isObject ? JsonText.unquoteString(new Utf8Slice().setRange(bytes, keyStart, keyEnd)) : key;
+            members.add(new SourceMember(name, key, new Utf8Slice().setRange(bytes, valueStart, valueEnd)));
+            Texts.checkElementCount(members.size());
+        });
+        members.sort(Comparator.comparing(SourceMember::name, KEY_ORDER));
+        output.writeByte(isObject ? '{' : '[');
+        int start = output.getLength();
+        int stepCount = json.getByteCount(); // Each level of a nested document is scanned again.
+        for (int index = 0; index < members.size(); index++) {
+            SourceMember member = members.get(index);
+            if (isObject
+                    && index + 1 < members.size()
+                    && KEY_ORDER.compare(member.name, members.get(index + 1).name) == 0) {
+                continue;
             }
-            case "string" -> JsonText.quoteString(JsonText.unquoteString(json));
-            case "number" ->
-                ((BigDecimal) TextCodec.forType(DataType.NUMERIC, SessionValues.DEFAULT)
-                                .parseValue(json))
-                        .toPlainString();
-            default -> json;
-        };
+            int memberStart = output.getLength();
+            if (memberStart > start) {
+                MEMBER_SEPARATOR.writeTo(output);
+            }
+            if (isObject) {
+                writeValue(member.key, output);
+                KEY_SEPARATOR.writeTo(output);
+            }
+            writeValue(member.value, output);
+            Texts.checkResultLength(output.getLength()); // A number such as 1e100000 grows.
+            stepCount = Checkpoints.passIfDue(stepCount + output.getLength() - memberStart);
+        }
+        output.writeByte(isObject ? '}' : ']');
+    }
+
+    /** Returns false for a number that has an exponent, or may be negative zero or out of range. */
+    private static boolean isPlainNumber(Utf8Slice number) {
+        byte[] bytes = number.getBytes();
+        for (int offset = number.getStart(); offset < number.getEnd(); offset++) {
+            if (bytes[offset] > '9') {
+                return false;
+            }
+        }
+        return number.getByteCount() <= MAX_PLAIN_NUMBER_LENGTH
+                && !(bytes[number.getStart()] == '-' && bytes[number.getStart() + 1] == '0');
     }
 }

@@ -50,7 +50,11 @@ public final class OutputBuffer {
     }
 
     public void writeUtf8(String text) {
-        writeBytes(text.getBytes(UTF_8));
+        if (text.length() == 1 && text.charAt(0) < 0x80) {
+            writeByte(text.charAt(0));
+        } else {
+            writeBytes(text.getBytes(UTF_8));
+        }
     }
 
     public void writeCodePoint(int codePoint) {

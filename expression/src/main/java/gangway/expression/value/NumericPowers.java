@@ -14,6 +14,7 @@ import java.util.function.Function;
  */
 public final class NumericPowers {
     private static final int GUARD_DIGITS = 10;
+    private static final int MAX_DIRECT_POWER_DIGITS = 36;
     private static final double LN_10 = Math.log(10);
     private static final double MAX_EXPONENT = 6000;
     private static final BigDecimal ONE_TENTH = new BigDecimal("0.1");
@@ -22,19 +23,29 @@ public final class NumericPowers {
 
     public static BigDecimal computeSquareRoot(BigDecimal value) {
         checkSquareRootArgument(value.signum());
-        return Numerics.computeSquareRoot(value, chooseScale(Numerics.getWeight(value) * 2 + 1, value));
+        int scale = chooseScale(Numerics.getWeight(value) * 2 + 1, value);
+        BigDecimal root = PowerEstimate.of(value).computeSquareRoot().roundIfCertain(scale);
+        return root != null ? root : Numerics.computeSquareRoot(value, scale);
     }
 
     public static BigDecimal computeExponential(BigDecimal value) {
         if (value.doubleValue() >= MAX_EXPONENT) {
             throw ValueErrors.createNumericOverflow();
         }
-        return computeRounded(value.doubleValue() / LN_10, context -> BigDecimalMath.exp(value, context), value);
+        return computeRounded(
+                value.doubleValue() / LN_10,
+                PowerEstimate.of(value).computeExponential(),
+                context -> BigDecimalMath.exp(value, context),
+                value);
     }
 
     public static BigDecimal computeNaturalLogarithm(BigDecimal value) {
         checkLogarithmArgument(value.signum());
-        return computeRounded(estimateLogarithmMagnitude(value), context -> BigDecimalMath.log(value, context), value);
+        return computeRounded(
+                estimateLogarithmMagnitude(value),
+                PowerEstimate.of(value).computeLogarithm(),
+                context -> BigDecimalMath.log(value, context),
+                value);
     }
 
     public static BigDecimal computeLogarithm(BigDecimal base, BigDecimal value) {
@@ -45,6 +56,9 @@ public final class NumericPowers {
         }
         return computeRounded(
                 estimateLogarithmMagnitude(value) - estimateLogarithmMagnitude(base),
+                PowerEstimate.of(value)
+                        .computeLogarithm()
+                        .multiply(PowerEstimate.of(base).computeLogarithm().computeReciprocal()),
                 context -> BigDecimalMath.log(value, context).divide(BigDecimalMath.log(base, context), context),
                 base,
                 value);
@@ -61,8 +75,18 @@ public final class NumericPowers {
         if (!(magnitude <= (isIntegral ? Numerics.MAX_INTEGER_DIGITS : MAX_EXPONENT / LN_10))) {
             throw ValueErrors.createNumericOverflow();
         }
+        if (isIntegral
+                && exponent.signum() >= 0
+                && exponent.doubleValue() * Math.max(base.precision(), base.scale()) <= MAX_DIRECT_POWER_DIGITS) {
+            return base.pow(exponent.intValue())
+                    .setScale(chooseScale((int) magnitude, base, exponent), RoundingMode.HALF_UP);
+        }
         BigDecimal result = computeRounded(
                 magnitude,
+                PowerEstimate.of(base.abs())
+                        .computeLogarithm()
+                        .multiply(PowerEstimate.of(exponent))
+                        .computeExponential(),
                 context -> isIntegral && Math.abs(exponent.doubleValue()) < 1e9
                         ? base.abs().pow(exponent.intValue(), context)
                         : BigDecimalMath.exp(
@@ -101,14 +125,20 @@ public final class NumericPowers {
 
     /** {@code magnitude} estimates the decimal logarithm of the result. */
     private static BigDecimal computeRounded(
-            double magnitude, Function<MathContext, BigDecimal> computation, BigDecimal... operands) {
+            double magnitude,
+            PowerEstimate estimate,
+            Function<MathContext, BigDecimal> computation,
+            BigDecimal... operands) {
         if (magnitude + 1 < -Numerics.MAX_RESULT_SCALE) {
             return BigDecimal.ZERO.setScale(Numerics.MAX_RESULT_SCALE);
         }
         int scale = chooseScale((int) magnitude, operands);
-        return computation
-                .apply(new MathContext(Math.max(scale + (int) magnitude, 0) + GUARD_DIGITS))
-                .setScale(scale, RoundingMode.HALF_UP);
+        BigDecimal result = estimate.roundIfCertain(scale);
+        return result != null
+                ? result
+                : computation
+                        .apply(new MathContext(Math.max(scale + (int) magnitude, 0) + GUARD_DIGITS))
+                        .setScale(scale, RoundingMode.HALF_UP);
     }
 
     private static int chooseScale(int magnitude, BigDecimal... operands) {

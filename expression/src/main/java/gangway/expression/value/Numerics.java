@@ -1,5 +1,7 @@
 package gangway.expression.value;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import gangway.columnar.DataType;
 import gangway.columnar.Decimal;
 import gangway.columnar.SqlError;
@@ -21,6 +23,8 @@ public final class Numerics {
     private static final int MAX_SCALE = 16_383;
     /** PostgreSQL stores base-10000 digits, and its scale rules depend on that. */
     private static final int DIGITS_PER_GROUP = 4;
+
+    private static final int GROUP_BIT_COUNT = 14;
 
     private static final long[] POWERS_OF_TEN = new long[MAX_LONG_EXPONENT + 1];
 
@@ -50,10 +54,9 @@ public final class Numerics {
         return dividend.divide(
                 divisor,
                 getQuotientScale(
-                        getWeight(dividend) - getWeight(divisor),
-                        getLeadingGroup(dividend),
-                        getLeadingGroup(divisor),
-                        Math.max(dividend.scale(), divisor.scale())),
+                        getLeadingRank(dividend),
+                        getLeadingRank(divisor),
+                        Math.max(Math.max(dividend.scale(), divisor.scale()), 0)),
                 RoundingMode.HALF_UP);
     }
 
@@ -62,25 +65,23 @@ public final class Numerics {
         if (divisor.getSign() == 0) {
             return false;
         }
-        int dividendWeight = getWeight(dividend.countDigits(), dividend.getScale());
-        int divisorWeight = getWeight(divisor.countDigits(), divisor.getScale());
         int scale = getQuotientScale(
-                dividendWeight - divisorWeight,
-                getLeadingGroup(dividend, dividendWeight),
-                getLeadingGroup(divisor, divisorWeight),
-                Math.max(dividend.getScale(), divisor.getScale()));
+                getLeadingRank(dividend), getLeadingRank(divisor), Math.max(dividend.getScale(), divisor.getScale()));
         return dividend.divide(divisor, scale, RoundingMode.HALF_UP);
     }
 
-    /** Returns the scale of the quotient of two unscaled values, which are not negative. */
-    public static int getQuotientScale(long dividend, int dividendScale, long divisor, int divisorScale) {
-        int dividendWeight = getWeight(countDigits(dividend), dividendScale);
-        int divisorWeight = getWeight(countDigits(divisor), divisorScale);
-        return getQuotientScale(
-                dividendWeight - divisorWeight,
-                dropDigits(dividend, dividendScale + DIGITS_PER_GROUP * dividendWeight),
-                dropDigits(divisor, divisorScale + DIGITS_PER_GROUP * divisorWeight),
-                Math.max(dividendScale, divisorScale));
+    /** Returns the scale of a quotient from the {@link #getLeadingRank} of each operand. */
+    public static int getQuotientScale(int dividendRank, int divisorRank, int minScale) {
+        // The quotient's weight is one less than the difference of the weights unless the dividend's leading group is
+        // greater.
+        int weight = (dividendRank - divisorRank - 1) >> GROUP_BIT_COUNT;
+        return Math.min(Math.max(MIN_SIGNIFICANT_DIGITS - weight * DIGITS_PER_GROUP, minScale), MAX_RESULT_SCALE);
+    }
+
+    /** Returns the weight of a value, followed by the bits of its leading base-10000 digit. {@code magnitude} is unscaled and not negative. */
+    public static int getLeadingRank(long magnitude, int scale) {
+        int weight = getWeight(countDigits(magnitude), scale);
+        return (weight << GROUP_BIT_COUNT) + dropDigits(magnitude, scale + DIGITS_PER_GROUP * weight);
     }
 
     public static BigDecimal divideToInteger(BigDecimal dividend, BigDecimal divisor) {
@@ -161,34 +162,28 @@ public final class Numerics {
         return new BigDecimal(root, scale + 1).setScale(scale, RoundingMode.HALF_UP);
     }
 
-    private static int getQuotientScale(int weightDifference, int dividendGroup, int divisorGroup, int minScale) {
-        int weight = weightDifference + ((dividendGroup - divisorGroup - 1) >> 31);
-        return Math.min(
-                Math.max(MIN_SIGNIFICANT_DIGITS - weight * DIGITS_PER_GROUP, Math.max(minScale, 0)), MAX_RESULT_SCALE);
-    }
-
-    private static int getLeadingGroup(Decimal value, int weight) {
-        int droppedDigitCount = value.getScale() + DIGITS_PER_GROUP * weight;
-        if (value.fitsInLong() && droppedDigitCount <= MAX_LONG_EXPONENT) {
-            return dropDigits(value.getLow(), droppedDigitCount);
+    private static int getLeadingRank(Decimal value) {
+        if (value.fitsInLong() && value.getLow() != Long.MIN_VALUE) {
+            return getLeadingRank(Math.abs(value.getLow()), value.getScale());
         }
-        Decimal group = new Decimal().setValue(value.getHigh(), value.getLow(), droppedDigitCount);
-        return group.roundToScale(0, RoundingMode.DOWN) ? Math.abs((int) group.getLow()) : 0;
+        int weight = getWeight(value.countDigits(), value.getScale());
+        Decimal group =
+                new Decimal().setValue(value.getHigh(), value.getLow(), value.getScale() + DIGITS_PER_GROUP * weight);
+        checkState(group.roundToScale(0, RoundingMode.DOWN), "the leading group exceeds 128 bits");
+        return (weight << GROUP_BIT_COUNT) + Math.abs((int) group.getLow());
     }
 
-    private static int getLeadingGroup(BigDecimal value) {
-        int droppedDigitCount = value.scale() + DIGITS_PER_GROUP * getWeight(value);
-        BigDecimal unscaled = value.scaleByPowerOfTen(value.scale());
-        if (value.signum() == 0 || value.precision() > MAX_LONG_EXPONENT) {
-            return Math.abs(unscaled.scaleByPowerOfTen(-droppedDigitCount).intValue());
-        }
-        return dropDigits(unscaled.longValue(), droppedDigitCount);
+    private static int getLeadingRank(BigDecimal value) {
+        int weight = getWeight(value);
+        return (weight << GROUP_BIT_COUNT)
+                + Math.abs(value.scaleByPowerOfTen(-DIGITS_PER_GROUP * weight).intValue());
     }
 
+    /** A negative {@code digitCount} appends zeros. It exceeds 18 only if {@code digits} is zero. */
     private static int dropDigits(long digits, int digitCount) {
-        return Math.abs((int) (digits
+        return (int) (digits
                 * POWERS_OF_TEN[Math.max(-digitCount, 0)]
-                / POWERS_OF_TEN[Math.min(Math.max(digitCount, 0), MAX_LONG_EXPONENT)]));
+                / POWERS_OF_TEN[Math.min(Math.max(digitCount, 0), MAX_LONG_EXPONENT)]);
     }
 
     private static void checkDivisor(BigDecimal divisor) {
