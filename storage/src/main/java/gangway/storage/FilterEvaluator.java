@@ -10,6 +10,7 @@ import gangway.columnar.Values;
 import gangway.columnar.Vector;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates one {@link ColumnFilter} on chunks, blocks and rows of any encoding. Not thread-safe. */
@@ -56,13 +57,11 @@ final class FilterEvaluator {
     /** Clears the bits of the granules that the chunk's index excludes, and returns false if none remains. */
     boolean retainIndexedGranules(RowGroup rowGroup, ExtentReader indexReader, int[] granulesByBlock) {
         ValueIndex index = getChunk().index();
-        int[] fingerprints = filter.fingerprints();
-        if (index == null || fingerprints == null) {
+        Supplier<long[]> hashes = filter.sortedHashes();
+        int[] matches =
+                index == null || hashes == null ? null : index.findGranules(rowGroup, hashes.get(), indexReader);
+        if (matches == null) {
             return true;
-        }
-        int[] matches = new int[rowGroup.getBlockCount()];
-        for (int fingerprint : fingerprints) {
-            index.markGranules(rowGroup, fingerprint, indexReader, matches);
         }
         int union = 0;
         for (int blockIndex = 0; blockIndex < matches.length; blockIndex++) {

@@ -79,6 +79,10 @@ record IntegerDomain(long lower, long upper, long @Nullable [] members, Supplier
         return minimum == maximum ? ZoneMatch.ALL : ZoneMatch.UNKNOWN;
     }
 
+    static int findFirstAbove(long[] sortedValues, long bound) {
+        return bound == Long.MAX_VALUE ? sortedValues.length : findFirstAtLeast(sortedValues, bound + 1);
+    }
+
     static int findFirstAtLeast(long[] sortedValues, long bound) {
         int low = 0;
         int high = sortedValues.length;

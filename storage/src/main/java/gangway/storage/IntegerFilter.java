@@ -25,9 +25,7 @@ final class IntegerFilter {
             return;
         }
         int start = IntegerDomain.findFirstAtLeast(members, block.minimum());
-        int end = block.maximum() == Long.MAX_VALUE
-                ? members.length
-                : IntegerDomain.findFirstAtLeast(members, block.maximum() + 1);
+        int end = IntegerDomain.findFirstAbove(members, block.maximum());
         if (!block.isWide() && end - start <= MAX_COMPARED_MEMBER_COUNT) {
             int[] distances = reader.readAllDistances(range, block);
             for (int index = start; index < end; index++) {

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A {@link ColumnFilter} in the forms that the encodings need. Each is computed once for all cursors of a scan.
  *
- * @param fingerprints of the accepted values, or null if there are too many to look up in a {@link ValueIndex}
+ * @param sortedHashes the {@link KeyHash} of each accepted value, or null if the domain is no list of values
  */
 record PreparedFilter(
         StoredColumn column,
@@ -19,10 +19,7 @@ record PreparedFilter(
         Supplier<IntegerDomain> numbers,
         Supplier<TextDomain> strings,
         Supplier<Predicate<@Nullable Object>> boxedPredicate,
-        int @Nullable [] fingerprints) {
-    /** One lookup takes about as long as filtering a few hundred rows. */
-    private static final int MAX_LOOKUP_COUNT = 256;
-
+        @Nullable Supplier<long[]> sortedHashes) {
     static PreparedFilter prepare(ColumnFilter filter) {
         ValueDomain domain = filter.domain();
         return new PreparedFilter(
@@ -33,20 +30,16 @@ record PreparedFilter(
                 Suppliers.memoize(() -> new TextDomain(domain)),
                 Suppliers.memoize(domain::toPredicate),
                 switch (domain) {
-                    case ValueDomain.AnyOf(List<Object> members)
-                    when members.size() <= MAX_LOOKUP_COUNT -> getFingerprints(members);
+                    case ValueDomain.AnyOf(List<Object> members) -> hashLazily(members);
                     case ValueDomain.Range range
                     when range.lower() != null && range.lower().equals(range.upper()) ->
-                        new int[] {ValueIndex.getFingerprint(KeyHash.hashValue(range.lower()))};
+                        hashLazily(List.of(range.lower()));
                     default -> null;
                 });
     }
 
-    private static int[] getFingerprints(List<Object> values) {
-        int[] fingerprints = new int[values.size()];
-        for (int index = 0; index < fingerprints.length; index++) {
-            fingerprints[index] = ValueIndex.getFingerprint(KeyHash.hashValue(values.get(index)));
-        }
-        return fingerprints;
+    private static Supplier<long[]> hashLazily(List<Object> values) {
+        return Suppliers.memoize(
+                () -> values.stream().mapToLong(KeyHash::hashValue).sorted().toArray());
     }
 }

@@ -1,5 +1,6 @@
 package gangway.storage;
 
+import com.google.common.primitives.Longs;
 import gangway.columnar.ByteWords;
 import gangway.columnar.DataType;
 import gangway.columnar.KeyHash;
@@ -10,22 +11,27 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the granules of a chunk that may hold a value. The extent is a sorted array of little-endian entries, one for each
  * distinct value of each granule: 20 bits of the value's {@link KeyHash}, above 11 bits for the index of the granule.
  *
  * @param firstEntries the first entry of each page, so that a lookup reads one page
+ * @param leastHash with {@code greatestHash}, the range of the hashes. That of a distribution key excludes other shards' keys.
  */
-record ValueIndex(Extent extent, int[] firstEntries) {
+record ValueIndex(Extent extent, int[] firstEntries, long leastHash, long greatestHash) {
     /** A block has one granule for each bit of an {@code int}. */
     static final int GRANULE_ROW_COUNT = RowGroup.BLOCK_ROW_COUNT / Integer.SIZE;
+
+    /** One lookup takes about as long as filtering this many rows. */
+    private static final int ROWS_PER_LOOKUP = 128;
 
     private static final int GRANULE_MASK = (1 << 11) - 1;
     private static final int ENTRIES_PER_PAGE = Extent.PAGE_BYTES / Integer.BYTES;
 
     /** Returns the least entry for a hash. It takes the lower half, because the upper one selects the shard. */
-    static int getFingerprint(long hash) {
+    private static int getFingerprint(long hash) {
         return (int) hash & Integer.MAX_VALUE & ~GRANULE_MASK;
     }
 
@@ -44,7 +50,8 @@ record ValueIndex(Extent extent, int[] firstEntries) {
         ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).asIntBuffer().put(entries, 0, count);
         int[] firstEntries = new int[Math.ceilDiv(count, ENTRIES_PER_PAGE)];
         Arrays.setAll(firstEntries, pageIndex -> entries[pageIndex * ENTRIES_PER_PAGE]);
-        return new ValueIndex(writer.writeBytes(bytes, 0, bytes.length), firstEntries);
+        return new ValueIndex(
+                writer.writeBytes(bytes, 0, bytes.length), firstEntries, Longs.min(hashes), Longs.max(hashes));
     }
 
     static ValueIndex readFrom(DataInput input) throws IOException {
@@ -53,7 +60,7 @@ record ValueIndex(Extent extent, int[] firstEntries) {
         for (int pageIndex = 0; pageIndex < firstEntries.length; pageIndex++) {
             firstEntries[pageIndex] = input.readInt();
         }
-        return new ValueIndex(extent, firstEntries);
+        return new ValueIndex(extent, firstEntries, input.readLong(), input.readLong());
     }
 
     void writeTo(DataOutput output) throws IOException {
@@ -61,10 +68,28 @@ record ValueIndex(Extent extent, int[] firstEntries) {
         for (int entry : firstEntries) {
             output.writeInt(entry);
         }
+        output.writeLong(leastHash);
+        output.writeLong(greatestHash);
     }
 
-    /** Sets the bit of each granule that has a value with {@code fingerprint}. */
-    void markGranules(RowGroup rowGroup, int fingerprint, ExtentReader reader, int[] granulesByBlock) {
+    /**
+     * Returns, for each block, one bit for each granule that may hold a value with one of {@code sortedHashes}. Returns null if
+     * filtering all rows is faster.
+     */
+    int @Nullable [] findGranules(RowGroup rowGroup, long[] sortedHashes, ExtentReader reader) {
+        int start = IntegerDomain.findFirstAtLeast(sortedHashes, leastHash);
+        int end = IntegerDomain.findFirstAbove(sortedHashes, greatestHash);
+        if (end - start > rowGroup.getRowCount() / ROWS_PER_LOOKUP) {
+            return null;
+        }
+        int[] granulesByBlock = new int[rowGroup.getBlockCount()];
+        for (int index = start; index < end; index++) {
+            markGranules(rowGroup, getFingerprint(sortedHashes[index]), reader, granulesByBlock);
+        }
+        return granulesByBlock;
+    }
+
+    private void markGranules(RowGroup rowGroup, int fingerprint, ExtentReader reader, int[] granulesByBlock) {
         int start = Math.max(0, countPagesUpTo(fingerprint) - 1) * Extent.PAGE_BYTES;
         int end = Math.min(countPagesUpTo(fingerprint | GRANULE_MASK) * Extent.PAGE_BYTES, extent.length());
         int startOffset = reader.loadRange(rowGroup, extent, start, end);
