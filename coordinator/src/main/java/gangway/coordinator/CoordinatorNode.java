@@ -4,8 +4,9 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.io.Closer;
 import gangway.coordinator.activity.SessionDirectory;
+import gangway.coordinator.cluster.SegmentFetcher;
+import gangway.coordinator.compaction.Compactor;
 import gangway.coordinator.execution.QueryService;
-import gangway.coordinator.execution.SegmentFetcher;
 import gangway.coordinator.http.HttpApiServer;
 import gangway.coordinator.local.VirtualTables;
 import gangway.coordinator.monitoring.QueueHistory;
@@ -75,6 +76,9 @@ public final class CoordinatorNode implements AutoCloseable {
         queries.start(sessions::analyzeDetached);
         resources.register(
                 RegistrationMonitor.start(config, queries.getControlPlane().getRegistration()));
+        Compactor compactor = new Compactor(config.name(), queries.getControlPlane(), queries::submitQuery);
+        resources.register(compactor::close);
+        queries.getTimer().schedulePeriodic(Compactor.CHECK_INTERVAL, compactor::startPass);
         warmUp.join();
         sqlServer.start(sessions, authenticator, credentials == null ? null : credentials.sslContext());
         QueueHistory history = new QueueHistory();

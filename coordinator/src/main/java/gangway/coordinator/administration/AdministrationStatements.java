@@ -12,7 +12,7 @@ import gangway.control.protocol.Command;
 import gangway.control.protocol.ReadRequest;
 import gangway.control.protocol.ReadResult;
 import gangway.control.ticket.Ticket;
-import gangway.coordinator.execution.ControlPlane;
+import gangway.coordinator.cluster.ControlPlane;
 import gangway.coordinator.query.QueryRunner;
 import gangway.coordinator.security.Identity;
 import gangway.coordinator.state.CatalogView;

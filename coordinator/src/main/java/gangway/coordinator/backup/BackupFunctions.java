@@ -1,7 +1,7 @@
 package gangway.coordinator.backup;
 
 import gangway.control.catalog.FileId;
-import gangway.coordinator.execution.ControlPlane;
+import gangway.coordinator.cluster.ControlPlane;
 import gangway.coordinator.pgcatalog.FunctionArguments;
 import gangway.coordinator.state.SessionState;
 import gangway.plan.catalog.QualifiedName;

@@ -11,6 +11,7 @@ import gangway.control.health.WorkerHealth;
 import gangway.control.query.AttemptTracker;
 import gangway.control.query.FailureCause;
 import gangway.control.ticket.Grant;
+import gangway.coordinator.result.ResultSpool;
 import gangway.plan.DistributedPlan;
 import gangway.plan.Stage;
 import gangway.rpc.query.InboundStream;

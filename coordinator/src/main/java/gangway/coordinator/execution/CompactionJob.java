@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param isLong whether it rewrites large shards, which can take minutes
  * @param isFull whether it has reached its size limit, so that other shards may be waiting
  */
-record CompactionJob(
+public record CompactionJob(
         long tableId, long catalogVersion, Map<Integer, List<Segment>> inputsByShard, boolean isLong, boolean isFull) {
     private static final long MIN_LONG_ROW_COUNT = 1_250_000;
 
@@ -30,7 +30,7 @@ record CompactionJob(
     private static final long MAX_ROW_COUNT_PER_WORKER = 1 << 17;
 
     /** Returns the next merge of large shards, which may have no inputs. */
-    static CompactionJob selectLongJob(Catalog catalog, Table table) {
+    public static CompactionJob selectLongJob(Catalog catalog, Table table) {
         return selectJob(
                 catalog,
                 table,
@@ -42,7 +42,7 @@ record CompactionJob(
     }
 
     /** Returns the next merge that takes seconds at most, and leaves the inputs of {@code running} alone. */
-    static CompactionJob selectShortJob(Catalog catalog, Table table, @Nullable CompactionJob running) {
+    public static CompactionJob selectShortJob(Catalog catalog, Table table, @Nullable CompactionJob running) {
         return selectJob(
                 catalog,
                 table,

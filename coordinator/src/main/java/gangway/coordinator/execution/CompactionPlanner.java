@@ -28,7 +28,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Plans a compaction: for each shard of the job, a replica scans the selected writes and writes them as one. */
-record CompactionPlanner(CompactionJob job) implements Function<ExecutionTarget, DistributedPlan> {
+public record CompactionPlanner(CompactionJob job) implements Function<ExecutionTarget, DistributedPlan> {
     @Override
     public DistributedPlan apply(ExecutionTarget target) {
         Catalog catalog = (Catalog) target.layout();

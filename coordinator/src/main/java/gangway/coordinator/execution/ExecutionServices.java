@@ -2,6 +2,10 @@ package gangway.coordinator.execution;
 
 import com.google.common.collect.Multiset;
 import gangway.control.ticket.QueryRequest;
+import gangway.coordinator.cluster.ControlPlane;
+import gangway.coordinator.cluster.WorkerDirectory;
+import gangway.coordinator.result.ResultTransfer;
+import gangway.coordinator.result.RetainedResults;
 import gangway.rpc.RpcEndpoint;
 import gangway.rpc.query.NodeTimer;
 import gangway.rpc.query.SpoolSpace;

@@ -10,6 +10,7 @@ import gangway.columnar.DataType;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.coordinator.cluster.Blocking;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

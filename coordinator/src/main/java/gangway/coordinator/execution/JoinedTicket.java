@@ -10,6 +10,10 @@ import gangway.control.protocol.ReadRequest;
 import gangway.control.protocol.ReadResult;
 import gangway.control.ticket.Ticket;
 import gangway.control.ticket.TicketState;
+import gangway.coordinator.cluster.Blocking;
+import gangway.coordinator.cluster.ControlPlane;
+import gangway.coordinator.result.ResultSpool;
+import gangway.coordinator.result.TicketResult;
 import gangway.planner.OutputColumn;
 import java.time.Duration;
 import java.util.List;
@@ -44,7 +48,7 @@ final class JoinedTicket {
                     SqlState.INVALID_PARAMETER_VALUE,
                     "gangway.request_id names ticket %s, whose statement has other result columns".formatted(ticketId));
         }
-        ResultSpool spool = new ResultSpool(services.spoolSpace(), specification, /* hasPriority= */ false);
+        ResultSpool spool = specification.createSpool(services.spoolSpace(), /* hasPriority= */ false);
 
         try {
             result.copyTo(spool);

@@ -17,6 +17,8 @@ import gangway.control.query.SplitProgress;
 import gangway.control.ticket.Demand;
 import gangway.control.ticket.Grant;
 import gangway.control.ticket.QueryRequest;
+import gangway.coordinator.cluster.ControlPlane;
+import gangway.coordinator.result.ResultSpool;
 import gangway.plan.DistributedPlan;
 import gangway.plan.ResourceVector;
 import gangway.plan.node.PlanNode;
@@ -237,7 +239,7 @@ final class QueryExecution implements Attempt.Listener {
                     grant,
                     plan,
                     catalog,
-                    new ResultSpool(services.spoolSpace(), specification, grant.hasSpacePriority()),
+                    specification.createSpool(services.spoolSpace(), grant.hasSpacePriority()),
                     this);
             if (splits != null) {
                 splits.startAttempt(plan, catalog);
@@ -483,7 +485,7 @@ final class QueryExecution implements Attempt.Listener {
     private void runLocalWork(Grant grant, QuerySpecification.LocalWork work) {
         List<Batch> batches = work.body().get();
         BatchEncoder encoder = new BatchEncoder();
-        ResultSpool spool = new ResultSpool(services.spoolSpace(), specification, grant.hasSpacePriority());
+        ResultSpool spool = specification.createSpool(services.spoolSpace(), grant.hasSpacePriority());
         // Local results are small, so they stay in memory if they can't be spilled.
         var _ = spool.appendPages(
                 batches.stream().map(encoder::encodeBatch).toList(),

@@ -4,6 +4,7 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.RateLimiter;
 import gangway.control.ticket.Ticket;
+import gangway.coordinator.cluster.Blocking;
 import gangway.rpc.RpcEndpoint;
 import gangway.transport.NodeAddress;
 import java.time.Duration;

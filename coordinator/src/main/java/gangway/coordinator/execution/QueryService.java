@@ -17,6 +17,11 @@ import gangway.control.ticket.Grant;
 import gangway.control.ticket.QueryRequest;
 import gangway.control.ticket.QueueStatus;
 import gangway.control.ticket.Ticket;
+import gangway.coordinator.cluster.ControlPlane;
+import gangway.coordinator.cluster.WorkerDirectory;
+import gangway.coordinator.result.ResultTransfer;
+import gangway.coordinator.result.RetainedResults;
+import gangway.coordinator.result.TicketResult;
 import gangway.rpc.RpcEndpoint;
 import gangway.rpc.node.NodeConfig;
 import gangway.rpc.query.KeepAlive;
@@ -46,7 +51,7 @@ public final class QueryService implements AutoCloseable {
     }
 
     private final ExecutionServices services;
-    private final Compactor compactor;
+
     private final CompletableFuture<@Nullable Void> drainStart = new CompletableFuture<>();
     private final Map<Long, Mailbox> mailboxesByQueryId = new ConcurrentHashMap<>();
     private final Map<Long, Attempt> attempts = new ConcurrentHashMap<>();
@@ -58,7 +63,7 @@ public final class QueryService implements AutoCloseable {
         SpoolSpace spoolSpace = SpoolSpace.create(
                 config.dataDirectory().resolve("spool"), Runtime.getRuntime().maxMemory() / 8);
         ControlPlane controlPlane = new ControlPlane(config, endpoint, this::routeEffect);
-        compactor = new Compactor(config.name(), controlPlane, this::submitQuery);
+
         RetainedResults retainedResults = new RetainedResults(spoolSpace);
         WorkerDirectory workers = new WorkerDirectory(endpoint, config.managers(), controlPlane::getCatalog);
         QueryProfiles profiles = new QueryProfiles(
@@ -101,7 +106,7 @@ public final class QueryService implements AutoCloseable {
      */
     public void start(Function<QueryRequest, QuerySpecification> analyzer) {
         detachedAnalyzer = analyzer;
-        timer.schedulePeriodic(Compactor.CHECK_INTERVAL, compactor::startPass);
+
         services.controlPlane().start();
         timer.schedulePeriodic(SilenceDetector.TICK_INTERVAL, () -> {
             attempts.values().forEach(Attempt::onTick);
@@ -112,6 +117,10 @@ public final class QueryService implements AutoCloseable {
 
     public ControlPlane getControlPlane() {
         return services.controlPlane();
+    }
+
+    public NodeTimer getTimer() {
+        return timer;
     }
 
     public QueryProfiles getProfiles() {
@@ -187,7 +196,6 @@ public final class QueryService implements AutoCloseable {
     public void close() {
         services.controlPlane().stop();
         timer.close();
-        compactor.close();
     }
 
     private QueryExecution createExecution(long queryId, QuerySpecification specification, Mailbox mailbox) {

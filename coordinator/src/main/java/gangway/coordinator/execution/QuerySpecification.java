@@ -8,10 +8,12 @@ import gangway.control.catalog.Table;
 import gangway.control.ticket.QueryRequest;
 import gangway.control.ticket.RequestKey;
 import gangway.control.ticket.RequestRecord;
+import gangway.coordinator.result.ResultSpool;
 import gangway.expression.SessionValues;
 import gangway.plan.DistributedPlan;
 import gangway.planner.ExecutionTarget;
 import gangway.planner.OutputColumn;
+import gangway.rpc.query.SpoolSpace;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -113,5 +115,9 @@ public record QuerySpecification(
     @Nullable
     InputBuffer findInput() {
         return work instanceof DistributedWork distributed ? distributed.input() : null;
+    }
+
+    ResultSpool createSpool(SpoolSpace space, boolean hasPriority) {
+        return new ResultSpool(space, request.team(), hasPriority, retainsResult());
     }
 }

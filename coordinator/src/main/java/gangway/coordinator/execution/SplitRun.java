@@ -1,6 +1,7 @@
 package gangway.coordinator.execution;
 
 import gangway.control.catalog.Catalog;
+import gangway.coordinator.result.ResultSpool;
 import gangway.plan.DistributedPlan;
 import org.jspecify.annotations.Nullable;
 

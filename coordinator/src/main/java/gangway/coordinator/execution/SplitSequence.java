@@ -7,6 +7,7 @@ import gangway.control.catalog.Catalog;
 import gangway.control.query.FailureCause;
 import gangway.control.query.SplitProgress;
 import gangway.control.ticket.Grant;
+import gangway.coordinator.result.ResultSpool;
 import gangway.plan.DistributedPlan;
 import gangway.plan.Split;
 import gangway.plan.catalog.TableDefinition;

@@ -4,7 +4,7 @@ import gangway.columnar.Batch;
 import gangway.columnar.DataType;
 import gangway.columnar.TypeKind;
 import gangway.columnar.Values;
-import gangway.coordinator.execution.TicketResult;
+import gangway.coordinator.result.TicketResult;
 import gangway.expression.SessionValues;
 import gangway.expression.text.OutputBuffer;
 import gangway.expression.text.TextCodec;

@@ -3,7 +3,7 @@ package gangway.coordinator.monitoring;
 import gangway.control.protocol.ReadRequest;
 import gangway.control.protocol.ReadResult;
 import gangway.control.ticket.TeamUsage;
-import gangway.coordinator.execution.ControlPlane;
+import gangway.coordinator.cluster.ControlPlane;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;

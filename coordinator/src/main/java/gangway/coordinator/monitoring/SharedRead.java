@@ -1,6 +1,6 @@
 package gangway.coordinator.monitoring;
 
-import gangway.coordinator.execution.Blocking;
+import gangway.coordinator.cluster.Blocking;
 import gangway.coordinator.system.ClusterReader;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;

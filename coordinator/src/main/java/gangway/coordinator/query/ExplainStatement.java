@@ -7,7 +7,7 @@ import com.google.common.collect.ImmutableList;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
-import gangway.coordinator.execution.Blocking;
+import gangway.coordinator.cluster.Blocking;
 import gangway.coordinator.execution.QueryHandle;
 import gangway.coordinator.execution.QueryStatistics;
 import gangway.coordinator.security.AccessControl;

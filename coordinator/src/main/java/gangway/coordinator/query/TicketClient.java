@@ -10,7 +10,7 @@ import gangway.columnar.DataType;
 import gangway.control.catalog.Privilege;
 import gangway.control.ticket.QueryRequest;
 import gangway.control.ticket.QueueStatus;
-import gangway.coordinator.execution.Blocking;
+import gangway.coordinator.cluster.Blocking;
 import gangway.coordinator.execution.InputBuffer;
 import gangway.coordinator.execution.QueryHandle;
 import gangway.coordinator.execution.QuerySpecification;

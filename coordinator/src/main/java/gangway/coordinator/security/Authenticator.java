@@ -11,7 +11,7 @@ import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.ObjectAttributes;
 import gangway.control.catalog.TeamOptions;
 import gangway.control.catalog.User;
-import gangway.coordinator.execution.ControlPlane;
+import gangway.coordinator.cluster.ControlPlane;
 import gangway.rpc.node.Credentials;
 import java.net.InetAddress;
 import java.security.cert.X509Certificate;

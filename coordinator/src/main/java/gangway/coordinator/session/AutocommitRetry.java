@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.WriteValidator;
-import gangway.coordinator.execution.Blocking;
+import gangway.coordinator.cluster.Blocking;
 import gangway.coordinator.query.StatementResult;
 import gangway.coordinator.state.SessionState;
 import gangway.coordinator.state.Transaction;

@@ -3,7 +3,7 @@ package gangway.coordinator.state;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
-import gangway.coordinator.execution.Blocking;
+import gangway.coordinator.cluster.Blocking;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;

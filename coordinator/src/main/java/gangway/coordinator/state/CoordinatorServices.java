@@ -1,8 +1,8 @@
 package gangway.coordinator.state;
 
-import gangway.coordinator.execution.ControlPlane;
+import gangway.coordinator.cluster.ControlPlane;
+import gangway.coordinator.cluster.SegmentFetcher;
 import gangway.coordinator.execution.QueryService;
-import gangway.coordinator.execution.SegmentFetcher;
 import gangway.coordinator.local.VirtualTables;
 import gangway.coordinator.security.Authenticator;
 import gangway.planner.Planner;

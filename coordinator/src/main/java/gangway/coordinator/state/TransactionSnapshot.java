@@ -2,8 +2,8 @@ package gangway.coordinator.state;
 
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlState;
-import gangway.coordinator.execution.ControlPlane;
-import gangway.coordinator.execution.SnapshotPin;
+import gangway.coordinator.cluster.ControlPlane;
+import gangway.coordinator.cluster.SnapshotPin;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;

@@ -4,7 +4,7 @@ import com.google.common.base.Ascii;
 import gangway.control.catalog.Worker;
 import gangway.control.coordinator.ManagerStatus;
 import gangway.control.protocol.ReadResult;
-import gangway.coordinator.execution.ControlPlane;
+import gangway.coordinator.cluster.ControlPlane;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -11,7 +11,7 @@ import gangway.control.catalog.Table;
 import gangway.control.catalog.Worker;
 import gangway.control.protocol.ReadRequest;
 import gangway.control.protocol.ReadResult;
-import gangway.coordinator.execution.Blocking;
+import gangway.coordinator.cluster.Blocking;
 import gangway.coordinator.execution.QueryService;
 import gangway.coordinator.local.VirtualTable;
 import gangway.coordinator.security.AccessControl;

@@ -1,4 +1,4 @@
-package gangway.coordinator.execution;
+package gangway.coordinator.cluster;
 
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps the files of one catalog version on the workers, until it is closed or the coordinator's lease ends. Thread-safe. */
 public final class SnapshotPin implements AutoCloseable {
-    final CompletableFuture<Catalog> catalog = new CompletableFuture<>();
+    public final CompletableFuture<Catalog> catalog = new CompletableFuture<>();
 
     private final ControlPlane controlPlane;
     private final long requestId;

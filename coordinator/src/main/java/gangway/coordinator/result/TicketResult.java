@@ -1,8 +1,9 @@
-package gangway.coordinator.execution;
+package gangway.coordinator.result;
 
 import gangway.columnar.Batch;
 import gangway.columnar.BatchDecoder;
 import gangway.columnar.BatchEncoder;
+import gangway.coordinator.cluster.Blocking;
 import gangway.planner.OutputColumn;
 import java.util.Iterator;
 import java.util.List;
@@ -45,7 +46,7 @@ public final class TicketResult {
         return decoder.decodeBatch(pages.next());
     }
 
-    void copyTo(ResultSpool spool) {
+    public void copyTo(ResultSpool spool) {
         BatchEncoder encoder = new BatchEncoder();
         for (Batch batch = readBatch(); batch != null; batch = readBatch()) {
             Blocking.awaitFuture(spool.appendPages(List.of(encoder.encodeBatch(batch)), batch.rowCount()));

@@ -1,4 +1,4 @@
-package gangway.coordinator.execution;
+package gangway.coordinator.compaction;
 
 import com.google.common.hash.Hashing;
 import gangway.columnar.SqlException;
@@ -10,6 +10,15 @@ import gangway.control.catalog.TeamOptions;
 import gangway.control.protocol.ReadRequest;
 import gangway.control.protocol.ReadResult;
 import gangway.control.ticket.QueryRequest;
+import gangway.coordinator.cluster.Blocking;
+import gangway.coordinator.cluster.ControlPlane;
+import gangway.coordinator.execution.Authorization;
+import gangway.coordinator.execution.CompactionJob;
+import gangway.coordinator.execution.CompactionPlanner;
+import gangway.coordinator.execution.QueryHandle;
+import gangway.coordinator.execution.QuerySpecification;
+import gangway.coordinator.execution.TransactionView;
+import gangway.coordinator.execution.WriteResult;
 import gangway.expression.SessionValues;
 import gangway.rpc.query.NodeTimer;
 import java.time.Duration;
@@ -33,8 +42,8 @@ import org.slf4j.LoggerFactory;
  * <p>A compaction is an ordinary write under a ticket, so operators can limit, weight or pause it. Long jobs have a team
  * and a thread of their own, so that small segments are merged while a large table is being rewritten.
  */
-final class Compactor implements AutoCloseable {
-    static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
+public final class Compactor implements AutoCloseable {
+    public static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
 
     private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
     private static final String SHORT_JOB_TEAM = "gangway_compaction";
@@ -57,7 +66,7 @@ final class Compactor implements AutoCloseable {
     private final Set<Long> pendingTableIds = new LinkedHashSet<>();
     private long examinedVersion = -1;
 
-    Compactor(
+    public Compactor(
             String coordinatorName, ControlPlane controlPlane, Function<QuerySpecification, QueryHandle> submitQuery) {
         this.coordinatorName = coordinatorName;
         this.controlPlane = controlPlane;
@@ -65,7 +74,7 @@ final class Compactor implements AutoCloseable {
     }
 
     /** Starts a pass over the changed tables, unless one is running. */
-    synchronized void startPass() {
+    public synchronized void startPass() {
         if (!executor.isShutdown() && isPassRunning.compareAndSet(false, true)) {
             executor.execute(() -> {
                 try {

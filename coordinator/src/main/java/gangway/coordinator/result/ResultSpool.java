@@ -1,7 +1,8 @@
-package gangway.coordinator.execution;
+package gangway.coordinator.result;
 
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
+import gangway.coordinator.cluster.Blocking;
 import gangway.rpc.query.PageStore;
 import gangway.rpc.query.SpoolSpace;
 import gangway.rpc.quota.ResourceOwner;
@@ -12,7 +13,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The result pages of one attempt, in arrival order. Producers never wait for its readers. Thread-safe. */
-final class ResultSpool implements AutoCloseable {
+public final class ResultSpool implements AutoCloseable {
     private final String team;
     private final PageStore store;
     private final List<PageStore.StoredPage> pages = new ArrayList<>();
@@ -25,18 +26,14 @@ final class ResultSpool implements AutoCloseable {
 
     private volatile Consumer<SqlError> revocationListener = _ -> {};
 
-    ResultSpool(SpoolSpace space, QuerySpecification specification, boolean hasPriority) {
-        this(space, specification.request().team(), hasPriority, specification.retainsResult());
-    }
-
-    private ResultSpool(SpoolSpace space, String team, boolean hasPriority, boolean isShared) {
+    public ResultSpool(SpoolSpace space, String team, boolean hasPriority, boolean isShared) {
         this.team = team;
         this.isShared = isShared;
         store = new PageStore(space.openAccounts(new ResourceOwner(team, hasPriority, this::discardPages)));
     }
 
     /** Returns a spool that can be read more than once. */
-    static ResultSpool createShared(SpoolSpace space, String team) {
+    public static ResultSpool createShared(SpoolSpace space, String team) {
         return new ResultSpool(space, team, /* hasPriority= */ false, /* isShared= */ true);
     }
 
@@ -45,7 +42,7 @@ final class ResultSpool implements AutoCloseable {
     }
 
     /** Replaces the listener that learns when the result is discarded for lack of disk space. */
-    void setRevocationListener(Consumer<SqlError> listener) {
+    public void setRevocationListener(Consumer<SqlError> listener) {
         revocationListener = listener;
     }
 
@@ -59,7 +56,7 @@ final class ResultSpool implements AutoCloseable {
     }
 
     /** Appends without blocking. The future completes when the pages are within the node's quotas. */
-    synchronized CompletableFuture<?> appendPages(List<byte[]> newPages, long newRowCount) {
+    public synchronized CompletableFuture<?> appendPages(List<byte[]> newPages, long newRowCount) {
         if (failure != null) {
             return CompletableFuture.failedFuture(new SqlException(failure));
         }
@@ -74,13 +71,13 @@ final class ResultSpool implements AutoCloseable {
         var _ = store.evictPages(List.copyOf(pages));
     }
 
-    synchronized void markComplete() {
+    public synchronized void markComplete() {
         isComplete = true;
         notifyAll();
     }
 
     /** Makes every later read throw {@code error}. */
-    synchronized void markFailed(SqlError error) {
+    public synchronized void markFailed(SqlError error) {
         failure = error;
         notifyAll();
     }
@@ -89,12 +86,12 @@ final class ResultSpool implements AutoCloseable {
         return rowCount;
     }
 
-    synchronized long getByteCount() {
+    public synchronized long getByteCount() {
         return byteCount;
     }
 
     /** Waits for a page; returns null if the complete result has none. Unless shared, a page can be read only once. */
-    byte @Nullable [] readPage(int pageIndex) {
+    public byte @Nullable [] readPage(int pageIndex) {
         PageStore.StoredPage page;
         synchronized (this) {
             Blocking.waitUntil(this, () -> failure != null || isComplete || pageIndex < pages.size());
@@ -114,7 +111,7 @@ final class ResultSpool implements AutoCloseable {
     }
 
     /** Returns a page that has not been read yet, or null if it has not arrived. */
-    byte @Nullable [] peekPage(int pageIndex) {
+    public byte @Nullable [] peekPage(int pageIndex) {
         PageStore.StoredPage page;
         synchronized (this) {
             if (failure != null || pageIndex >= pages.size()) {

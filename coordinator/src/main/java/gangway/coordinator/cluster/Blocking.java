@@ -1,4 +1,4 @@
-package gangway.coordinator.execution;
+package gangway.coordinator.cluster;
 
 import static java.util.Objects.requireNonNull;
 
@@ -26,7 +26,7 @@ public final class Blocking {
     }
 
     /** Waits on {@code monitor}, which the caller holds, until {@code condition} is true. */
-    static void waitUntil(Object monitor, BooleanSupplier condition) {
+    public static void waitUntil(Object monitor, BooleanSupplier condition) {
         try {
             while (!condition.getAsBoolean()) {
                 monitor.wait();
@@ -36,7 +36,7 @@ public final class Blocking {
         }
     }
 
-    static void acquirePermit(Semaphore semaphore) {
+    public static void acquirePermit(Semaphore semaphore) {
         try {
             semaphore.acquire();
         } catch (InterruptedException exception) {

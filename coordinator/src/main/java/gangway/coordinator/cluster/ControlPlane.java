@@ -1,4 +1,4 @@
-package gangway.coordinator.execution;
+package gangway.coordinator.cluster;
 
 import static java.util.Objects.requireNonNull;
 
@@ -74,7 +74,7 @@ public final class ControlPlane {
     private volatile Catalog catalog = Catalog.INITIAL;
 
     /** {@code queryEffects} receives the effects that concern queries, in order and under a lock, so it only enqueues. */
-    ControlPlane(NodeConfig config, RpcEndpoint endpoint, Consumer<CoordinatorEffect> queryEffects) {
+    public ControlPlane(NodeConfig config, RpcEndpoint endpoint, Consumer<CoordinatorEffect> queryEffects) {
 
         this.endpoint = endpoint;
         this.queryEffects = queryEffects;
@@ -176,27 +176,27 @@ public final class ControlPlane {
         enqueueStep(_ -> pinsByRequestId.remove(requestId) == null ? List.of() : controller.releaseSnapshot(requestId));
     }
 
-    long allocateQueryId() {
+    public long allocateQueryId() {
         return controller.allocateId();
     }
 
-    void onMessage(NodeAddress sender, CoordinatorMessage message) {
+    public void onMessage(NodeAddress sender, CoordinatorMessage message) {
         runStep(_ -> controller.onMessage(sender.toString(), message, NodeTimer.readClockMillis()));
     }
 
-    void start() {
+    public void start() {
         renewalTimer.schedulePeriodic(
                 Duration.ofMillis(Timeouts.TICK_INTERVAL_MILLIS),
                 () -> runStep(_ -> controller.onTick(NodeTimer.readClockMillis())));
     }
 
-    void stop() {
+    public void stop() {
         renewalTimer.close();
         controlThread.shutdown();
     }
 
     /** Runs {@code step} on the control thread, after the steps that were enqueued before it. */
-    void enqueueStep(Function<CoordinatorController, List<CoordinatorEffect>> step) {
+    public void enqueueStep(Function<CoordinatorController, List<CoordinatorEffect>> step) {
         controlThread.execute(() -> runStep(step));
     }
 

@@ -1,4 +1,4 @@
-package gangway.coordinator.execution;
+package gangway.coordinator.cluster;
 
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.Worker;
@@ -17,7 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
 /** The addresses of workers, and the I/O behind their {@link WorkerHealth}. Thread-safe. */
-final class WorkerDirectory {
+public final class WorkerDirectory {
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
 
     private final RpcEndpoint endpoint;
@@ -26,33 +26,33 @@ final class WorkerDirectory {
     private final Map<String, NodeAddress> parsedAddresses = new ConcurrentHashMap<>();
     private final WorkerHealth health = new WorkerHealth();
 
-    WorkerDirectory(RpcEndpoint endpoint, List<NodeAddress> managers, Supplier<Catalog> catalog) {
+    public WorkerDirectory(RpcEndpoint endpoint, List<NodeAddress> managers, Supplier<Catalog> catalog) {
         this.endpoint = endpoint;
         this.catalog = catalog;
         links = new LinkMonitor(endpoint, managers);
     }
 
-    NodeAddress getAddress(Worker worker) {
+    public NodeAddress getAddress(Worker worker) {
         return parsedAddresses.computeIfAbsent(worker.getAddress(), NodeAddress::parse);
     }
 
-    CompletableFuture<WorkerStatus> fetchStatus(Worker worker) {
+    public CompletableFuture<WorkerStatus> fetchStatus(Worker worker) {
         return endpoint.request(getAddress(worker), new WorkerStatus.Request(), WorkerStatus.class, STATUS_TIMEOUT);
     }
 
-    WorkerHealth getHealth() {
+    public WorkerHealth getHealth() {
         return health;
     }
 
-    void recordFailure(FailureCause cause) {
+    public void recordFailure(FailureCause cause) {
         health.recordFailure(cause, NodeTimer.readClockMillis()).forEach(this::checkLink);
     }
 
-    void checkLink(int workerIndex) {
+    public void checkLink(int workerIndex) {
         links.checkLink(workerIndex, getAddress(catalog.get().getWorker(workerIndex)));
     }
 
-    void onTick() {
+    public void onTick() {
         links.sendReport(health.updateEvidence(
                 links.findUnreachableWorkers(), catalog.get().workers(), NodeTimer.readClockMillis()));
     }

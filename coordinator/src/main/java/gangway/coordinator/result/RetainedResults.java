@@ -1,4 +1,4 @@
-package gangway.coordinator.execution;
+package gangway.coordinator.result;
 
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Maps;
@@ -23,17 +23,17 @@ import org.jspecify.annotations.Nullable;
  * The results of detached statements and of statements with a request id. Teams share half of
  * the spool's disk quota for them, and the team that holds most loses its results first. Thread-safe.
  */
-final class RetainedResults {
+public final class RetainedResults {
     private static final Duration RETENTION = Duration.ofHours(1);
 
     private static final long CHUNK_BYTES = 1 << 20;
     private static final int MAX_RESULT_COUNT = 100_000;
 
     /** Requests the pages of a result from {@code firstPageIndex}. */
-    record ReadChunk(long ticketId, int firstPageIndex) {}
+    public record ReadChunk(long ticketId, int firstPageIndex) {}
 
     /** The reply to {@link ReadChunk}. {@code rowCount} is that of the whole result. */
-    record Chunk(List<OutputColumn> columns, long rowCount, List<byte[]> pages, boolean isLast) {}
+    public record Chunk(List<OutputColumn> columns, long rowCount, List<byte[]> pages, boolean isLast) {}
 
     private record Entry(
             long ticketId,
@@ -49,14 +49,14 @@ final class RetainedResults {
 
     private final SetMultimap<String, Long> ticketIdsByTeam = LinkedHashMultimap.create();
 
-    RetainedResults(SpoolSpace space) {
+    public RetainedResults(SpoolSpace space) {
         SharedResource.Limits disk = space.disk().getLimits();
         quota = new SharedResource(new SharedResource.Limits(
                 "retained results", disk.state(), disk.maxAccountBytes(), disk.maxAccountBytes(), disk.hint()));
     }
 
     /** Keeps a reference to {@code spool}, on disk, so that the memory stays free for running statements. */
-    synchronized void retainResult(long ticketId, List<OutputColumn> columns, ResultSpool spool) {
+    public synchronized void retainResult(long ticketId, List<OutputColumn> columns, ResultSpool spool) {
         dropResult(ticketId);
         long capacityBytes = quota.getLimits().capacityBytes();
         long byteCount = Math.clamp(spool.getByteCount(), capacityBytes / MAX_RESULT_COUNT, capacityBytes);
@@ -76,7 +76,7 @@ final class RetainedResults {
                 new Entry(ticketId, NodeTimer.readClockMillis() + RETENTION.toMillis(), columns, spool, account));
     }
 
-    synchronized void dropExpiredResults() {
+    public synchronized void dropExpiredResults() {
         long nowMillis = NodeTimer.readClockMillis();
         entriesByTicketId.values().stream()
                 .takeWhile(entry -> entry.expiryMillis() <= nowMillis)

@@ -1,9 +1,11 @@
-package gangway.coordinator.execution;
+package gangway.coordinator.result;
 
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.protocol.ReadResult;
 import gangway.control.ticket.Ticket;
+import gangway.coordinator.cluster.Blocking;
+import gangway.coordinator.cluster.ControlPlane;
 import gangway.rpc.RpcEndpoint;
 import gangway.rpc.query.NodeTimer;
 import gangway.rpc.query.SpoolSpace;
@@ -22,7 +24,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Reads the {@link RetainedResults} of any coordinator, and moves this one's to others before it stops. Thread-safe. */
-final class ResultTransfer {
+public final class ResultTransfer {
     private static final Logger LOG = LoggerFactory.getLogger(ResultTransfer.class);
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(2);
@@ -36,7 +38,7 @@ final class ResultTransfer {
     private final SpoolSpace space;
 
     /** Registers the request handlers with {@code endpoint}. */
-    ResultTransfer(RpcEndpoint endpoint, ControlPlane controlPlane, RetainedResults results, SpoolSpace space) {
+    public ResultTransfer(RpcEndpoint endpoint, ControlPlane controlPlane, RetainedResults results, SpoolSpace space) {
         this.endpoint = endpoint;
         this.controlPlane = controlPlane;
         this.results = results;
@@ -47,7 +49,7 @@ final class ResultTransfer {
 
     /** Opens the result of a succeeded ticket. Blocks; returns null if no reachable coordinator has it. */
     @Nullable
-    TicketResult openResult(Ticket ticket) {
+    public TicketResult openResult(Ticket ticket) {
         Long writtenRowCount = ticket.writtenRowCount();
         if (writtenRowCount != null) {
             return new TicketResult(_ -> new RetainedResults.Chunk(List.of(), writtenRowCount, List.of(), true));
@@ -65,7 +67,7 @@ final class ResultTransfer {
     }
 
     /** Starts with the newest results, which their clients are least likely to have read. */
-    void handOverResults(Duration timeout) {
+    public void handOverResults(Duration timeout) {
         long deadlineMillis = NodeTimer.readClockMillis() + timeout.toMillis();
         Deque<Map.Entry<Long, String>> pendingResults =
                 new ArrayDeque<>(results.listResults().entrySet());

@@ -1,4 +1,4 @@
-package gangway.coordinator.execution;
+package gangway.coordinator.cluster;
 
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
