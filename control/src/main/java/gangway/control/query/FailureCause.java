@@ -28,6 +28,14 @@ public sealed interface FailureCause {
     /** The attempt lost its memory or disk space to other queries. */
     record SpaceShortage(SqlError error) implements FailureCause {}
 
+    /** A query in splits gives up its grant between two of them, because a worker has returned that would speed it up. */
+    record BetterPlan() implements FailureCause {
+        @Override
+        public SqlError error() {
+            return new SqlError(SqlState.SERIALIZATION_FAILURE, "the query was requeued to use more workers");
+        }
+    }
+
     /** Inside an attempt, only a lost message or a revoked grant raises SQLSTATE 40001. */
     static FailureCause fromError(SqlError error) {
         return error.state() == SqlState.SERIALIZATION_FAILURE

@@ -90,6 +90,11 @@ public final class RetryPolicy {
         return isResultPublished;
     }
 
+    /** Returns whether the ticket has grants to spare for a {@link FailureCause.BetterPlan}. */
+    public boolean allowsBetterPlan() {
+        return attempt < TicketRegistry.MAX_GRANT_COUNT / 2;
+    }
+
     public boolean isResultPublished() {
         return isResultPublished;
     }
@@ -137,6 +142,7 @@ public final class RetryPolicy {
                         : new Fail(error);
             case FailureCause.NodeLoss _,
                     FailureCause.DiskFault _,
+                    FailureCause.BetterPlan _,
                     FailureCause.WriteConflict _,
                     FailureCause.SpaceShortage _ -> isRepeatable() ? new Requeue(failure) : new Fail(failure.error());
         };

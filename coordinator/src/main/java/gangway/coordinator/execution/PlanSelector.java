@@ -51,9 +51,28 @@ final class PlanSelector {
     }
 
     DistributedPlan createPlan(Catalog catalog) {
+        plan = callPlanner(catalog);
+        return plan;
+    }
 
+    /** Returns whether a new plan would use more workers than {@code running}, and give the busiest a fifth fewer shards. */
+    boolean hasBetterPlan(DistributedPlan running, Catalog catalog) {
+        DistributedPlan candidate = callPlanner(catalog);
+        return candidate.vector().getWorkerCount() > running.vector().getWorkerCount()
+                && 5 * countMaxShards(candidate) <= 4 * countMaxShards(running);
+    }
+
+    private static int countMaxShards(DistributedPlan plan) {
+        return plan.tasks().stream()
+                .flatMap(task -> task.scans().stream())
+                .mapToInt(scan -> scan.shards().length)
+                .max()
+                .orElse(1);
+    }
+
+    private DistributedPlan callPlanner(Catalog catalog) {
         long nowMillis = NodeTimer.readClockMillis();
-        plan = work.planner()
+        return work.planner()
                 .apply(new ExecutionTarget(
                         catalog,
                         Math.min(catalog.getMaxVectorThreads(team), work.maxThreadsPerWorker()),
@@ -63,7 +82,6 @@ final class PlanSelector {
                                 ThreadLocalRandom.current(),
                                 nowMillis),
                         workerIndex -> health.getDelayNanos(workerIndex, nowMillis)));
-        return plan;
     }
 
     Demand getDemand() {

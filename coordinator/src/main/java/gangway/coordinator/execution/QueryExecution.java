@@ -332,7 +332,11 @@ final class QueryExecution implements Attempt.Listener {
         enqueueEvent(() -> {
             requireNonNull(splits).onSplitFinished(source.getGrant());
             retries.onSplitFinished();
-            startNextRun(source);
+            if (retries.allowsBetterPlan() && hasBetterPlan(source)) {
+                source.fail(new FailureCause.BetterPlan());
+            } else {
+                startNextRun(source);
+            }
         });
     }
 
@@ -384,6 +388,17 @@ final class QueryExecution implements Attempt.Listener {
                 controlPlane.enqueueStep(controller -> controller.cancelQuery(queryId, error));
                 failQuery(error);
             }
+        }
+    }
+
+    private boolean hasBetterPlan(Attempt running) {
+        try {
+            Catalog catalog = specification.applyTransaction(controlPlane.getCatalog());
+            return requireNonNull(plans).hasBetterPlan(running.getPlan(), catalog)
+                    && requireNonNull(splits).canContinue(running.getPlan(), catalog);
+        } catch (SqlException _) {
+            // A table has changed since the grant, which still pins the version that the query reads.
+            return false;
         }
     }
 

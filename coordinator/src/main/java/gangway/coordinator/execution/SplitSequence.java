@@ -77,6 +77,13 @@ final class SplitSequence implements AutoCloseable {
         return new SplitRun(plan.createSplitPlan(split), requireNonNull(readCatalog), runningOutput, null, false);
     }
 
+    /** Returns whether splits remain, and an attempt on {@code catalog} could keep the finished ones. */
+    boolean canContinue(DistributedPlan runningPlan, Catalog catalog) {
+        return progress.findNextSplit() != null
+                && runningPlan.isValid(catalog)
+                && hasAllWrites(catalog, requireNonNull(readCatalog), runningPlan);
+    }
+
     void onSplitFinished(Grant grant) {
         ResultSpool output = requireNonNull(runningOutput);
         runningOutput = null;
