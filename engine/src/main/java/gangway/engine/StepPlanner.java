@@ -42,6 +42,7 @@ import gangway.plan.node.SortKey;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -57,6 +58,9 @@ final class StepPlanner {
     private final MaterializedResults materializedResults;
     private final TaskMeters meters;
     private final List<Step> steps = new ArrayList<>();
+
+    /** The join of each {@link GroupJoin} that is being planned. Its aggregation releases it. */
+    private final IdentityHashMap<PlanNode.Join, HashJoin> groupedJoins = new IdentityHashMap<>(1);
 
     /** The recursion of which this plans one iteration, or null if it plans a task. */
     private final @Nullable RecursiveUnion recursion;
@@ -241,7 +245,9 @@ final class StepPlanner {
 
     private void addJoin(PlanNode.Join node, List<RuntimeFilter> filters, OperatorFactory consumer) {
         HashJoin builtJoin = recursion == null ? null : recursion.findBuiltJoin(node);
-        HashJoin join = builtJoin == null ? new HashJoin(node, resources) : builtJoin;
+        HashJoin groupedJoin = groupedJoins.remove(node);
+        HashJoin join =
+                groupedJoin != null ? groupedJoin : builtJoin != null ? builtJoin : new HashJoin(node, resources);
         // A filter reaches a side only if the join never pads that side, so dropping its rows creates no output row.
         List<RuntimeFilter> probeFilters = new ArrayList<>();
         List<RuntimeFilter> buildFilters = new ArrayList<>();
@@ -267,7 +273,7 @@ final class StepPlanner {
         addNode(node.probe(), probeFilters, driver -> join.createProbe(consumer, driver));
         addStep(_ -> join.startRemainingOutput(consumer));
         addStep(Step.createSerial(_ -> {
-            if (recursion == null || !recursion.retainJoin(node, join)) {
+            if (groupedJoin == null && (recursion == null || !recursion.retainJoin(node, join))) {
                 join.releaseTable();
             }
         }));
@@ -284,11 +290,28 @@ final class StepPlanner {
             addNode(node.input(), inputFilters, driver -> new PartialAggregation(layout, driver, consumer));
             return;
         }
+        GroupJoin groupJoin = recursion == null ? GroupJoin.tryCreate(node, resources) : null;
+        if (groupJoin != null) {
+            addGroupJoin(groupJoin, node.input(), inputFilters, consumer);
+            return;
+        }
         SharedAggregation aggregation = new SharedAggregation(layout, resources);
         addNode(node.input(), inputFilters, aggregation::createCollector);
         addStep(_ -> aggregation.finishInput());
         addStep(driver -> aggregation.startOutput(consumer, driver));
         addStep(Step.createSerial(_ -> aggregation.releaseInput()));
+    }
+
+    private void addGroupJoin(
+            GroupJoin groupJoin, PlanNode input, List<RuntimeFilter> filters, OperatorFactory consumer) {
+        groupedJoins.put(groupJoin.getJoinNode(), groupJoin.getJoin());
+        addNode(input, filters, groupJoin::createCollector);
+        addStep(_ -> groupJoin.getAggregation().finishInput());
+        addStep(driver -> groupJoin.getAggregation().startOutput(groupJoin.restoreGroupColumns(consumer), driver));
+        addStep(Step.createSerial(_ -> {
+            groupJoin.getAggregation().releaseInput();
+            groupJoin.getJoin().releaseTable();
+        }));
     }
 
     private void addRecursion(PlanNode.Recursion node, OperatorFactory consumer) {

@@ -154,14 +154,15 @@ class JoinTest {
                 runJoin.apply(residual), runJoin.apply(new Expression.Or(List.of(residual, residual))));
     }
 
-    /** The same join on text ids is the reference. Some ids repeat, and some of those with another account. */
+    /** The same join on long text, which a hash table indexes, is the reference. Some ids repeat, and some of those with another account. */
     @ParameterizedTest
     @EnumSource
     void givesTheSameRowsForSparseAndTextIds(JoinType type) {
         List<List<List<Object>>> results = new ArrayList<>();
-        for (DataType idType : List.of(DataType.BIGINT, DataType.TEXT)) {
+        for (String prefix : List.of("", "order", "x".repeat(40))) {
+            DataType idType = prefix.isEmpty() ? DataType.BIGINT : DataType.TEXT;
             LongFunction<Object> ids =
-                    number -> idType.equals(DataType.TEXT) ? "id" + number : (Object) KeyHash.hashLong(number);
+                    number -> idType.equals(DataType.TEXT) ? prefix + number : (Object) KeyHash.hashLong(number);
             List<DataType> types = List.of(idType, DataType.TEXT, DataType.BIGINT);
             TestHost host = new TestHost(TestHost.Mode.THREE_DRIVERS);
             PlanNode.Join join = createJoin(
@@ -191,7 +192,30 @@ class JoinTest {
                     new PlanNode.Join(type, join.probe(), join.build(), join.keys(), null, outputColumns)));
         }
         assertThat(results.getFirst()).isNotEmpty();
+        TestRows.assertSameRowsInAnyOrder(results.get(1), results.getLast());
         TestRows.assertSameRowsInAnyOrder(results.getFirst(), results.getLast());
+    }
+
+    /** Unique orders are grouped by their position in the join's table, and repeated ones by their columns. */
+    @ParameterizedTest
+    @EnumSource
+    void groupsLinesByTheColumnsOfTheirOrder(TestHost.Mode mode) {
+        int orderCount = 30_000;
+        for (int copyCount = 1; copyCount <= 2; copyCount++) {
+            TestHost host = new TestHost(mode);
+            PlanNode lines = host.addTable(
+                    PAIR_TYPES, TestRows.createRows(2 * orderCount + 50, index -> List.of(index / 2, index)));
+            PlanNode orders = host.addTable(
+                    List.of(DataType.BIGINT, DataType.TEXT),
+                    TestRows.createRows(
+                            copyCount * orderCount, index -> List.of(index % orderCount, "customer" + index % 1000)));
+            PlanNode join = new PlanNode.Join(JoinType.INNER, lines, orders, FIRST_COLUMNS, null, List.of(3, 0));
+            long lineCount = 2L * copyCount;
+            TestRows.assertSameRowsInAnyOrder(
+                    host.runPlan(
+                            AggregationTest.createSingleStep(join, List.of(0, 1), List.of(AggregationTest.COUNT_ROWS))),
+                    TestRows.createRows(orderCount, index -> List.of("customer" + index % 1000, index, lineCount)));
+        }
     }
 
     /** Most build rows have one key, so that their partition is joined in several chunks. */

@@ -3,9 +3,11 @@ package gangway.engine.join;
 import com.google.common.collect.Iterables;
 import gangway.columnar.Batch;
 import gangway.columnar.DataType;
+import gangway.columnar.LongVector;
 import gangway.columnar.Vector;
 import gangway.engine.key.CodeRange;
 import gangway.engine.vector.Columns;
+import java.io.Reader;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * in the CPU cache. One thread appends; afterwards each view may be read on its own thread.
  */
 final class BuildRows {
+    private static final int SAMPLED_ROW_COUNT = 256;
+
     private final BuildColumn[] columns;
 
     /** The index of each batch's first row, and the row count. */
@@ -72,6 +76,22 @@ final class BuildRows {
     @Nullable
     CodeRange getRange(int columnIndex) {
         return columns[columnIndex].getRange();
+    }
+
+    /** Returns the distinct values in the first rows of an integer column, in ascending order. */
+    long[] sampleDistinctValues(int columnIndex) {
+        long[] values = new long[Math.min(getRowCount(), SAMPLED_ROW_COUNT)];
+        List<Batch> batches = selectColumns(columnIndex);
+        for (int batchIndex = 0; getFirstRow(batchIndex) < values.length; batchIndex++) {
+            int firstRow = getFirstRow(batchIndex);
+            System.arraycopy(
+                    ((LongVector) batches.get(batchIndex).getColumn(0)).values(),
+                    0,
+                    values,
+                    firstRow,
+                    Math.min(values.length, getFirstRow(batchIndex + 1)) - firstRow);
+        }
+        return Arrays.stream(values).sorted().distinct().toArray();
     }
 
     /** Returns a view of some columns. An element is valid until the next access to the view. */

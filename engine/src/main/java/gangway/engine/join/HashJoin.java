@@ -1,8 +1,11 @@
 package gangway.engine.join;
 
 import gangway.columnar.Batch;
+import gangway.columnar.Codes;
 import gangway.columnar.DataType;
+import gangway.columnar.LongVector;
 import gangway.columnar.RowSelection;
+import gangway.columnar.Vector;
 import gangway.engine.key.BitmapKeyIndex;
 import gangway.engine.memory.MemoryReservation;
 import gangway.engine.memory.TaskResources;
@@ -22,6 +25,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,12 +54,23 @@ public final class HashJoin {
     private final List<@Nullable KeySummary> summaries = new ArrayList<>();
 
     private @Nullable PartitionedTable partitionedTable;
+    private boolean emitsPositions;
 
     /** One table, those of {@link #partitionedTable}, or none if the join has spilled. */
     private List<JoinTable> tables = List.of();
 
     public HashJoin(PlanNode.Join node, TaskResources resources) {
-        layout = new JoinLayout(node);
+        this(node, new int[0], new int[0], resources);
+    }
+
+    /**
+     * Creates an inner join that may {@linkplain #emitsPositions emit positions}.
+     *
+     * @param replacedOutputs indexes of output columns; the first then holds the position of the build row, and the others 0
+     * @param retainedColumns the build columns that can be read by position
+     */
+    public HashJoin(PlanNode.Join node, int[] replacedOutputs, int[] retainedColumns, TaskResources resources) {
+        layout = new JoinLayout(node, replacedOutputs, retainedColumns);
         buildsWholeTable = node.build() instanceof PlanNode.TableScan scan
                 && scan.domains().isEmpty();
         filtersScan = !node.type().emitsUnmatchedProbeRows()
@@ -81,9 +96,12 @@ public final class HashJoin {
         }
         BuildRows rows = buffer.removeRows();
         tableMemory.absorbReservation(buffer.memory);
-        KeyIndex index = PartitionedTable.isSuitable(layout, rows)
-                ? KeyIndex.tryIndexInOrder(layout, layout.keys, rows, driver::checkpoint)
-                : KeyIndex.indexKeys(layout, layout.keys, rows, driver::checkpoint);
+        KeyIndex index = null;
+        if (!PartitionedTable.isSuitable(layout, rows)) {
+            index = KeyIndex.indexKeys(layout, layout.keys, rows, driver::checkpoint);
+        } else if (KeyIndex.hasLocality(layout, rows)) {
+            index = KeyIndex.tryIndexInOrder(layout, layout.keys, rows, driver::checkpoint);
+        }
         if (index == null) {
             PartitionedTable partitions = new PartitionedTable(layout, rows.getRowCount());
             partitionedTable = partitions;
@@ -92,6 +110,7 @@ public final class HashJoin {
         }
         JoinTable table = new JoinTable(layout, layout.keys, rows, index, driver::checkpoint);
         tables = List.of(table);
+        emitsPositions = layout.replacedOutputs.length > 0 && table.keyOffsets == null;
         summarizeKeys(rows, index.bitmap());
         return participant -> table.storeRows(participant::checkpoint);
     }
@@ -140,7 +159,12 @@ public final class HashJoin {
         }
         return tables.isEmpty()
                 ? getSpilledSides().probe().createWriter()
-                : new ProbeOperator(layout, tables.getFirst(), driver, consumer.createOperator(driver));
+                : new ProbeOperator(
+                        layout,
+                        tables.getFirst(),
+                        emitsPositions ? JoinProjection.replaceByPosition(layout) : layout.outputColumns,
+                        driver,
+                        consumer.createOperator(driver));
     }
 
     /** Starts the {@link Step} that emits the output that depends on all probe rows. */
@@ -167,6 +191,22 @@ public final class HashJoin {
     /** Returns whether the probe steps may run again, with other rows. Valid after {@link #finishBuild}. */
     public boolean isReusable() {
         return !tables.isEmpty() && !layout.tracksBuildRows();
+    }
+
+    /** Returns whether positions replace output columns, which needs one table with unique keys. Valid after {@link #finishBuild}. */
+    public boolean emitsPositions() {
+        return emitsPositions;
+    }
+
+    /** Returns a function that reads {@code buildColumns} at the positions in a batch's first column. Confined to one driver. */
+    public Function<Batch, Vector[]> createPositionReader(int[] buildColumns) {
+        BuildPayload.Reader reader = tables.getFirst().payload.createReader();
+        int[] positions = new int[Math.min(Batch.MAX_ROW_COUNT, tables.getFirst().rowCount)];
+        return batch -> {
+            Codes.narrowCodes(((LongVector) batch.getColumn(0)).values(), batch.rowCount(), positions);
+            reader.loadRows(positions, batch.rowCount());
+            return Arrays.stream(buildColumns).mapToObj(reader::getColumn).toArray(Vector[]::new);
+        };
     }
 
     public void releaseTable() {

@@ -40,7 +40,12 @@ final class JoinLayout {
     /** The build columns that the output or the residual reads. */
     final int[] payloadColumns;
 
-    JoinLayout(PlanNode.Join node) {
+    /** The outputs that a table with unique keys replaces: the first by the build row's position, and the others by 0. */
+    final int[] replacedOutputs;
+
+    /** {@code retainedColumns} are further build columns of the payload. */
+    JoinLayout(PlanNode.Join node, int[] replacedOutputs, int[] retainedColumns) {
+        this.replacedOutputs = replacedOutputs;
         type = node.type();
         keys = node.keys();
         candidateKeys = type == JoinType.NULL_AWARE_MARK ? keys.subList(0, keys.size() - 1) : keys;
@@ -63,6 +68,9 @@ final class JoinLayout {
         BitSet usedColumns = new BitSet();
         for (int column : Ints.concat(outputColumns, residualColumns)) {
             usedColumns.set(column);
+        }
+        for (int column : retainedColumns) {
+            usedColumns.set(probeTypes.size() + column);
         }
         payloadColumns = usedColumns.get(probeTypes.size(), probeTypes.size() + buildTypes.size()).stream()
                 .toArray();

@@ -3,8 +3,11 @@ package gangway.engine.join;
 import static java.util.Objects.requireNonNull;
 
 import gangway.columnar.Batch;
+import gangway.columnar.Buffers;
+import gangway.columnar.Codes;
 import gangway.columnar.DataType;
 import gangway.columnar.Gatherer;
+import gangway.columnar.LongVector;
 import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
 import gangway.engine.vector.Columns;
@@ -13,12 +16,21 @@ import org.jspecify.annotations.Nullable;
 
 /** Assembles batches from columns of probe rows, columns of build rows, and the mark. Confined to one driver. */
 final class JoinProjection {
+    /** In place of a column index: the position of a pair's build row. */
+    private static final int POSITION = -1;
+
+    /** In place of a column index: 0 for every pair. */
+    private static final int ZERO = -2;
+
+    private static final LongVector ZEROS = new LongVector(new long[Batch.MAX_ROW_COUNT], null);
+
     private final int[] columns;
     private final int probeColumnCount;
     private final int markColumn;
     private final BuildPayload.Reader build;
     private final DataType[] types;
     private final Gatherer[] gatherers;
+    private long[] positions = {};
     private final @Nullable VectorBuilder[] nullColumns;
 
     /** {@code columns} indexes the probe columns, followed by the build columns, followed by the mark. */
@@ -32,18 +44,38 @@ final class JoinProjection {
         gatherers = new Gatherer[columns.length];
         nullColumns = new VectorBuilder[columns.length];
         for (int index = 0; index < columns.length; index++) {
-            types[index] = columns[index] == markColumn ? DataType.BOOLEAN : inputTypes.get(columns[index]);
+            types[index] = columns[index] < 0
+                    ? DataType.BIGINT
+                    : columns[index] == markColumn ? DataType.BOOLEAN : inputTypes.get(columns[index]);
             gatherers[index] = new Gatherer(types[index]);
         }
+    }
+
+    /** Returns the output columns of {@code layout}, after the replacement that {@link JoinLayout#replacedOutputs} describes. */
+    static int[] replaceByPosition(JoinLayout layout) {
+        int[] columns = layout.outputColumns.clone();
+        for (int output : layout.replacedOutputs) {
+            columns[output] = output == layout.replacedOutputs[0] ? POSITION : ZERO;
+        }
+        return columns;
     }
 
     Batch projectPairs(ProbeRows probeRows, int[] buildRows, int count) {
         build.loadRows(buildRows, count);
         Vector[] vectors = new Vector[columns.length];
         for (int index = 0; index < columns.length; index++) {
-            vectors[index] = columns[index] < probeColumnCount
-                    ? probeRows.gatherColumn(columns[index], gatherers[index], count)
-                    : build.getColumn(columns[index] - probeColumnCount);
+            vectors[index] = switch (columns[index]) {
+                case POSITION -> {
+                    positions = Buffers.ensureCapacity(positions, count);
+                    Codes.widenCodes(buildRows, 0, count, positions);
+                    yield new LongVector(positions, null);
+                }
+                case ZERO -> ZEROS;
+                default ->
+                    columns[index] < probeColumnCount
+                            ? probeRows.gatherColumn(columns[index], gatherers[index], count)
+                            : build.getColumn(columns[index] - probeColumnCount);
+            };
         }
         return new Batch(count, vectors);
     }

@@ -40,6 +40,24 @@ record KeyIndex(
         return ordered != null ? ordered : indexByHash(layout, keys, rows, checkpoint);
     }
 
+    /** Returns whether the keys are dense, or arrive roughly in order, so that even a large index is accessed in cache. */
+    static boolean hasLocality(JoinLayout layout, BuildRows rows) {
+        return hasDenseKey(layout, layout.keys, rows)
+                || layout.keys.stream().anyMatch(key -> {
+                    if (!isPlainInteger(layout, key, rows)) {
+                        return false;
+                    }
+                    long[] values = rows.sampleDistinctValues(key.buildColumn());
+                    long interquartileRange = values[3 * values.length / 4] - values[values.length / 4];
+                    return Long.compareUnsigned(
+                                    interquartileRange,
+                                    requireNonNull(rows.getRange(key.buildColumn()))
+                                                    .getSpan()
+                                            >>> 3)
+                            < 0;
+                });
+    }
+
     /** Returns an index in which close keys have close ids, or null if the keys suit none. */
     static @Nullable KeyIndex tryIndexInOrder(
             JoinLayout layout, List<JoinKey> keys, BuildRows rows, Runnable checkpoint) {

@@ -41,11 +41,15 @@ final class ProbeOperator extends StreamingOperator {
     private long[] marks = {};
 
     ProbeOperator(JoinLayout layout, JoinTable table, Driver driver, Operator downstream) {
+        this(layout, table, layout.outputColumns, driver, downstream);
+    }
+
+    ProbeOperator(JoinLayout layout, JoinTable table, int[] outputColumns, Driver driver, Operator downstream) {
         super(downstream);
         this.layout = layout;
         this.table = table;
         this.driver = driver;
-        output = new JoinProjection(layout, table, layout.outputColumns);
+        output = new JoinProjection(layout, table, outputColumns);
         matcher = new RowMatcher(layout, table, driver, layout.type.emitsPairs() ? this::emitPairs : null);
         reusedFlags = new ProbeFlags(layout, Batch.MAX_ROW_COUNT);
     }

@@ -3,18 +3,14 @@ package gangway.engine.join;
 import gangway.columnar.Batch;
 import gangway.columnar.Buffers;
 import gangway.columnar.RowSelection;
-import gangway.columnar.Values;
 import gangway.columnar.Vector;
 import gangway.engine.key.KeyFinder;
 import gangway.engine.pipeline.Driver;
 import gangway.engine.vector.Columns;
 import gangway.expression.Expression;
-import gangway.expression.Expressions;
-import gangway.expression.evaluation.ConstantFolder;
 import gangway.expression.evaluation.Filter;
 import gangway.plan.node.JoinKey;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the build rows that match each row of a probe batch. Confined to one driver. */
@@ -58,29 +54,13 @@ final class RowMatcher {
         Expression condition = periodFinder != null && layout.residualConjunctCount == 2 ? null : layout.residual;
         int[] columns = layout.residualColumns;
         if (condition != null && table.rowCount == 1) {
-            condition = bindOnlyBuildRow(condition);
+            condition = SingleRowResidual.bindBuildRow(condition, layout, table, driver);
             columns = Arrays.stream(columns)
                     .filter(column -> column < layout.probeTypes.size())
                     .toArray();
         }
         residual = condition == null ? null : Filter.compile(condition, driver.context());
         residualInput = new JoinProjection(layout, table, columns);
-    }
-
-    /** Replaces the build columns of {@code condition} by constants, so that a scalar subquery costs as little as a literal. */
-    private Expression bindOnlyBuildRow(Expression condition) {
-        BuildPayload.Reader reader = table.payload.createReader();
-        reader.loadRows(new int[1], 1);
-        Expression bound = Expressions.rewriteBottomUp(condition, node -> {
-            int buildColumn = node instanceof Expression.ColumnReference column
-                    ? layout.residualColumns[column.index()] - layout.probeTypes.size()
-                    : -1;
-            return buildColumn < 0
-                    ? node
-                    : new Expression.Constant(
-                            Values.getValue(node.type(), reader.getColumn(buildColumn), 0), node.type());
-        });
-        return ConstantFolder.foldConstants(bound, List.of(), driver.context());
     }
 
     /**

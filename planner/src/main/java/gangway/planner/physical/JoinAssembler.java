@@ -11,7 +11,6 @@ import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expression.IsNull;
 import gangway.expression.Expression.Not;
 import gangway.expression.Expressions;
-import gangway.expression.function.RowFailures;
 import gangway.plan.Partitioning;
 import gangway.plan.node.JoinInequality;
 import gangway.plan.node.JoinKey;
@@ -137,26 +136,13 @@ final class JoinAssembler {
      */
     private static Subplan precomputeBounds(
             Subplan input, List<Expression> operands, Map<Expression, Expression> columnsByBound) {
-        List<Expression> bounds = operands.stream().filter(JoinAssembler::isSum).toList();
+        List<Expression> bounds = operands.stream().filter(Predicates::isSum).toList();
         Subplan.Extension extension = input.addColumns(bounds);
         Streams.forEachPair(
                 bounds.stream(),
                 extension.positions().stream().map(extension.plan().columns()::get),
                 columnsByBound::put);
         return extension.plan();
-    }
-
-    /** Returns whether {@code expression} only adds, subtracts and widens, so that no other conjunct is meant to guard it. */
-    private static boolean isSum(Expression expression) {
-        List<Expression> children = Expressions.getChildren(expression);
-        boolean isNodeAllowed = switch (expression) {
-            case Expression.Call call -> Set.of("+", "-").contains(call.getName());
-            case Expression.Cast cast ->
-                !cast.isExplicit() || Predicates.isInvariant(cast) || !RowFailures.canFail(cast);
-            case Expression.Coalesce _ -> true;
-            default -> children.isEmpty();
-        };
-        return isNodeAllowed && children.stream().allMatch(JoinAssembler::isSum);
     }
 
     /** A side whose unmatched rows are dropped keeps at most as many key values as the other side has. */

@@ -7,15 +7,18 @@ import gangway.expression.Expression;
 import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expression.Comparison;
 import gangway.expression.Expressions;
+import gangway.planner.algebra.Conjuncts;
 import gangway.planner.algebra.QueryNode;
 import gangway.planner.algebra.QueryNode.Join.Kind;
 import gangway.planner.algebra.QueryNodes;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
@@ -112,6 +115,15 @@ final class PredicateInference {
                             .filter(leftConstraints::add)
                             .forEach(leftFilters::add);
                 }
+            } else {
+                bindConstants(conjunct, leftConstraints)
+                        .filter(bound -> Conjuncts.usesOnly(bound, rightIds) && rightConstraints.add(bound))
+                        .ifPresent(rightFilters::add);
+                if (kind == Kind.INNER || kind == Kind.SEMI) {
+                    bindConstants(conjunct, rightConstraints)
+                            .filter(bound -> !Conjuncts.usesOnly(bound, rightIds) && leftConstraints.add(bound))
+                            .ifPresent(leftFilters::add);
+                }
             }
         }
         hasAddedFilter |= !leftFilters.isEmpty() || !rightFilters.isEmpty();
@@ -125,6 +137,23 @@ final class PredicateInference {
                         QueryNodes.addFilter(right.node, rightFilters),
                         join.condition()),
                 leftConstraints);
+    }
+
+    /** Derives {@code b.year = 2026 - 1} from the conjunct {@code b.year = a.year - 1} and the constraint {@code a.year = 2026}. */
+    private static Optional<Expression> bindConstants(Expression conjunct, Set<Expression> constraints) {
+        Map<ColumnReference, Expression> values = new HashMap<>();
+        for (Expression constraint : constraints) {
+            if (constraint instanceof Comparison(ComparisonOperator operator, ColumnReference column, Expression value)
+                    && operator == ComparisonOperator.EQUAL
+                    && value.type().equals(column.type())
+                    && Predicates.areEqualValuesIdentical(column.type())) {
+                values.put(column, value);
+            }
+        }
+        return Optional.of(QueryNodes.substituteColumns(conjunct, values))
+                .filter(bound -> !bound.equals(conjunct)
+                        && Predicates.findComparedColumn(bound) != null
+                        && Expressions.getChildren(conjunct).stream().allMatch(Predicates::isSum));
     }
 
     private static List<Expression> transferConstraints(

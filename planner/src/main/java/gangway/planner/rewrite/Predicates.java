@@ -15,6 +15,7 @@ import gangway.expression.Expression.Or;
 import gangway.expression.Expressions;
 import gangway.expression.function.CoercionContext;
 import gangway.expression.function.FunctionRegistry;
+import gangway.expression.function.RowFailures;
 import gangway.expression.function.TypeCoercion;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -112,5 +113,18 @@ public final class Predicates {
         Expression operand =
                 operands.getFirst() instanceof Cast cast && !cast.isExplicit() ? cast.operand() : operands.getFirst();
         return operand instanceof ColumnReference column ? column : null;
+    }
+
+    /** Returns whether {@code expression} only adds, subtracts and widens, so that no other conjunct is meant to guard it. */
+    public static boolean isSum(Expression expression) {
+        List<Expression> children = Expressions.getChildren(expression);
+        boolean isNodeAllowed = switch (expression) {
+            case Expression.Call call -> Set.of("+", "-").contains(call.getName());
+            case Expression.Cast cast ->
+                !cast.isExplicit() || Predicates.isInvariant(cast) || !RowFailures.canFail(cast);
+            case Expression.Coalesce _ -> true;
+            default -> children.isEmpty();
+        };
+        return isNodeAllowed && children.stream().allMatch(Predicates::isSum);
     }
 }

@@ -1,0 +1,169 @@
+package gangway.engine.join;
+
+import gangway.columnar.Batch;
+import gangway.columnar.Buffers;
+import gangway.columnar.ByteWords;
+import gangway.columnar.Codes;
+import gangway.columnar.DataType;
+import gangway.columnar.DictionaryVector;
+import gangway.columnar.LongVector;
+import gangway.columnar.TextVector;
+import gangway.columnar.TypeKind;
+import gangway.columnar.Vector;
+import gangway.columnar.simd.FlagLoops;
+import gangway.columnar.simd.ReductionLoops;
+import gangway.engine.key.KeyFinder;
+import gangway.engine.key.KeyTable;
+import gangway.engine.vector.Selections;
+import gangway.plan.node.JoinKey;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Represents the keys of a join as a fixed number of 64-bit words, which are equal exactly if the keys are. An integer is one
+ * word. Short text is its bytes and its length, so comparing it needs no lookup. Any other value is numbered by a table.
+ *
+ * <p>One thread encodes the build keys; afterwards each {@link Encoder} may run on its own.
+ */
+final class KeyWords {
+    /** Enough for the text form of a UUID. */
+    private static final int MAX_TEXT_WORD_COUNT = 5;
+
+    /** The length that stands for NULL. Longer probe strings get the one below, which no build string has either. */
+    private static final int NULL_LENGTH = 255;
+
+    /** The index of each key column's first word, and the word count. */
+    private final int[] wordOffsets;
+
+    private final @Nullable KeyTable[] tables;
+
+    KeyWords(JoinLayout layout, List<JoinKey> keys, BuildRows rows) {
+        wordOffsets = new int[keys.size() + 1];
+        tables = new KeyTable[keys.size()];
+        for (int column = 0; column < keys.size(); column++) {
+            JoinKey key = keys.get(column);
+            DataType type = layout.buildTypes.get(key.buildColumn());
+            int textWordCount = type.getRepresentation() == TypeKind.Representation.TEXT
+                    ? findMaxLength(rows.selectColumns(key.buildColumn())) / Long.BYTES + 1
+                    : Integer.MAX_VALUE;
+            boolean isShortText = textWordCount <= MAX_TEXT_WORD_COUNT;
+            tables[column] =
+                    isShortText || KeyIndex.isPlainInteger(layout, key, rows) ? null : new KeyTable(List.of(type));
+            wordOffsets[column + 1] = wordOffsets[column] + (isShortText ? textWordCount : 1);
+        }
+    }
+
+    int getWordCount() {
+        return wordOffsets[tables.length];
+    }
+
+    boolean needsTables() {
+        return Arrays.stream(tables).anyMatch(Objects::nonNull);
+    }
+
+    long getRetainedBytes() {
+        long retainedBytes = 0;
+        for (KeyTable table : tables) {
+            retainedBytes += table == null ? 0 : table.getRetainedBytes();
+        }
+        return retainedBytes;
+    }
+
+    /** Confined to one thread. */
+    final class Encoder {
+        private final @Nullable KeyFinder[] numberings = new KeyFinder[tables.length];
+        private final long[][] words = new long[getWordCount()][0];
+        private int[] offsets = {};
+        private int[] lengths = {};
+
+        /** {@code numbering} decides whether absent values are inserted into the tables. */
+        Encoder(Function<KeyTable, KeyFinder> numbering) {
+            for (int column = 0; column < tables.length; column++) {
+                KeyTable table = tables[column];
+                numberings[column] = table == null ? null : numbering.apply(table);
+            }
+        }
+
+        /** Returns {@code words[wordIndex][rowIndex]}, valid until the next call. */
+        long[][] encodeKeys(Vector[] keys, int rowCount) {
+            for (int column = 0; column < keys.length; column++) {
+                int firstWord = wordOffsets[column];
+                KeyFinder numbering = numberings[column];
+                if (numbering != null) {
+                    offsets = Buffers.ensureCapacity(offsets, rowCount);
+                    numbering.findKeys(new Vector[] {keys[column]}, rowCount, offsets);
+                    words[firstWord] = Buffers.ensureCapacity(words[firstWord], rowCount);
+                    Codes.widenCodes(offsets, 0, rowCount, words[firstWord]);
+                } else if (keys[column] instanceof LongVector integers) {
+                    words[firstWord] = integers.values();
+                } else {
+                    encodeText(keys[column], rowCount, firstWord, wordOffsets[column + 1]);
+                }
+            }
+            return words;
+        }
+
+        private void encodeText(Vector column, int rowCount, int firstWord, int endWord) {
+            offsets = Buffers.ensureCapacity(offsets, rowCount);
+            lengths = Buffers.ensureCapacity(lengths, rowCount);
+            byte[] bytes = locateStrings(column, rowCount, offsets, lengths);
+            for (int wordIndex = firstWord; wordIndex < endWord; wordIndex++) {
+                words[wordIndex] = Buffers.ensureCapacity(words[wordIndex], rowCount);
+                readWords(bytes, offsets, lengths, rowCount, Long.BYTES * (wordIndex - firstWord), words[wordIndex]);
+            }
+            long[] lastWords = words[endWord - 1];
+            boolean[] nulls = column.nulls();
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                long length =
+                        nulls != null && nulls[rowIndex] ? NULL_LENGTH : Math.min(lengths[rowIndex], NULL_LENGTH - 1);
+                lastWords[rowIndex] = (lastWords[rowIndex] << Byte.SIZE) | length;
+            }
+        }
+    }
+
+    private static int findMaxLength(List<Batch> batches) {
+        int[] offsets = new int[Batch.MAX_ROW_COUNT];
+        int[] lengths = new int[Batch.MAX_ROW_COUNT];
+        int maxLength = 0;
+        for (Batch batch : batches) {
+            locateStrings(batch.getColumn(0), batch.rowCount(), offsets, lengths);
+            maxLength = Math.max(
+                    maxLength,
+                    ReductionLoops.findBounds(lengths, batch.rowCount()).maximum());
+        }
+        return maxLength;
+    }
+
+    /** Returns the array that holds the strings of {@code column}. NULL gets the length 0. */
+    private static byte[] locateStrings(Vector column, int rowCount, int[] offsets, int[] lengths) {
+        TextVector strings = column instanceof DictionaryVector encoded
+                ? encoded.dictionary().getEntries()
+                : (TextVector) column;
+        int[] indexes = column instanceof DictionaryVector encoded ? encoded.codes() : Selections.getIdentity();
+        int[] stringOffsets = strings.offsets();
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            int offset = stringOffsets[indexes[rowIndex]];
+            offsets[rowIndex] = offset;
+            lengths[rowIndex] = stringOffsets[indexes[rowIndex] + 1] - offset;
+        }
+        boolean[] nulls = column.nulls();
+        if (nulls != null) {
+            FlagLoops.replaceFlagged(lengths, nulls, rowCount, 0, lengths);
+        }
+        return strings.bytes();
+    }
+
+    /** Reads the eight bytes of each string from {@code byteIndex}, padded with zeros. */
+    private static void readWords(
+            byte[] bytes, int[] offsets, int[] lengths, int rowCount, int byteIndex, long[] words) {
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            // A shift by 64 bits needs two steps.
+            int halfBitCount = Byte.SIZE / 2 * Math.min(Long.BYTES, Math.max(0, lengths[rowIndex] - byteIndex));
+            words[rowIndex] =
+                    ByteWords.readWord(bytes, offsets[rowIndex] + byteIndex) & ~(-1L << halfBitCount << halfBitCount);
+        }
+    }
+}
