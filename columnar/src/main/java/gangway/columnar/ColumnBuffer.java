@@ -1,6 +1,7 @@
 package gangway.columnar;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
 import java.util.List;
@@ -16,6 +17,9 @@ public final class ColumnBuffer {
     private VectorBuilder values;
 
     private @Nullable Dictionary lastDictionary;
+    /** Whether {@link #lastDictionary} is the only source so far, in which case {@link #values} is empty. */
+    private boolean isDictionaryShared;
+
     private int lastDictionaryStart;
     private int[] codes = {};
     private boolean @Nullable [] nulls;
@@ -54,6 +58,7 @@ public final class ColumnBuffer {
             appendNullFlags(source.nulls(), selection, offset, count);
         } else {
             if (lastDictionary != null) {
+                copySharedDictionary();
                 reserveCodes(count);
                 for (int index = 0; index < count; index++) {
                     codes[rowCount + index] = values.getRowCount() + index;
@@ -80,27 +85,28 @@ public final class ColumnBuffer {
         if (lastDictionary == null) {
             return values.build();
         }
-        // Consumers cache by identity, so a sole source dictionary is returned instead of its copy.
-        Dictionary dictionary = values.getRowCount() == lastDictionary.getSize()
-                ? lastDictionary
-                : new Dictionary((TextVector) values.build(), values.getRowCount());
+        Dictionary dictionary =
+                isDictionaryShared ? lastDictionary : new Dictionary((TextVector) values.build(), values.getRowCount());
         return new DictionaryVector(codes, dictionary, nulls);
     }
 
     void clear() {
-        if (lastDictionary == null) {
+        if (lastDictionary == null || isDictionaryShared) {
             values.clear();
         } else {
             // A consumer may have retained the dictionary, so its arrays are not reused.
             values = new VectorBuilder(values.getType());
-            lastDictionary = null;
-            nulls = null;
         }
+        lastDictionary = null;
+        isDictionaryShared = false;
+        nulls = null;
         rowCount = 0;
     }
 
     public long getRetainedBytes() {
-        return values.getRetainedBytes() + (Integer.BYTES + 1L) * codes.length;
+        return values.getRetainedBytes()
+                + (isDictionaryShared ? countBytes(requireNonNull(lastDictionary)) : 0)
+                + (Integer.BYTES + 1L) * codes.length;
     }
 
     int getTextBytes() {
@@ -114,8 +120,8 @@ public final class ColumnBuffer {
             return true;
         }
         int size = dictionary.getSize();
-        if (size > maxEntryCount - values.getRowCount()
-                || dictionary.getEntries().offsets()[size] > (long) maxEntryCount * MAX_BYTES_PER_ENTRY) {
+        int entryCount = isDictionaryShared ? requireNonNull(lastDictionary).getSize() : values.getRowCount();
+        if (size > maxEntryCount - entryCount || countBytes(dictionary) > (long) maxEntryCount * MAX_BYTES_PER_ENTRY) {
             return false;
         }
         if (lastDictionary == null && rowCount > 0) {
@@ -123,10 +129,25 @@ public final class ColumnBuffer {
             boolean[] flatNulls = values.build().nulls();
             nulls = flatNulls == null ? null : Arrays.copyOf(flatNulls, rowCount);
         }
+        copySharedDictionary();
         lastDictionary = dictionary;
         lastDictionaryStart = values.getRowCount();
-        values.appendRange(dictionary.getEntries(), 0, size);
+        isDictionaryShared = lastDictionaryStart == 0;
+        if (!isDictionaryShared) {
+            values.appendRange(dictionary.getEntries(), 0, size);
+        }
         return true;
+    }
+
+    private void copySharedDictionary() {
+        if (isDictionaryShared) {
+            values.appendRange(requireNonNull(lastDictionary).getEntries(), 0, lastDictionary.getSize());
+            isDictionaryShared = false;
+        }
+    }
+
+    private static int countBytes(Dictionary dictionary) {
+        return dictionary.getEntries().offsets()[dictionary.getSize()];
     }
 
     private void reserveCodes(int count) {

@@ -5,7 +5,7 @@ public record Interval(int months, int days, long micros) implements Comparable<
     public static final long MICROS_PER_DAY = 86_400_000_000L;
     public static final int DAYS_PER_MONTH = 30;
 
-    long getNormalizedDays() {
+    public long getNormalizedDays() {
         return normalizeDays(months, days, micros);
     }
 
@@ -13,7 +13,7 @@ public record Interval(int months, int days, long micros) implements Comparable<
         return (long) months * DAYS_PER_MONTH + days + Math.floorDiv(micros, MICROS_PER_DAY);
     }
 
-    long getNormalizedMicros() {
+    public long getNormalizedMicros() {
         return Math.floorMod(micros, MICROS_PER_DAY);
     }
 

@@ -21,17 +21,8 @@ public record TextVector(byte[] bytes, int[] offsets, boolean @Nullable [] nulls
 
     public boolean isRowEqual(int leftRow, TextVector other, int rightRow) {
         int length = getLength(leftRow);
-        int left = offsets[leftRow];
-        int right = other.offsets[rightRow];
-        long difference = length ^ other.getLength(rightRow);
-        for (; length >= Long.BYTES && difference == 0; length -= Long.BYTES) {
-            difference = ByteWords.readWord(bytes, left) ^ ByteWords.readWord(other.bytes, right);
-            left += Long.BYTES;
-            right += Long.BYTES;
-        }
-        return difference == 0
-                && ByteWords.readPartialWord(bytes, left, length)
-                        == ByteWords.readPartialWord(other.bytes, right, length);
+        return length == other.getLength(rightRow)
+                && ByteWords.areRangesEqual(bytes, offsets[leftRow], other.bytes, other.offsets[rightRow], length);
     }
 
     /** Compares two rows by code point. */

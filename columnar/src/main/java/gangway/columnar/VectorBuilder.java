@@ -285,7 +285,8 @@ public final class VectorBuilder {
         }
     }
 
-    private void reserveBytes(int requiredLength) {
+    /** Grows the buffer of a text column so that it holds {@code requiredLength} bytes in total. */
+    public void reserveBytes(int requiredLength) {
         if (requiredLength > bytes.length) {
             bytes = Arrays.copyOf(bytes, Math.max(requiredLength, bytes.length * 2));
         }

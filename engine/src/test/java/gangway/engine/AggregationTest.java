@@ -99,11 +99,12 @@ class AggregationTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {1, 64, Long.MAX_VALUE / 60_000})
+    @ValueSource(longs = {1, 64, Long.MAX_VALUE / 160_000})
     void restoresIntegerKeysAfterPartitioning(long stride) {
-        int groupCount = 100_000;
+        int groupCount = 300_000;
         TestHost host = new TestHost(TestHost.Mode.THREE_DRIVERS_SPILLING);
-        LongFunction<Long> keyAtIndex = index -> index == 0 ? null : Long.valueOf((index - groupCount / 2) * stride);
+        host.memory.hardLimit = 0;
+ LongFunction<Long> keyAtIndex = index -> index == 0 ? null : Long.valueOf((index - groupCount / 2) * stride);
         PlanNode input = host.addTable(
                 List.of(DataType.BIGINT),
                 TestRows.createRows(2 * groupCount, index -> TestRows.createRow(keyAtIndex.apply(index % groupCount))));

@@ -21,7 +21,8 @@ public final class ArgumentBinding {
     private final List<DataType> inputTypes;
     private final int[] argumentColumns;
     private final int filterColumn;
-    private final boolean ignoresNulls;
+    /** The number of leading arguments in which a NULL makes the call ignore the row. */
+    private final int strictArgumentCount;
 
     /** Whether the call needs only the number of selected rows, and not their values. */
     private final boolean isCount;
@@ -40,7 +41,9 @@ public final class ArgumentBinding {
         this.inputTypes = inputTypes;
         this.argumentColumns = argumentColumns;
         this.filterColumn = filterColumn;
-        ignoresNulls = argumentColumns.length > 0 && call.function().ignoresNulls();
+        strictArgumentCount = call.function().getState() == AggregateFunction.State.BIVARIATE_MOMENTS
+                ? 2
+                : Math.min(argumentColumns.length, call.function().ignoresNulls() ? 1 : 0);
         isCount = call.function() == AggregateFunction.COUNT && call.isDecomposable();
     }
 
@@ -62,8 +65,9 @@ public final class ArgumentBinding {
     public void addRows(GroupedRowConsumer accumulator, int[] groups, Batch batch) {
         Vector[] arguments = Columns.selectColumns(batch, argumentColumns);
         int rowCount = batch.rowCount();
-        boolean[] nulls = ignoresNulls ? arguments[0].nulls() : null;
-        if (filterColumn == AggregateCall.NO_FILTER && nulls == null) {
+        boolean hasNulls = strictArgumentCount > 0
+                && (arguments[0].nulls() != null || arguments[strictArgumentCount - 1].nulls() != null);
+        if (filterColumn == AggregateCall.NO_FILTER && !hasNulls) {
             accumulator.addValues(groups, arguments, rowCount);
             return;
         }
@@ -75,10 +79,13 @@ public final class ArgumentBinding {
         if (filterColumn != AggregateCall.NO_FILTER) {
             selection.retainTrue((LongVector) batch.getColumn(filterColumn));
         }
-        if (nulls != null) {
-            // Vector instructions drop a row faster than an accumulator's scalar loop skips it.
-            selection.retainFlags(nulls, false);
-            arguments[0] = arguments[0].withNulls(null);
+        for (int index = 0; index < strictArgumentCount; index++) {
+            boolean[] nulls = arguments[index].nulls();
+            if (nulls != null) {
+                // Vector instructions drop a row faster than an accumulator's scalar loop skips it.
+                selection.retainFlags(nulls, false);
+                arguments[index] = arguments[index].withNulls(null);
+            }
         }
         if (selection.getCount() == 0) {
             return;

@@ -1,10 +1,13 @@
 package gangway.engine.accumulator;
 
+import gangway.columnar.Batch;
+import gangway.columnar.Buffers;
 import gangway.columnar.DoubleVector;
 import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
 import gangway.expression.AggregateFunction;
 import gangway.plan.node.AggregateCall;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,15 +24,91 @@ final class MomentsAccumulator extends ObjectStateAccumulator<double[]> implemen
     private static final int SQUARES_Y = 4;
     private static final int PRODUCTS = 5;
 
+    /** The layout of a group in {@link #batchSums}: a state relative to the shifts, and the shifts. */
+    private static final int SHIFT_X = 6;
+
+    private static final int SHIFT_Y = 7;
+    private static final int BATCH_SUM_COUNT = 8;
+    /** Fewer rows are added one by one, which gives PostgreSQL's result to the last bit. */
+    private static final int MIN_SUMMED_ROW_COUNT = 256;
+
+    private static final int MIN_ROWS_PER_GROUP = 4;
+
     private final AggregateFunction function;
     private final int stateLength;
     private final boolean isPair;
+    private double[] batchSums = {};
 
     MomentsAccumulator(AggregateCall call) {
         super(call.resultType());
         function = call.function();
         stateLength = call.getStateTypes().size();
         isPair = stateLength > PRODUCTS;
+    }
+
+    @Override
+    public void addValues(int[] groups, Vector[] arguments, int rowCount) {
+        if (rowCount < Math.max(MIN_SUMMED_ROW_COUNT, MIN_ROWS_PER_GROUP * (long) getGroupCount())
+                || !trySumBatch(groups, arguments, rowCount)) {
+            super.addValues(groups, arguments, rowCount);
+            return;
+        }
+        for (int group = 0; group < getGroupCount(); group++) {
+            if (batchSums[group * BATCH_SUM_COUNT + COUNT] > 0) {
+                addState(
+                        group,
+                        removeShifts(
+                                Arrays.copyOfRange(batchSums, group * BATCH_SUM_COUNT, (group + 1) * BATCH_SUM_COUNT)));
+            }
+        }
+    }
+
+    /**
+     * Sums the differences from one value of each group, and their products. That needs no division for each row, and over
+     * one batch it loses at most 11 bits. Returns false if there is a NULL or a sum that is not finite.
+     */
+    private boolean trySumBatch(int[] groups, Vector[] arguments, int rowCount) {
+        DoubleVector xValues = (DoubleVector) arguments[arguments.length - 1];
+        if (xValues.nulls() != null || arguments[0].nulls() != null) {
+            return false;
+        }
+        double[] xs = xValues.values();
+        double[] ys = ((DoubleVector) arguments[0]).values();
+        int sumCount = getGroupCount() * BATCH_SUM_COUNT;
+        batchSums = Buffers.ensureCapacity(batchSums, sumCount);
+        double[] sums = batchSums;
+        Arrays.fill(sums, 0, sumCount, 0);
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            int base = groups[rowIndex] * BATCH_SUM_COUNT;
+            if (sums[base + COUNT]++ == 0) {
+                sums[base + SHIFT_X] = xs[rowIndex];
+                sums[base + SHIFT_Y] = ys[rowIndex];
+            }
+            double x = xs[rowIndex] - sums[base + SHIFT_X];
+            sums[base + SUM_X] += x;
+            sums[base + SQUARES_X] += x * x;
+            if (isPair) {
+                double y = ys[rowIndex] - sums[base + SHIFT_Y];
+                sums[base + SUM_Y] += y;
+                sums[base + SQUARES_Y] += y * y;
+                sums[base + PRODUCTS] += x * y;
+            }
+        }
+        return Arrays.stream(sums, 0, sumCount).allMatch(sum -> Double.isFinite(sum * Batch.MAX_ROW_COUNT));
+    }
+
+    private static double[] removeShifts(double[] sums) {
+        sums[PRODUCTS] -= sums[SUM_X] * sums[SUM_Y] / sums[COUNT];
+        sums[SQUARES_X] -= sums[SUM_X] * sums[SUM_X] / sums[COUNT];
+        sums[SQUARES_Y] -= sums[SUM_Y] * sums[SUM_Y] / sums[COUNT];
+        sums[SUM_X] += sums[SHIFT_X] * sums[COUNT];
+        sums[SUM_Y] += sums[SHIFT_Y] * sums[COUNT];
+        return sums;
+    }
+
+    private void addState(int group, double[] other) {
+        double[] state = getState(group);
+        setState(group, state == null ? other : mergeStates(state, other));
     }
 
     @Override
@@ -63,8 +142,7 @@ final class MomentsAccumulator extends ObjectStateAccumulator<double[]> implemen
                 other[index] = getDouble(states[index], rowIndex);
             }
             if (other[COUNT] > 0) {
-                double[] state = getState(groups[rowIndex]);
-                setState(groups[rowIndex], state == null ? other : mergeStates(state, other));
+                addState(groups[rowIndex], other);
             }
         }
     }

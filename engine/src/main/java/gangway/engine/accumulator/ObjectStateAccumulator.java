@@ -31,6 +31,10 @@ abstract class ObjectStateAccumulator<S> implements Accumulator {
         return states.get(group);
     }
 
+    final int getGroupCount() {
+        return states.size();
+    }
+
     final void setState(int group, S state) {
         states.set(group, state);
     }
@@ -43,9 +47,14 @@ abstract class ObjectStateAccumulator<S> implements Accumulator {
     }
 
     @Override
-    public final void addValues(int[] groups, Vector[] arguments, int rowCount) {
+    @SuppressWarnings("ReferenceEquality") // Storing the same reference again would cost a write barrier.
+    public void addValues(int[] groups, Vector[] arguments, int rowCount) {
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            states.set(groups[rowIndex], addRow(states.get(groups[rowIndex]), arguments, rowIndex));
+            S previous = states.get(groups[rowIndex]);
+            S state = addRow(previous, arguments, rowIndex);
+            if (state != previous) {
+                states.set(groups[rowIndex], state);
+            }
         }
     }
 

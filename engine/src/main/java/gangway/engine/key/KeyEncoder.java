@@ -5,7 +5,7 @@ import gangway.columnar.LongVector;
 import gangway.columnar.Vector;
 
 /** Maps the values of one key column to 64-bit codes that are equal exactly if the values are. Not thread-safe. */
-interface KeyEncoder {
+public interface KeyEncoder {
     static KeyEncoder create(DataType type) {
         return switch (type.getRepresentation()) {
             case LONG, DOUBLE -> new PrimitiveKeyEncoder();

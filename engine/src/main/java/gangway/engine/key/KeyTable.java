@@ -113,7 +113,9 @@ public final class KeyTable implements KeyNumbering {
     public void clear() {
         index.clear();
         for (int columnIndex = 0; columnIndex < encoders.length; columnIndex++) {
-            encoders[columnIndex] = KeyEncoder.create(types.get(columnIndex));
+            encoders[columnIndex] = encoders[columnIndex] instanceof TextKeyEncoder text
+                    ? text.createSuccessor()
+                    : KeyEncoder.create(types.get(columnIndex));
             VectorBuilder values = firstValues[columnIndex];
             if (values != null) {
                 values.clear();

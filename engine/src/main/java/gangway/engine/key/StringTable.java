@@ -1,9 +1,9 @@
 package gangway.engine.key;
 
+import com.google.common.math.IntMath;
 import gangway.columnar.ByteWords;
 import gangway.columnar.DataType;
 import gangway.columnar.Dictionary;
-import gangway.columnar.KeyHash;
 import gangway.columnar.TextVector;
 import gangway.columnar.VectorBuilder;
 import gangway.engine.vector.Prefetcher;
@@ -13,9 +13,25 @@ final class StringTable {
     /** More rows would evict each other's pages from the TLB. */
     private static final int PREFETCHED_ROW_COUNT = 64;
 
+    private static final int MAX_SPARSE_SLOT_COUNT = 1 << 14;
+
     private final VectorBuilder builder = new VectorBuilder(DataType.TEXT);
-    private TextVector strings = (TextVector) builder.build();
-    private long[] slots = new long[16];
+    private TextVector strings;
+    private long[] slots;
+
+    /** Creates an empty table with room for {@code stringCount} strings of {@code byteCount} bytes in total. */
+    StringTable(int stringCount, int byteCount) {
+        builder.reserveRows(stringCount);
+        builder.reserveBytes(byteCount);
+        strings = (TextVector) builder.build();
+        slots = new long[IntMath.ceilingPowerOfTwo(Math.max(16, 2 * stringCount))];
+    }
+
+    /** Returns an empty table with room for a few more strings than this one has. */
+    StringTable createSuccessor() {
+        int byteCount = strings.offsets()[getSize()];
+        return new StringTable(getSize() + getSize() / 8, byteCount + byteCount / 8);
+    }
 
     /**
      * Writes the id of the string at each of the first {@code count} {@code rowIndexes} to {@code ids}.
@@ -25,7 +41,8 @@ final class StringTable {
      */
     void findStrings(TextVector source, int[] rowIndexes, int count, boolean insertsAbsent, int[] hashes, long[] ids) {
         for (int index = 0; index < count; index++) {
-            hashes[index] = (int) KeyHash.hashText(source, rowIndexes[index]);
+            hashes[index] = (int) ByteWords.hashRange(
+                    source.bytes(), source.offsets()[rowIndexes[index]], source.getLength(rowIndexes[index]));
         }
         for (int start = 0; start < count; start += PREFETCHED_ROW_COUNT) {
             int end = Math.min(count, start + PREFETCHED_ROW_COUNT);
@@ -68,9 +85,12 @@ final class StringTable {
         }
         int id = getSize();
         builder.appendText(source.bytes(), source.offsets()[rowIndex], source.getLength(rowIndex));
-        strings = (TextVector) builder.build();
+        if (id + 1 >= strings.offsets().length || strings.offsets()[id + 1] > strings.bytes().length) {
+            strings = (TextVector) builder.build(); // The builder has replaced an array.
+        }
         slots[slotIndex] = HashSlots.createSlot(hash, id);
-        if (getSize() * 2 > slots.length) {
+        // A small table is kept sparse, because each collision is a mispredicted branch.
+        if (getSize() * (slots.length < MAX_SPARSE_SLOT_COUNT ? 8 : 2) > slots.length) {
             slots = HashSlots.resizeSlots(slots, slots.length * 2);
         }
         return id;

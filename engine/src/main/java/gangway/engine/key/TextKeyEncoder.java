@@ -7,12 +7,13 @@ import gangway.columnar.DictionaryVector;
 import gangway.columnar.LongVector;
 import gangway.columnar.TextVector;
 import gangway.columnar.Vector;
+import gangway.columnar.simd.FlagLoops;
 import gangway.engine.vector.Selections;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Numbers distinct strings from 0, and hashes each entry of an input dictionary at most once. */
-final class TextKeyEncoder implements KeyEncoder {
+public final class TextKeyEncoder implements KeyEncoder {
     private static final int NOT_CACHED = -2;
     /** Clearing this many cache elements costs less than hashing one string. */
     private static final int MAX_ENTRIES_PER_ROW = 64;
@@ -32,8 +33,8 @@ final class TextKeyEncoder implements KeyEncoder {
     private @Nullable Dictionary outputDictionary;
     private int[] outputCodes = {};
 
-    TextKeyEncoder() {
-        this(new StringTable(), false);
+    public TextKeyEncoder() {
+        this(new StringTable(0, 0), false);
     }
 
     private TextKeyEncoder(StringTable strings, boolean isReadOnly) {
@@ -57,17 +58,28 @@ final class TextKeyEncoder implements KeyEncoder {
         return new LongVector(codes, values.nulls());
     }
 
-    /** Returns the strings of the first {@code rowCount} codes, valid until the next call. */
-    Vector decodeValues(LongVector encoded, int rowCount) {
+    /** Returns the strings so far, of which there is at least one, by their codes. */
+    public Dictionary getDictionary() {
         if (outputDictionary == null || outputDictionary.getSize() != strings.getSize()) {
             outputDictionary = strings.createDictionary();
         }
+        return outputDictionary;
+    }
+
+    /** Returns the strings of the first {@code rowCount} codes, valid until the next call. */
+    Vector decodeValues(LongVector encoded, int rowCount) {
         outputCodes = Buffers.ensureCapacity(outputCodes, rowCount);
-        long[] values = encoded.values();
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            outputCodes[rowIndex] = encoded.isNull(rowIndex) ? 0 : (int) values[rowIndex];
+        Codes.narrowCodes(encoded.values(), rowCount, outputCodes);
+        boolean[] nulls = encoded.nulls();
+        if (nulls != null) {
+            FlagLoops.replaceFlagged(outputCodes, nulls, rowCount, 0, outputCodes);
         }
-        return new DictionaryVector(outputCodes, outputDictionary, encoded.nulls());
+        return new DictionaryVector(outputCodes, getDictionary(), encoded.nulls());
+    }
+
+    /** Returns an empty encoder that is sized for as many strings. */
+    TextKeyEncoder createSuccessor() {
+        return new TextKeyEncoder(strings.createSuccessor(), false);
     }
 
     @Override

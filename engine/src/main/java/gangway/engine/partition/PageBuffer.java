@@ -13,15 +13,23 @@ import org.jspecify.annotations.Nullable;
  * memory. Not thread-safe.
  */
 final class PageBuffer {
-    private final List<DataType> types;
+    /** The rows that all buffers of a writer stage together, few enough to stay in the CPU cache. */
+    private static final int STAGED_ROW_COUNT = 1 << 14;
+
+    private static final int MIN_PAGE_ROW_COUNT = 512;
+
+    private final int maxRowCount;
     private final BatchEncoder encoder;
     private final List<byte[]> pages = new ArrayList<>();
+    private List<DataType> types;
     private @Nullable BatchBuffer stagedRows;
     private long pageBytes;
     private long totalRowCount;
     private long totalDecodedBytes;
 
-    PageBuffer(List<DataType> types, BatchEncoder encoder) {
+    /** Creates one of {@code bufferCount} buffers that are filled together. */
+    PageBuffer(List<DataType> types, BatchEncoder encoder, int bufferCount) {
+        maxRowCount = Math.clamp(STAGED_ROW_COUNT / bufferCount, MIN_PAGE_ROW_COUNT, Batch.MAX_ROW_COUNT);
         this.types = types;
         this.encoder = encoder;
     }
@@ -31,10 +39,15 @@ final class PageBuffer {
         totalRowCount += count;
         for (int appendedCount = 0; appendedCount < count; ) {
             if (stagedRows == null) {
-                stagedRows = new BatchBuffer(types, 0);
+                stagedRows = new BatchBuffer(
+                        types, maxRowCount < Batch.MAX_ROW_COUNT && count >= maxRowCount / 32 ? maxRowCount : 0);
             }
-            appendedCount += stagedRows.appendRows(batch, selection, offset + appendedCount, count - appendedCount);
-            if (stagedRows.isFull()) {
+            appendedCount += stagedRows.appendRows(
+                    batch,
+                    selection,
+                    offset + appendedCount,
+                    Math.min(count - appendedCount, maxRowCount - stagedRows.getRowCount()));
+            if (stagedRows.getRowCount() == maxRowCount || stagedRows.isFull()) {
                 encodePage(stagedRows);
             }
         }
@@ -46,6 +59,12 @@ final class PageBuffer {
             encodePage(stagedRows);
         }
         stagedRows = null;
+    }
+
+    /** Sets the column types of the following rows. */
+    void setTypes(List<DataType> newTypes) {
+        flushRows();
+        types = newTypes;
     }
 
     /** Removes and returns the pages, which exclude the staged rows. */

@@ -10,11 +10,14 @@ import gangway.engine.pipeline.Driver;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 
 /** The rows of one hash partition, in memory and on disk. Confined to one driver once the writers have finished. */
 public final class Partition {
-    private final List<byte[]> pages = new ArrayList<>();
-    private final List<SpillFile.Block> blocks = new ArrayList<>();
+    /** A batch in memory or on disk, with the coder of the writer that produced it. */
+    private record Page(Function<BatchDecoder, Batch> reader, TextCoder coder) {}
+
+    private final List<Page> pages = new ArrayList<>();
     private long rowCount;
     private long retainedBytes;
     private long decodedBytes;
@@ -47,30 +50,31 @@ public final class Partition {
     /** Returns a reader that divides the batches with all other readers of {@code nextBatchIndex}, on any drivers. */
     public BatchReader openReader(Driver driver, AtomicInteger nextBatchIndex) {
         BatchDecoder decoder = new BatchDecoder();
+        TextCoder.Decoder textDecoder = new TextCoder.Decoder();
         return () -> {
             driver.checkpoint();
-            int batchIndex = nextBatchIndex.getAndIncrement();
-            if (batchIndex < blocks.size()) {
-                return blocks.get(batchIndex).readBatch(decoder);
+            int pageIndex = nextBatchIndex.getAndIncrement();
+            if (pageIndex >= pages.size()) {
+                return null;
             }
-            int pageIndex = batchIndex - blocks.size();
-            return pageIndex < pages.size() ? decoder.decodeBatch(pages.get(pageIndex)) : null;
+            Page page = pages.get(pageIndex);
+            return textDecoder.decodePage(page.reader.apply(decoder), page.coder);
         };
     }
 
     /** Takes over the remaining pages of a writer's flushed buffer, and counts all of its rows. */
-    synchronized void addRows(PageBuffer rows) {
+    synchronized void addRows(PageBuffer rows, TextCoder coder) {
         rowCount += rows.getTotalRowCount();
         decodedBytes += rows.getTotalDecodedBytes();
         retainedBytes += rows.getRetainedBytes();
-        pages.addAll(rows.removePages());
+        rows.removePages().forEach(page -> pages.add(new Page(decoder -> decoder.decodeBatch(page), coder)));
     }
 
-    void spillPages(List<byte[]> spilledPages, SpillFile file) {
+    void spillPages(List<byte[]> spilledPages, TextCoder coder, SpillFile file) {
         for (byte[] page : spilledPages) {
             SpillFile.Block block = file.appendPage(page);
             synchronized (this) {
-                blocks.add(block);
+                pages.add(new Page(block::readBatch, coder));
             }
         }
     }
@@ -78,7 +82,7 @@ public final class Partition {
     /** Drops the rows, and returns the bytes of memory that they held. */
     long removeRows() {
         pages.clear();
-        blocks.clear();
+
         return retainedBytes;
     }
 }

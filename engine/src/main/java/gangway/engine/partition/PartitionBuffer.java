@@ -26,7 +26,7 @@ public final class PartitionBuffer {
         router = new RowRouter(partitionCount);
         buffers = new PageBuffer[partitionCount];
         BatchEncoder encoder = new BatchEncoder();
-        Arrays.setAll(buffers, _ -> new PageBuffer(types, encoder));
+        Arrays.setAll(buffers, _ -> new PageBuffer(types, encoder, partitionCount));
     }
 
     public void appendBatch(Batch batch) {

@@ -46,6 +46,7 @@ public final class PartitionedRows {
     /** Covers the rows after {@link #finishWriting}. */
     private final MemoryReservation memory;
 
+    private final MemoryReservation dictionaryMemory;
     private final Queue<SpillFile> files = new ConcurrentLinkedQueue<>();
     private final AtomicInteger claimedCount = new AtomicInteger();
     private final Queue<Writer> finishedWriters = new ConcurrentLinkedQueue<>();
@@ -66,6 +67,7 @@ public final class PartitionedRows {
         this.keyColumns = keyColumns;
         this.level = level;
         this.resources = resources;
+        dictionaryMemory = resources.createReservation();
         memory = resources.createReservation();
     }
 
@@ -90,9 +92,10 @@ public final class PartitionedRows {
         long decodedBytes = 0;
         for (Writer writer : finishedWriters) {
             memory.absorbReservation(writer.bufferMemory);
+            dictionaryMemory.absorbReservation(writer.coderMemory);
             retainedBytes += writer.getBufferedBytes();
             for (int index = 0; index < writer.buffers.length; index++) {
-                getPartition(index).addRows(writer.buffers[index]);
+                getPartition(index).addRows(writer.buffers[index], writer.coder);
                 decodedBytes += writer.buffers[index].getTotalDecodedBytes();
             }
         }
@@ -143,6 +146,7 @@ public final class PartitionedRows {
         retainedBytes -= getPartition(partitionIndex).removeRows();
         memory.shrink(retainedBytes);
         if (++releasedCount == getPartitionCount()) {
+            dictionaryMemory.release();
             files.forEach(SpillFile::close);
         }
     }
@@ -183,6 +187,8 @@ public final class PartitionedRows {
         private final KeyHasher hasher = new KeyHasher(types, keyColumns);
         private final BatchEncoder encoder = new BatchEncoder();
         private final MemoryReservation bufferMemory = resources.createReservation();
+        private final TextCoder coder = new TextCoder(types);
+        private final MemoryReservation coderMemory = resources.createReservation();
         private PageBuffer[] buffers = {};
         private RowRouter router = new RowRouter(0);
         private int[] partitionIndexes = {};
@@ -224,11 +230,12 @@ public final class PartitionedRows {
             MemoryReservation pageMemory = resources.createReservation();
             pageMemory.absorbReservation(bufferMemory);
             buffers = new PageBuffer[partitionCount];
-            Arrays.setAll(buffers, _ -> new PageBuffer(types, encoder));
+            Arrays.setAll(buffers, _ -> new PageBuffer(coder.getEncodedTypes(), encoder, partitionCount));
             router = new RowRouter(partitionCount);
             BatchDecoder decoder = new BatchDecoder();
+            TextCoder.Decoder textDecoder = new TextCoder.Decoder();
             while (!pages.isEmpty()) {
-                appendBatch(decoder.decodeBatch(pages.remove()));
+                appendBatch(textDecoder.decodePage(decoder.decodeBatch(pages.remove()), coder));
             }
             pageMemory.release();
         }
@@ -238,8 +245,9 @@ public final class PartitionedRows {
                 buffers[0].appendRows(batch, null, 0, batch.rowCount());
             } else {
                 int[] selection = groupRows(batch);
+                Batch encoded = encodeText(batch);
                 for (int index = 0; index < buffers.length; index++) {
-                    buffers[index].appendRows(batch, selection, router.getOffset(index), router.getRowCount(index));
+                    buffers[index].appendRows(encoded, selection, router.getOffset(index), router.getRowCount(index));
                 }
             }
             if (isSpilling && buffers.length == getPartitionCount()) {
@@ -250,6 +258,17 @@ public final class PartitionedRows {
             if (!bufferMemory.tryResize(bufferedBytes + bufferedBytes / 4)) {
                 spillAllRows();
             }
+        }
+
+        private Batch encodeText(Batch batch) {
+            List<DataType> previousTypes = coder.getEncodedTypes();
+            Batch encoded = coder.encodeBatch(batch, coderMemory.tryResize(coder.getRetainedBytes()));
+            if (!coder.getEncodedTypes().equals(previousTypes)) {
+                for (PageBuffer buffer : buffers) {
+                    buffer.setTypes(coder.getEncodedTypes());
+                }
+            }
+            return encoded;
         }
 
         private void spillAllRows() {
@@ -294,7 +313,7 @@ public final class PartitionedRows {
             for (int index = 0; index < buffers.length; index++) {
                 List<byte[]> pages = buffers[index].removePages();
                 if (!pages.isEmpty()) {
-                    getPartition(index).spillPages(pages, file);
+                    getPartition(index).spillPages(pages, coder, file);
                 }
             }
         }

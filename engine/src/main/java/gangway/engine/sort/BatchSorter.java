@@ -18,6 +18,7 @@ import gangway.expression.text.TextRows;
 import gangway.plan.node.SortKey;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 
 /**
  * Computes the stable sort order of one batch of any size, a key at a time. The rows that tie in all keys so far form runs,
@@ -179,7 +180,7 @@ public final class BatchSorter {
                     images[index] = ranks[codes[rows[index]]] ^ inversion;
                 }
             });
-        } else {
+        } else if (!trySortByWideImages(column, inversion)) {
             TextRows text =
                     column instanceof TextVector || column instanceof DictionaryVector ? TextRows.of(column) : null;
             for (int index = 0; index < boundCount; index += 2) {
@@ -190,6 +191,24 @@ public final class BatchSorter {
                 }
             }
         }
+    }
+
+    private boolean trySortByWideImages(Vector column, long inversion) {
+        WideImages wide = WideImages.createIfPossible(column, rows, count);
+        if (wide != null) {
+            sortByWord(wide.upperWord(), inversion);
+            listRuns();
+            sortByWord(wide.lowerWord(), inversion);
+        }
+        return wide != null;
+    }
+
+    private void sortByWord(IntToLongFunction wordOfRow, long inversion) {
+        sortByImages((start, end) -> {
+            for (int index = start; index < end; index++) {
+                images[index] = wordOfRow.applyAsLong(rows[index]) ^ inversion;
+            }
+        });
     }
 
     private interface ImageWriter {

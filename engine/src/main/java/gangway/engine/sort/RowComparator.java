@@ -2,8 +2,11 @@ package gangway.engine.sort;
 
 import gangway.columnar.Batch;
 import gangway.columnar.DataType;
+import gangway.columnar.Decimal;
+import gangway.columnar.DecimalVector;
 import gangway.columnar.DictionaryVector;
 import gangway.columnar.DoubleVector;
+import gangway.columnar.IntervalVector;
 import gangway.columnar.LongVector;
 import gangway.columnar.TextVector;
 import gangway.columnar.Values;
@@ -51,6 +54,16 @@ public final class RowComparator {
                     Texts.getEntryIndex(left, leftRow),
                     Texts.getEntries(right),
                     Texts.getEntryIndex(right, rightRow));
+        }
+        if (left instanceof DecimalVector leftDecimals && right instanceof DecimalVector rightDecimals) {
+            Decimal leftValue = new Decimal().loadRow(leftDecimals, leftRow);
+            Decimal rightValue = new Decimal().loadRow(rightDecimals, rightRow);
+            if (leftValue.alignScales(rightValue)) {
+                return leftValue.compareAligned(rightValue);
+            }
+        }
+        if (left instanceof IntervalVector intervals && right instanceof IntervalVector rightIntervals) {
+            return intervals.compareRows(leftRow, rightIntervals, rightRow);
         }
         DataType type = types.get(columnIndex);
         return Values.compareValues(Values.getValue(type, left, leftRow), Values.getValue(type, right, rightRow));
