@@ -67,7 +67,7 @@ public final class ByteWords {
     }
 
     /** Like {@link System#arraycopy}, but may also overwrite the bytes of {@code target} that follow the range. */
-    static void appendRange(byte[] source, int sourceOffset, byte[] target, int targetOffset, int length) {
+    public static void appendRange(byte[] source, int sourceOffset, byte[] target, int targetOffset, int length) {
         int shortLength = 4 * Long.BYTES;
         if (length <= shortLength
                 && sourceOffset <= source.length - shortLength

@@ -104,7 +104,7 @@ class AggregationTest {
         int groupCount = 300_000;
         TestHost host = new TestHost(TestHost.Mode.THREE_DRIVERS_SPILLING);
         host.memory.hardLimit = 0;
- LongFunction<Long> keyAtIndex = index -> index == 0 ? null : Long.valueOf((index - groupCount / 2) * stride);
+        LongFunction<Long> keyAtIndex = index -> index == 0 ? null : Long.valueOf((index - groupCount / 2) * stride);
         PlanNode input = host.addTable(
                 List.of(DataType.BIGINT),
                 TestRows.createRows(2 * groupCount, index -> TestRows.createRow(keyAtIndex.apply(index % groupCount))));
@@ -291,6 +291,34 @@ class AggregationTest {
 
         assertThat(host.runPlan(createSingleStep(input, List.of(), List.of(countDistinct, COUNT_ROWS))))
                 .containsExactly(List.of(0L, 0L));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void countsDistinctStringsBeyondTheCache(TestHost.Mode mode) {
+        TestHost host = new TestHost(mode);
+        String longSuffix = "x".repeat(20_000);
+        List<List<Object>> distinctRows = TestRows.createRows(
+                120_000, index -> List.of(index % 2, index / 2 + (index % 30_000 < 2 ? longSuffix : "")));
+        int copyCount = mode == TestHost.Mode.ONE_DRIVER ? 10 : 2; // Ten copies make the set compact itself.
+        PlanNode input = host.addTable(
+                List.of(DataType.BIGINT, DataType.TEXT),
+                Collections.nCopies(copyCount, distinctRows).stream()
+                        .flatMap(List::stream)
+                        .toList());
+        List<AggregateCall> calls = List.of(new AggregateCall(
+                AggregateFunction.COUNT,
+                List.of(1),
+                List.of(DataType.TEXT),
+                true,
+                AggregateCall.NO_FILTER,
+                List.of(),
+                DataType.BIGINT));
+
+        for (PlanNode plan :
+                List.of(createSingleStep(input, List.of(0), calls), createTwoSteps(input, List.of(0), calls))) {
+            assertThat(host.runPlan(plan)).containsExactlyInAnyOrder(List.of(0L, 60_000L), List.of(1L, 60_000L));
+        }
     }
 
     @Test

@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SharedAggregation {
     private static final int MAX_SERIAL_MERGE_GROUP_COUNT = 1 << 15;
+    /** Collected values cost several times as much to partition as to merge, so more of them are merged by one driver. */
+    private static final int MAX_SERIAL_MERGE_ROW_COUNT = 1 << 21;
 
     private final AggregationLayout layout;
     private final TaskResources resources;
@@ -142,7 +144,10 @@ public final class SharedAggregation {
             GroupTable groups = removeGroups();
             if (groups != null) {
                 if (partitions != null
-                        || (isMergeExpected() && groups.getStateRowCount() > MAX_SERIAL_MERGE_GROUP_COUNT)) {
+                        || (isMergeExpected()
+                                && (groups.getGroupCount() > MAX_SERIAL_MERGE_GROUP_COUNT
+                                        || groups.getStateRowCount() * collectorCount.get()
+                                                > MAX_SERIAL_MERGE_ROW_COUNT))) {
                     groups.moveGroups(driver, stateConsumer::processBatch);
                 } else {
                     finishedTables.add(groups);

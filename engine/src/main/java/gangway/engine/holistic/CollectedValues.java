@@ -10,6 +10,7 @@ import gangway.columnar.Codes;
 import gangway.columnar.DataType;
 import gangway.columnar.DoubleVector;
 import gangway.columnar.LongVector;
+import gangway.columnar.TypeKind;
 import gangway.columnar.Vector;
 import gangway.engine.accumulator.Accumulator;
 import gangway.engine.accumulator.Accumulators;
@@ -34,6 +35,8 @@ import org.jspecify.annotations.Nullable;
 public final class CollectedValues {
     /** A set of up to this size stays in the CPU cache, so it is cheap even if it removes few rows. */
     private static final long MAX_CACHED_BYTES = 1 << 20;
+
+    private static final int MAX_UNPARTITIONED_TEXT_COUNT = 1 << 15;
 
     /** The result or state columns of one call. Groups must be requested once, in order. */
     @FunctionalInterface
@@ -233,6 +236,11 @@ public final class CollectedValues {
             if (values.getRetainedBytes() > MAX_CACHED_BYTES || (bypass == null && definition.isCounted())) {
                 sampler.recordLookups(count, values.getEntryCount() - previousCount);
             }
+            if (bypass == null && shouldPartitionTexts()) {
+                GroupedValues partitioned = new PartitionedTexts();
+                values.readEntries(true, partitioned);
+                values = partitioned;
+            }
         } else if (bypass != null) {
             bypass.addValues(groups, columns, count);
         } else {
@@ -241,6 +249,13 @@ public final class CollectedValues {
             skippedEntries.appendBatch(
                     new Batch(count, Columns.concatenateColumns(columns, new LongVector(wideGroups, null))));
         }
+    }
+
+    private boolean shouldPartitionTexts() {
+        return values instanceof DistinctValues distinct
+                && distinct.getValueCount() > MAX_UNPARTITIONED_TEXT_COUNT
+                && entryTypes.size() == 1
+                && entryTypes.getFirst().getRepresentation() == TypeKind.Representation.TEXT;
     }
 
     private GroupedValues createValues() {

@@ -48,6 +48,10 @@ final class DistinctValues implements GroupedValues {
         addEntries(groups, valueIds, rowCount);
     }
 
+    int getValueCount() {
+        return values.getKeyCount();
+    }
+
     @Override
     public long getEntryCount() {
         return entryCount;

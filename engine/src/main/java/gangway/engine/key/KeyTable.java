@@ -33,6 +33,7 @@ public final class KeyTable implements KeyNumbering {
 
     private final PackedKeyIndex.Workspace workspace = new PackedKeyIndex.Workspace();
     private final FieldReader fields;
+    private @Nullable KeyRuns runs;
     private @Nullable KeyLayout layout;
     private PackedKeyIndex index = new ArrayKeyIndex(0, new long[1][0], 0);
     private long nextDensityCheckKeyCount;
@@ -65,6 +66,15 @@ public final class KeyTable implements KeyNumbering {
 
     @Override
     public void insertKeys(Vector[] keys, int rowCount, int[] ids) {
+        if (index instanceof HashKeyIndex) {
+            runs = runs == null ? new KeyRuns(types) : runs;
+            runs.findKeys(keys, rowCount, ids, this::insertRows);
+        } else {
+            insertRows(keys, rowCount, ids);
+        }
+    }
+
+    private void insertRows(Vector[] keys, int rowCount, int[] ids) {
         LongVector[] codes = encodeKeys(encoders, keys, rowCount);
         if (index instanceof HashKeyIndex && getKeyCount() >= nextDensityCheckKeyCount) {
             nextDensityCheckKeyCount = 2L * getKeyCount();

@@ -77,9 +77,11 @@ public final class TextKeyEncoder implements KeyEncoder {
         return new DictionaryVector(outputCodes, getDictionary(), encoded.nulls());
     }
 
-    /** Returns an empty encoder that is sized for as many strings. */
+    /** Returns an encoder for similar input: this one if its strings are about those of one dictionary, else an empty one. */
     TextKeyEncoder createSuccessor() {
-        return new TextKeyEncoder(strings.createSuccessor(), false);
+        return isCacheValid && strings.getSize() <= 2L * codeByEntry.length
+                ? this
+                : new TextKeyEncoder(strings.createSuccessor(), false);
     }
 
     @Override

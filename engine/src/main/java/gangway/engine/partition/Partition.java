@@ -1,9 +1,7 @@
 package gangway.engine.partition;
 
 import gangway.columnar.Batch;
-import gangway.columnar.BatchBuilder;
 import gangway.columnar.BatchDecoder;
-import gangway.columnar.DataType;
 import gangway.engine.context.BatchReader;
 import gangway.engine.memory.SpillFile;
 import gangway.engine.pipeline.Driver;
@@ -30,16 +28,6 @@ public final class Partition {
 
     public long getDecodedBytes() {
         return decodedBytes;
-    }
-
-    /** Returns all rows as one batch of any size. */
-    public Batch readAllRows(List<DataType> types, Driver driver) {
-        BatchBuilder rows = new BatchBuilder(types, Integer.MAX_VALUE, Math.toIntExact(rowCount));
-        BatchReader reader = openReader(driver);
-        for (Batch batch = reader.readBatch(); batch != null; batch = reader.readBatch()) {
-            rows.appendBatch(batch);
-        }
-        return rows.build();
     }
 
     /** Returns a reader of all rows, which passes a checkpoint for each batch. May be called repeatedly. */

@@ -1,6 +1,7 @@
 package gangway.engine.sort;
 
 import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import gangway.columnar.Batch;
 import gangway.columnar.DataType;
 import gangway.columnar.Dictionary;
@@ -27,7 +28,7 @@ import java.util.function.IntToLongFunction;
  */
 public final class BatchSorter {
     /** The memory that sorting needs for each row, beside the batch. */
-    public static final int BYTES_PER_ROW = 48;
+    public static final int BYTES_PER_ROW = 56;
     /** Strings that tie in this many images are compared directly, which bounds the recursion depth. */
     private static final int MAX_TEXT_DEPTH = 16;
     /** Up to this many needless images cost less than a separate loop for the next run. */
@@ -60,20 +61,30 @@ public final class BatchSorter {
     private int comparisonCount;
 
     /** Creates a sorter of the first {@code count} elements of {@code rows}, which are row indexes of {@code batch}. */
-    public BatchSorter(List<DataType> types, Batch batch, int[] rows, int count, Runnable checkpoint) {
-        this(types, batch, rows, count, RunFilter.ALL, checkpoint);
+    public BatchSorter(
+            List<DataType> types, Batch batch, int[] rows, int count, SortBuffers buffers, Runnable checkpoint) {
+        this(types, batch, rows, count, RunFilter.ALL, buffers, checkpoint);
     }
 
-    BatchSorter(List<DataType> types, Batch batch, int[] rows, int count, RunFilter filter, Runnable checkpoint) {
+    BatchSorter(
+            List<DataType> types,
+            Batch batch,
+            int[] rows,
+            int count,
+            RunFilter filter,
+            SortBuffers buffers,
+            Runnable checkpoint) {
         this.types = types;
         this.batch = batch;
         this.rows = rows;
         this.count = count;
         this.filter = filter;
         this.checkpoint = checkpoint;
-        images = new long[count];
-        radixSorter = new RadixSorter(images, rows, checkpoint);
-        runBounds = new int[count + 1];
+        buffers.images = Longs.ensureCapacity(buffers.images, count, count / 16);
+        buffers.runBounds = Ints.ensureCapacity(buffers.runBounds, count + 1, count / 16);
+        images = buffers.images;
+        runBounds = buffers.runBounds;
+        radixSorter = new RadixSorter(images, rows, buffers, checkpoint);
         isRunStart = new boolean[count + 1];
         isRunStart[0] = true;
         isRunStart[count] = true;
@@ -100,7 +111,7 @@ public final class BatchSorter {
     /** Sorts the first {@code count} elements of {@code rows}, which are row indexes of {@code batch}. */
     public static void sortRows(
             List<DataType> types, List<SortKey> keys, Batch batch, int[] rows, int count, Runnable checkpoint) {
-        new BatchSorter(types, batch, rows, count, checkpoint).sortByKeys(keys);
+        new BatchSorter(types, batch, rows, count, new SortBuffers(), checkpoint).sortByKeys(keys);
     }
 
     /** Sorts the rows that tie in the keys of earlier calls. */
@@ -247,6 +258,7 @@ public final class BatchSorter {
                 new Batch(order.length, dictionary.getEntries()),
                 order,
                 order.length,
+                new SortBuffers(),
                 checkpoint);
         sorter.sortByKeys(List.of(new SortKey(0, false, false)));
         int[] ranks = new int[order.length];

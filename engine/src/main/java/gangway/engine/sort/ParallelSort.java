@@ -51,6 +51,7 @@ final class ParallelSort {
                 order,
                 rowCount,
                 (start, end) -> end - start > rangeRowCount && isRequested(start, end),
+                new SortBuffers(),
                 driver::checkpoint);
         sorter.sortByKeys(keys);
         isRunStart = sorter.getRunStarts();
@@ -63,6 +64,7 @@ final class ParallelSort {
 
     /** Sorts the ranges that no other driver has claimed. */
     void sortRanges(Driver driver) {
+        SortBuffers buffers = new SortBuffers();
         while (true) {
             int start;
             int end;
@@ -77,7 +79,7 @@ final class ParallelSort {
                 }
                 claimedEnd = end;
             }
-            sortRange(start, end, driver);
+            sortRange(start, end, buffers, driver);
         }
     }
 
@@ -86,7 +88,7 @@ final class ParallelSort {
         return BatchSorter.readRows(types, batch, order, startPosition, endPosition);
     }
 
-    private void sortRange(int rangeStart, int rangeEnd, Driver driver) {
+    private void sortRange(int rangeStart, int rangeEnd, SortBuffers buffers, Driver driver) {
         int[] rows = Arrays.copyOfRange(order, rangeStart, rangeEnd);
         BatchSorter sorter = new BatchSorter(
                 types,
@@ -94,6 +96,7 @@ final class ParallelSort {
                 rows,
                 rows.length,
                 (start, end) -> isRequested(rangeStart + start, rangeStart + end),
+                buffers,
                 driver::checkpoint);
         System.arraycopy(isRunStart, rangeStart, sorter.getRunStarts(), 0, rows.length);
         sorter.sortByKeys(keys);

@@ -15,11 +15,14 @@ public final class RadixSorter {
     private final long[] keys;
     private final int[] rows;
     private final Runnable checkpoint;
-    private final WordSorter wordSorter = new WordSorter();
-    private long[] words = {};
-    private int[] sortedRows = {};
+    private final SortBuffers buffers;
 
     public RadixSorter(long[] keys, int[] rows, Runnable checkpoint) {
+        this(keys, rows, new SortBuffers(), checkpoint);
+    }
+
+    RadixSorter(long[] keys, int[] rows, SortBuffers buffers, Runnable checkpoint) {
+        this.buffers = buffers;
         this.keys = keys;
         this.rows = rows;
         this.checkpoint = checkpoint;
@@ -38,13 +41,14 @@ public final class RadixSorter {
         if (length >= Batch.MAX_ROW_COUNT) {
             checkpoint.run();
         }
-        words = Buffers.ensureCapacity(words, length);
-        sortedRows = Buffers.ensureCapacity(sortedRows, length);
+        buffers.words = Buffers.ensureCapacity(buffers.words, length);
+        buffers.sortedRows = Buffers.ensureCapacity(buffers.sortedRows, length);
+        long[] words = buffers.words;
         int positionBitCount = IntMath.log2(length, RoundingMode.CEILING);
         System.arraycopy(keys, start, words, 0, length);
         long minimum = findMinimum(words, length);
         int droppedBitCount = packWords(words, length, minimum, positionBitCount);
-        wordSorter.sortWords(words, 0, length, positionBitCount);
+        buffers.wordSorter.sortWords(words, 0, length, positionBitCount);
         permuteRange(start, length, (1 << positionBitCount) - 1);
         for (int index = start + 1; droppedBitCount > 0 && index < end; index++) {
             if (keys[index] < keys[index - 1]) {
@@ -90,7 +94,8 @@ public final class RadixSorter {
     }
 
     private void permuteRange(int start, int length, int positionMask) {
-        long[] sorted = words;
+        long[] sorted = buffers.words;
+        int[] sortedRows = buffers.sortedRows;
         for (int index = 0; index < length; index++) {
             int position = start + ((int) sorted[index] & positionMask);
             sorted[index] = keys[position];

@@ -2,20 +2,14 @@ package gangway.engine.window;
 
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
-import gangway.columnar.Batch;
 import gangway.columnar.DataType;
-import gangway.engine.context.BatchReader;
-import gangway.engine.memory.MemoryReservation;
 import gangway.engine.memory.TaskResources;
 import gangway.engine.partition.Partition;
 import gangway.engine.partition.PartitionedRows;
-import gangway.engine.pipeline.Driver;
 import gangway.engine.pipeline.Operator;
 import gangway.engine.pipeline.OperatorFactory;
 import gangway.engine.pipeline.Pipeline;
 import gangway.engine.pipeline.Step;
-import gangway.engine.sort.BatchSorter;
-import gangway.engine.vector.Columns;
 import gangway.plan.node.PlanNode;
 import gangway.plan.node.WindowCall;
 import java.util.ArrayList;
@@ -30,8 +24,6 @@ import java.util.List;
 public final class SharedWindow {
     /** Fewer windows without a common partition column run separately, which copies more but is parallel. */
     private static final int MIN_SERIAL_WINDOW_COUNT = 4;
-
-    private static final int BYTES_PER_RESULT = 24;
 
     /** From the lowest to the highest. */
     private final List<PlanNode.Window> windows = new ArrayList<>();
@@ -80,58 +72,15 @@ public final class SharedWindow {
         input.finishWriting();
         return driver -> {
             Pipeline output = new Pipeline(consumer, driver);
-            MemoryReservation memory = driver.resources().createReservation();
+            PartitionEvaluator evaluator = new PartitionEvaluator(windows, types, inputColumnCount, driver);
             input.consumePartitions(partitionIndex -> {
                 Partition partition = input.getPartition(partitionIndex);
-                if (partition.getRowCount() == 0 || !output.needsInput()) {
-                    return;
+                if (partition.getRowCount() > 0 && output.needsInput()) {
+                    evaluator.evaluatePartition(partition, output);
                 }
-                long bytesPerRow =
-                        BatchSorter.BYTES_PER_ROW + (long) BYTES_PER_RESULT * (types.size() - inputColumnCount);
-                if (memory.tryResize(2 * partition.getDecodedBytes() + bytesPerRow * partition.getRowCount())) {
-                    evaluateInMemory(partition, output, driver);
-                } else {
-                    evaluateExternally(partition, output, driver);
-                }
-                memory.release();
             });
+            evaluator.releaseBuffers();
             output.finish();
         };
-    }
-
-    private void evaluateInMemory(Partition partition, Pipeline output, Driver driver) {
-        Batch rows = partition.readAllRows(types.subList(0, inputColumnCount), driver);
-        for (int index = 0; index < windows.size(); index++) {
-            PlanNode.Window window = windows.get(index);
-            int[] order = Columns.createRange(0, rows.rowCount());
-            WindowResults results = new WindowResults(
-                    window,
-                    WindowRows.sortInMemory(window, types.subList(0, rows.columns().length), rows, order, driver),
-                    driver);
-            if (index < windows.size() - 1) {
-                rows = new Batch(
-                        order.length,
-                        Columns.concatenateColumns(rows.columns(), results.computeColumns(order, driver)));
-            } else {
-                Pipeline.transferBatches(results.readRows(), output);
-            }
-            results.release();
-        }
-    }
-
-    private void evaluateExternally(Partition partition, Pipeline output, Driver driver) {
-        BatchReader rows = partition.openReader(driver);
-        Runnable releaseRows = () -> {};
-        int columnCount = inputColumnCount;
-        for (PlanNode.Window window : windows) {
-            WindowRows sorted = WindowRows.sortExternally(window, types.subList(0, columnCount), rows, driver);
-            releaseRows.run();
-            WindowResults results = new WindowResults(window, sorted, driver);
-            rows = results.readRows();
-            releaseRows = results::release;
-            columnCount += window.calls().size();
-        }
-        Pipeline.transferBatches(rows, output);
-        releaseRows.run();
     }
 }

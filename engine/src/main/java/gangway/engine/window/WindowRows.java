@@ -12,6 +12,7 @@ import gangway.engine.pipeline.Driver;
 import gangway.engine.sort.BatchSorter;
 import gangway.engine.sort.ExternalSorter;
 import gangway.engine.sort.RowComparator;
+import gangway.engine.sort.SortBuffers;
 import gangway.engine.vector.BatchBuffer;
 import gangway.engine.vector.BatchGatherer;
 import gangway.engine.vector.Columns;
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 record WindowRows(RowPages pages, BitSet partitionStarts, BitSet peerStarts) {
     /** Sorts {@code order}, which has the index of each row of {@code batch}, and returns the rows in that order. */
     static WindowRows sortInMemory(
-            PlanNode.Window node, List<DataType> types, Batch batch, int[] order, Driver driver) {
+            PlanNode.Window node, List<DataType> types, Batch batch, int[] order, SortBuffers buffers, Driver driver) {
         Vector partitionKeys = computePartitionKeys(Ints.toArray(node.partitionColumns()), types, batch, driver);
         BatchSorter sorter = new BatchSorter(
                 Columns.concatenateTypes(types, List.of(DataType.BIGINT)),
@@ -40,6 +41,7 @@ record WindowRows(RowPages pages, BitSet partitionStarts, BitSet peerStarts) {
                         : new Batch(order.length, Columns.concatenateColumns(batch.columns(), partitionKeys)),
                 order,
                 order.length,
+                buffers,
                 driver::checkpoint);
         if (partitionKeys != null) {
             sorter.sortByKeys(List.of(new SortKey(types.size(), false, false)));

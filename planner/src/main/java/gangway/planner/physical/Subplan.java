@@ -7,6 +7,7 @@ import gangway.expression.Expression;
 import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expression.Constant;
 import gangway.expression.Expressions;
+import gangway.expression.WindowFunction;
 import gangway.expression.function.FunctionRegistry;
 import gangway.plan.Partitioning;
 import gangway.plan.node.PlanNode;
@@ -184,8 +185,15 @@ record Subplan(
         double partitionSize = rowCount / context.estimateGroups(keys, rowCount);
         List<ColumnReference> newColumns = new ArrayList<>(columns);
         for (WindowCall call : calls) {
-            newColumns.add(context.createColumn(
-                    call.resultType(), call instanceof WindowCall.Builtin ? partitionSize : rowCount));
+            double valueCount = call instanceof WindowCall.Builtin ? partitionSize : rowCount;
+            if (call instanceof WindowCall.Builtin builtin
+                    && !builtin.argumentColumns().isEmpty()
+                    && builtin.function() != WindowFunction.NTILE) {
+                valueCount = context.estimateValues(
+                                columns.get(builtin.argumentColumns().getFirst()))
+                        .distinctCount();
+            }
+            newColumns.add(context.createColumn(call.resultType(), valueCount));
         }
         Subplan input = forbidReplication().colocateGroups(keys);
         return input.addNode(

@@ -1,0 +1,202 @@
+package gangway.engine.holistic;
+
+import com.google.common.math.IntMath;
+import gangway.columnar.Buffers;
+import gangway.columnar.ByteWords;
+import gangway.columnar.DataType;
+import gangway.columnar.KeyHash;
+import gangway.columnar.Vector;
+import gangway.columnar.VectorBuilder;
+import gangway.engine.accumulator.GroupedRowConsumer;
+import gangway.engine.vector.BatchSizes;
+import gangway.expression.Checkpoints;
+import gangway.expression.text.TextRows;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The distinct strings of each group, for sets far larger than the CPU cache. It appends each row to one of many logs by
+ * its hash, and removes the duplicates later, one log at a time, so that no lookup misses the cache.
+ *
+ * <pre>record = hash:i32 group:i32 length:i32 byte*</pre>
+ */
+final class PartitionedTexts implements GroupedValues {
+    private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final int GROUP_OFFSET = 4;
+    private static final int LENGTH_OFFSET = 8;
+    private static final int HEADER_BYTES = 12;
+    private static final int LOG_BIT_COUNT = 6;
+    private static final int CHUNK_BIT_COUNT = 13;
+    private static final int CHUNK_BYTES = 1 << CHUNK_BIT_COUNT;
+    private static final long MIN_COMPACTED_RECORD_COUNT = 1 << 20;
+
+    private static final class Chunk {
+        /** Longer than {@link #CHUNK_BYTES} only for a single record. */
+        final byte[] bytes;
+
+        int length;
+
+        Chunk(int capacity) {
+            bytes = new byte[capacity];
+        }
+    }
+
+    private static final class Log {
+        final List<Chunk> chunks = new ArrayList<>();
+        Chunk openChunk = new Chunk(0);
+        int recordCount;
+    }
+
+    private interface RecordConsumer {
+        void acceptRecord(int hash, int group, byte[] bytes, int offset, int length);
+    }
+
+    private final Log[] logs = new Log[1 << LOG_BIT_COUNT];
+    /** A record's hash, and one more than its chunk index and offset; 0 if the slot is empty. */
+    private long[] slots = {};
+
+    private long[] hashes = {};
+    private long recordCount;
+    private long nextCompactionRecordCount = MIN_COMPACTED_RECORD_COUNT;
+    private long chunkBytes;
+
+    PartitionedTexts() {
+        Arrays.setAll(logs, _ -> new Log());
+    }
+
+    @Override
+    public void addValues(int[] groups, Vector[] columns, int rowCount) {
+        TextRows text = TextRows.of(columns[0]);
+        hashes = Buffers.ensureCapacity(hashes, rowCount);
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            int start = text.getStart(rowIndex);
+            hashes[rowIndex] = KeyHash.hashLong(
+                    ByteWords.hashRange(text.bytes(), start, text.getEnd(rowIndex) - start) + groups[rowIndex]);
+        }
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            int start = text.getStart(rowIndex);
+            long hash = hashes[rowIndex];
+            appendRecord(
+                    logs[(int) (hash >>> (Long.SIZE - LOG_BIT_COUNT))],
+                    (int) hash,
+                    groups[rowIndex],
+                    text.bytes(),
+                    start,
+                    text.getEnd(rowIndex) - start);
+        }
+        if (recordCount >= nextCompactionRecordCount) {
+            compactLogs();
+        }
+    }
+
+    /** Includes the duplicates that are not removed yet. */
+    @Override
+    public long getEntryCount() {
+        return recordCount;
+    }
+
+    @Override
+    public void readEntries(boolean needsValues, GroupedRowConsumer consumer) {
+        int[] groups = new int[BatchSizes.computeRowLimit(chunkBytes, recordCount)];
+        VectorBuilder values = new VectorBuilder(DataType.TEXT);
+        Runnable flush = () -> {
+            consumer.addValues(groups, new Vector[] {values.build()}, values.getRowCount());
+            values.clear();
+        };
+        for (Log log : logs) {
+            readDistinctRecords(log, (_, group, bytes, offset, length) -> {
+                groups[values.getRowCount()] = group;
+                values.appendText(bytes, offset, needsValues ? length : 0);
+                if (values.getRowCount() == groups.length) {
+                    flush.run();
+                }
+            });
+        }
+        if (values.getRowCount() > 0) {
+            flush.run();
+        }
+    }
+
+    @Override
+    public long getRetainedBytes() {
+        return chunkBytes + (long) Long.BYTES * slots.length;
+    }
+
+    private void appendRecord(Log log, int hash, int group, byte[] source, int offset, int length) {
+        Chunk chunk = log.openChunk;
+        if (HEADER_BYTES + length > chunk.bytes.length - chunk.length) {
+            chunk = new Chunk(Math.max(CHUNK_BYTES, HEADER_BYTES + length));
+            chunkBytes += chunk.bytes.length;
+            log.chunks.add(chunk);
+            log.openChunk = chunk;
+        }
+        INTS.set(chunk.bytes, chunk.length, hash);
+        INTS.set(chunk.bytes, chunk.length + GROUP_OFFSET, group);
+        INTS.set(chunk.bytes, chunk.length + LENGTH_OFFSET, length);
+        ByteWords.appendRange(source, offset, chunk.bytes, chunk.length + HEADER_BYTES, length);
+        chunk.length += HEADER_BYTES + length;
+        log.recordCount++;
+        recordCount++;
+    }
+
+    private void compactLogs() {
+        recordCount = 0;
+        chunkBytes = 0;
+        for (int logIndex = 0; logIndex < logs.length; logIndex++) {
+            Log compacted = new Log();
+            readDistinctRecords(
+                    logs[logIndex],
+                    (hash, group, bytes, offset, length) ->
+                            appendRecord(compacted, hash, group, bytes, offset, length));
+            logs[logIndex] = compacted;
+            Checkpoints.passCheckpoint();
+        }
+        nextCompactionRecordCount = Math.max(MIN_COMPACTED_RECORD_COUNT, 4 * recordCount);
+    }
+
+    private void readDistinctRecords(Log log, RecordConsumer consumer) {
+        int slotCount = IntMath.ceilingPowerOfTwo(1 + 3 * log.recordCount);
+        slots = Buffers.ensureCapacity(slots, slotCount);
+        Arrays.fill(slots, 0, slotCount, 0);
+        for (int chunkIndex = 0; chunkIndex < log.chunks.size(); chunkIndex++) {
+            Chunk chunk = log.chunks.get(chunkIndex);
+            for (int offset = 0, length; offset < chunk.length; offset += HEADER_BYTES + length) {
+                length = (int) INTS.get(chunk.bytes, offset + LENGTH_OFFSET);
+                int hash = (int) INTS.get(chunk.bytes, offset);
+                int slotIndex = hash & (slotCount - 1);
+                while (slots[slotIndex] != 0
+                        && !((int) (slots[slotIndex] >>> Integer.SIZE) == hash
+                                && isSameRecord(log, (int) slots[slotIndex] - 1, chunk.bytes, offset, length))) {
+                    slotIndex = (slotIndex + 1) & (slotCount - 1);
+                }
+                if (slots[slotIndex] == 0) {
+                    slots[slotIndex] =
+                            ((long) hash << Integer.SIZE) + ((long) chunkIndex << CHUNK_BIT_COUNT) + offset + 1;
+                    consumer.acceptRecord(
+                            hash,
+                            (int) INTS.get(chunk.bytes, offset + GROUP_OFFSET),
+                            chunk.bytes,
+                            offset + HEADER_BYTES,
+                            length);
+                }
+            }
+        }
+    }
+
+    private static boolean isSameRecord(Log log, int address, byte[] bytes, int offset, int length) {
+        byte[] stored = log.chunks.get(address >>> CHUNK_BIT_COUNT).bytes;
+        int storedOffset = address & (CHUNK_BYTES - 1);
+        return (int) INTS.get(stored, storedOffset + LENGTH_OFFSET) == length
+                && Arrays.equals(
+                        stored,
+                        storedOffset,
+                        storedOffset + HEADER_BYTES + length,
+                        bytes,
+                        offset,
+                        offset + HEADER_BYTES + length);
+    }
+}

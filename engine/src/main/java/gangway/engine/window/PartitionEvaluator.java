@@ -1,0 +1,106 @@
+package gangway.engine.window;
+
+import gangway.columnar.Batch;
+import gangway.columnar.BatchBuilder;
+import gangway.columnar.DataType;
+import gangway.engine.context.BatchReader;
+import gangway.engine.memory.MemoryReservation;
+import gangway.engine.partition.Partition;
+import gangway.engine.pipeline.Driver;
+import gangway.engine.pipeline.Operator;
+import gangway.engine.pipeline.Pipeline;
+import gangway.engine.sort.BatchSorter;
+import gangway.engine.sort.SortBuffers;
+import gangway.engine.vector.Columns;
+import gangway.plan.node.PlanNode;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Evaluates a stack of windows over one hash partition at a time, with the same buffers. Confined to one driver. */
+final class PartitionEvaluator {
+    private static final int BYTES_PER_RESULT = 24;
+
+    private final List<PlanNode.Window> windows;
+    private final List<DataType> types;
+    private final int inputColumnCount;
+    private final Driver driver;
+    private final MemoryReservation memory;
+    private SortBuffers sortBuffers = new SortBuffers();
+    private @Nullable BatchBuilder rowBuffer;
+    private long bufferBytes;
+
+    /** {@code types} has the input columns, followed by the results of each of {@code windows} from the lowest on. */
+    PartitionEvaluator(List<PlanNode.Window> windows, List<DataType> types, int inputColumnCount, Driver driver) {
+        this.windows = windows;
+        this.types = types;
+        this.inputColumnCount = inputColumnCount;
+        this.driver = driver;
+        memory = driver.resources().createReservation();
+    }
+
+    void evaluatePartition(Partition partition, Operator output) {
+        long bytesPerRow = BatchSorter.BYTES_PER_ROW + (long) BYTES_PER_RESULT * (types.size() - inputColumnCount);
+        bufferBytes = Math.max(bufferBytes, 2 * partition.getDecodedBytes() + bytesPerRow * partition.getRowCount());
+        if (memory.tryResize(bufferBytes)) {
+            evaluateInMemory(readAllRows(partition), output);
+        } else {
+            releaseBuffers();
+            evaluateExternally(partition.openReader(driver), output);
+        }
+    }
+
+    void releaseBuffers() {
+        sortBuffers = new SortBuffers();
+        rowBuffer = null;
+        bufferBytes = 0;
+        memory.release();
+    }
+
+    private Batch readAllRows(Partition partition) {
+        if (rowBuffer == null) {
+            rowBuffer = new BatchBuilder(
+                    types.subList(0, inputColumnCount), Integer.MAX_VALUE, Math.toIntExact(partition.getRowCount()));
+        }
+        rowBuffer.clear();
+        BatchReader reader = partition.openReader(driver);
+        for (Batch batch = reader.readBatch(); batch != null; batch = reader.readBatch()) {
+            rowBuffer.appendBatch(batch);
+        }
+        return rowBuffer.build();
+    }
+
+    private void evaluateInMemory(Batch input, Operator output) {
+        Batch rows = input;
+        for (int index = 0; index < windows.size(); index++) {
+            PlanNode.Window window = windows.get(index);
+            int[] order = Columns.createRange(0, rows.rowCount());
+            WindowRows sorted = WindowRows.sortInMemory(
+                    window, types.subList(0, rows.columns().length), rows, order, sortBuffers, driver);
+            WindowResults results = new WindowResults(window, sorted, driver);
+            if (index < windows.size() - 1) {
+                rows = new Batch(
+                        order.length,
+                        Columns.concatenateColumns(rows.columns(), results.computeColumns(order, driver)));
+            } else {
+                Pipeline.transferBatches(results.readRows(), output);
+            }
+            results.release();
+        }
+    }
+
+    private void evaluateExternally(BatchReader input, Operator output) {
+        BatchReader rows = input;
+        Runnable releaseRows = () -> {};
+        int columnCount = inputColumnCount;
+        for (PlanNode.Window window : windows) {
+            WindowRows sorted = WindowRows.sortExternally(window, types.subList(0, columnCount), rows, driver);
+            releaseRows.run();
+            WindowResults results = new WindowResults(window, sorted, driver);
+            rows = results.readRows();
+            releaseRows = results::release;
+            columnCount += window.calls().size();
+        }
+        Pipeline.transferBatches(rows, output);
+        releaseRows.run();
+    }
+}
