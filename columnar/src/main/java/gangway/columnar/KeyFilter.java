@@ -77,4 +77,8 @@ public final class KeyFilter {
             offsets[index] = (words[(offset >>> 5) & (words.length - 1)] >>> offset) & 1;
         }
     }
+
+    public long getRetainedBytes() {
+        return (long) Integer.BYTES * words.length;
+    }
 }

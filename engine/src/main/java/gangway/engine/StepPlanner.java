@@ -265,6 +265,14 @@ final class StepPlanner {
             probeFilters.add(new RuntimeFilter(filteredColumns[index], () -> join.findSummary(summaryIndex), null));
         }
         if (builtJoin == null) {
+            if (buildFilters.isEmpty()
+                    && recursion == null
+                    && !node.keys().isEmpty()
+                    && (node.build() instanceof PlanNode.Project project ? project.input() : node.build())
+                            instanceof PlanNode.TableScan) {
+                addStep(Step.createSerial(_ -> join.useCache(node.build(), context)));
+                buildFilters.add(new RuntimeFilter(node.keys().getFirst().buildColumn(), join::findBuildFilter, null));
+            }
             addNode(node.build(), buildFilters, join::createBuildCollector);
             addStep(join::startBuild);
             addStep(_ -> join.continueBuild());

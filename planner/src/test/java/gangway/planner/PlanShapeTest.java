@@ -280,7 +280,7 @@ class PlanShapeTest {
                 .toList();
     }
 
-    private static <T extends PlanNode> List<T> findNodes(DistributedPlan plan, Class<T> nodeClass) {
+    static <T extends PlanNode> List<T> findNodes(DistributedPlan plan, Class<T> nodeClass) {
         return plan.stages().stream()
                 .flatMap(stage -> PlanNodes.findNodes(stage.root(), nodeClass).stream())
                 .toList();

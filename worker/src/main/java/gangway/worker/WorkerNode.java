@@ -19,6 +19,7 @@ import gangway.worker.query.ThreadAccounting;
 import gangway.worker.replica.ReplicaMaintenance;
 import gangway.worker.replica.SegmentTransfer;
 import gangway.worker.scheduler.CpuScheduler;
+import gangway.worker.task.DimensionCache;
 import gangway.worker.task.MemoryPool;
 import gangway.worker.task.TaskServices;
 import java.io.IOException;
@@ -74,9 +75,11 @@ public final class WorkerNode implements AutoCloseable {
                 identity,
                 membership.getClusterId(),
                 config.managers().stream().map(NodeAddress::toString).toList());
+        long cacheBytes = options.memoryBytes() / DimensionCache.MEMORY_DIVISOR;
         TaskServices services = new TaskServices(
                 new CpuScheduler(options.coreCount()),
-                new MemoryPool(options.memoryBytes(), options.threadCapacity()),
+                new MemoryPool(options.memoryBytes() - cacheBytes, options.threadCapacity()),
+                new DimensionCache(cacheBytes),
                 spoolSpace,
                 store,
                 transfer,

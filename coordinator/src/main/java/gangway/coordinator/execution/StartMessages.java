@@ -180,7 +180,10 @@ final class StartMessages {
             for (int shard : scan.shards()) {
                 writeIds.add(specification.selectWriteIds(table, shard));
             }
-            scans.add(new TaskAssignment.ShardScan(scan.scanId(), scan.shards(), writeIds));
+            boolean isCacheable = table.definition().isReplicated()
+                    && writeIds.size() == 1
+                    && Arrays.equals(writeIds.getFirst(), table.writes().getWriteIds(0));
+            scans.add(new TaskAssignment.ShardScan(scan.scanId(), scan.shards(), writeIds, isCacheable));
         }
         Stage stage = plan.stages().get(task.stageId());
         TaskStreams streams = getStreams(stage, task.worker());

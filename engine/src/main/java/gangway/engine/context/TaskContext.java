@@ -2,6 +2,7 @@ package gangway.engine.context;
 
 import gangway.plan.node.PlanNode;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /** The services that all drivers of a task share. Called from any of them. */
 public interface TaskContext {
@@ -21,4 +22,9 @@ public interface TaskContext {
 
     /** Returns an existing directory. The engine deletes the files that it creates. */
     Path getSpillDirectory();
+
+    /** Returns the cache for exactly the files that {@code scan} reads, or null if nothing may be cached for them. */
+    default @Nullable BuildCache findBuildCache(PlanNode.TableScan scan) {
+        return null;
+    }
 }

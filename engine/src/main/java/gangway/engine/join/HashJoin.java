@@ -5,7 +5,9 @@ import gangway.columnar.Codes;
 import gangway.columnar.DataType;
 import gangway.columnar.LongVector;
 import gangway.columnar.RowSelection;
+import gangway.columnar.ValueDomain;
 import gangway.columnar.Vector;
+import gangway.engine.context.TaskContext;
 import gangway.engine.key.BitmapKeyIndex;
 import gangway.engine.memory.MemoryReservation;
 import gangway.engine.memory.TaskResources;
@@ -55,6 +57,8 @@ public final class HashJoin {
 
     private @Nullable PartitionedTable partitionedTable;
     private boolean emitsPositions;
+    private @Nullable CacheSlot cacheSlot;
+    private CacheSlot.@Nullable Build cachedBuild;
 
     /** One table, those of {@link #partitionedTable}, or none if the join has spilled. */
     private List<JoinTable> tables = List.of();
@@ -79,12 +83,30 @@ public final class HashJoin {
         tableMemory = resources.createReservation();
     }
 
+    /** Takes the table from the host's cache if it is there, and otherwise offers it later. The build side must have no runtime filter. */
+    public void useCache(PlanNode build, TaskContext context) {
+        cacheSlot = CacheSlot.findSlot(build, layout, filtersScan, context);
+        CacheSlot.Build found = cacheSlot == null ? null : cacheSlot.findBuild();
+        // The task counts the table too, because it keeps it after an eviction.
+        cachedBuild = found != null && tableMemory.tryResize(found.getRetainedBytes()) ? found : null;
+    }
+
+    /** Returns a filter that drops every build row if the table came from the cache, otherwise null. */
+    public @Nullable KeySummary findBuildFilter() {
+        return cachedBuild == null ? null : new KeySummary(new ValueDomain.AnyOf(List.of()), null);
+    }
+
     public Operator createBuildCollector(Driver driver) {
         return new BuildCollector(driver);
     }
 
     /** Starts the {@link Step} that turns the collected rows into a table. */
     public Step.@Nullable SharedWork startBuild(Driver driver) {
+        if (cachedBuild != null) {
+            adoptTable(cachedBuild.table());
+            summaries.addAll(cachedBuild.summaries());
+            return null;
+        }
         BuildBuffer buffer = new BuildBuffer(layout, resources);
         // Keys that are dense in each driver's rows need not be dense in all of them.
         if (!buffer.absorbBuffers(finishedBuffers) || spilled != null) {
@@ -109,8 +131,7 @@ public final class HashJoin {
             return participant -> partitions.partitionRows(rows, participant);
         }
         JoinTable table = new JoinTable(layout, layout.keys, rows, index, driver::checkpoint);
-        tables = List.of(table);
-        emitsPositions = layout.replacedOutputs.length > 0 && table.keyOffsets == null;
+        adoptTable(table);
         summarizeKeys(rows, index.bitmap());
         return participant -> table.storeRows(participant::checkpoint);
     }
@@ -124,8 +145,11 @@ public final class HashJoin {
     public void finishBuild(Driver driver) {
         if (partitionedTable != null) {
             tables = partitionedTable.getTables();
-        } else {
-            tables.forEach(table -> table.finishTable(driver::checkpoint));
+        } else if (cachedBuild == null && !tables.isEmpty()) {
+            tables.getFirst().finishTable(driver::checkpoint);
+            if (cacheSlot != null) {
+                cacheSlot.storeBuild(new CacheSlot.Build(tables.getFirst(), new ArrayList<>(summaries)));
+            }
         }
         long retainedBytes = 0;
         for (JoinTable table : tables) {
@@ -214,6 +238,11 @@ public final class HashJoin {
         partitionedTable = null;
         summaries.clear();
         tableMemory.release();
+    }
+
+    private void adoptTable(JoinTable table) {
+        tables = List.of(table);
+        emitsPositions = layout.replacedOutputs.length > 0 && table.keyOffsets == null;
     }
 
     private void summarizeKeys(BuildRows rows, @Nullable BitmapKeyIndex bitmap) {

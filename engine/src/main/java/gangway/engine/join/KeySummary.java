@@ -30,6 +30,8 @@ public record KeySummary(ValueDomain domain, @Nullable KeyFilter keyFilter) {
     /** An unfiltered dimension usually has every key of the probe side, and a scan cannot stop testing a list. */
     private static final int MAX_LISTED_TABLE_ROW_COUNT = 32;
 
+    private static final int BOXED_VALUE_BYTES = 48;
+
     /**
      * Returns null if there is no useful summary.
      *
@@ -76,6 +78,27 @@ public record KeySummary(ValueDomain domain, @Nullable KeyFilter keyFilter) {
                         ? new ValueDomain.Range(null, false, Values.boxLong(type, range.getMaximum()), true)
                         : new ValueDomain.Range(Values.boxLong(type, range.getMinimum()), true, null, false),
                 null);
+    }
+
+    long getRetainedBytes() {
+        return estimateBytes(domain) + (keyFilter == null ? 0 : keyFilter.getRetainedBytes());
+    }
+
+    static long estimateBytes(ValueDomain domain) {
+        return switch (domain) {
+            case ValueDomain.AnyOf anyOf ->
+                anyOf.members().stream()
+                        .mapToLong(KeySummary::estimateValueBytes)
+                        .sum();
+            case ValueDomain.AnyRange anyRange ->
+                anyRange.ranges().stream().mapToLong(KeySummary::estimateBytes).sum();
+            case ValueDomain.Range range -> estimateValueBytes(range.lower()) + estimateValueBytes(range.upper());
+            default -> BOXED_VALUE_BYTES;
+        };
+    }
+
+    private static long estimateValueBytes(@Nullable Object value) {
+        return BOXED_VALUE_BYTES + (value instanceof String text ? 2L * text.length() : 0);
     }
 
     private static ValueDomain listMembers(DataType type, List<Batch> batches) {

@@ -44,7 +44,8 @@ final class PayloadColumn {
                 || Iterables.all(batches, batch -> hasOwnCodes(batch.getColumn(0), firstDictionary))) {
             indexedValues = null;
             dictionary = firstDictionary;
-            retainedBytes = 0;
+            retainedBytes =
+                    firstDictionary == null ? 0 : firstDictionary.getEntries().bytes().length;
             return;
         }
         ColumnBuffer buffer = ColumnBuffer.concatenateColumn(type, batches, 0, rowCount);

@@ -29,6 +29,10 @@ public record TaskAssignment(
      */
     public record Exchange(int exchangeId, int[] peerIndexes, long windowBytes, boolean crossesPhases) {}
 
-    /** The shards of one table scan, and for each the writes that the query sees, in commit order. */
-    public record ShardScan(int scanId, int[] shards, List<long[]> writeIds) {}
+    /**
+     * The shards of one table scan, and for each the writes that the query sees, in commit order.
+     *
+     * @param isCacheable whether the table is replicated and all of those writes are committed
+     */
+    public record ShardScan(int scanId, int[] shards, List<long[]> writeIds, boolean isCacheable) {}
 }

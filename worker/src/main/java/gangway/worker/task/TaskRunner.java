@@ -3,6 +3,7 @@ package gangway.worker.task;
 import com.google.common.collect.Iterables;
 import gangway.engine.TaskExecution;
 import gangway.engine.context.BatchSource;
+import gangway.engine.context.BuildCache;
 import gangway.engine.context.Quota;
 import gangway.engine.context.TaskContext;
 import gangway.plan.ScanAssignment;
@@ -129,9 +130,21 @@ public final class TaskRunner implements TaskContext {
         }
     }
 
+    @Override
+    public @Nullable BuildCache findBuildCache(PlanNode.TableScan scan) {
+        TaskAssignment.ShardScan shards = getShards(scan);
+        return shards.isCacheable()
+                ? services.dimensionCache()
+                        .openVersion(scan.tableId(), shards.writeIds().getFirst())
+                : null;
+    }
+
+    private TaskAssignment.ShardScan getShards(PlanNode.TableScan scan) {
+        return Iterables.find(assignment.scans(), shards -> shards.scanId() == scan.scanId());
+    }
+
     private ScanSource openScan(PlanNode.TableScan node) {
-        ScanSource scan = new ScanSource(
-                services.store(), node, Iterables.find(assignment.scans(), shards -> shards.scanId() == node.scanId()));
+        ScanSource scan = new ScanSource(services.store(), node, getShards(node));
         synchronized (this) {
             scans.add(scan);
         }

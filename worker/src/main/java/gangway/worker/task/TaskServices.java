@@ -10,6 +10,7 @@ import gangway.worker.scheduler.CpuScheduler;
 public record TaskServices(
         CpuScheduler scheduler,
         MemoryPool memoryPool,
+        DimensionCache dimensionCache,
         SpoolSpace spoolSpace,
         SegmentStore store,
         SegmentTransfer transfer,

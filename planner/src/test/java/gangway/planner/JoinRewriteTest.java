@@ -1,0 +1,98 @@
+package gangway.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.MoreCollectors;
+import gangway.plan.DistributedPlan;
+import gangway.plan.Stage;
+import gangway.plan.node.JoinType;
+import gangway.plan.node.PlanNode;
+import gangway.plan.node.PlanNode.Join;
+import gangway.plan.node.PlanNode.TableScan;
+import gangway.plan.node.PlanNodes;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The shapes of plans whose naive form takes quadratic time or repeats work. Other tests check their answers. */
+class JoinRewriteTest {
+    @AutoClose
+    private final Planner planner = new Planner();
+
+    private final FakeCatalog catalog = FakeCatalog.createFreight(16);
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        WITH t AS (SELECT lane_id, count(*) AS n FROM shipments GROUP BY 1) SELECT * FROM t WHERE n > (SELECT avg(n) FROM t) | 1
+        WITH t AS (SELECT * FROM shipments) SELECT * FROM t x JOIN t y USING (shipment_id) | 2
+        SELECT (SELECT min(amount) FROM charges WHERE amount > 5), (SELECT count(*) FROM charges WHERE amount > 5) | 1
+        SELECT (SELECT min(amount) FROM charges WHERE amount > 5), (SELECT count(*) FROM charges WHERE amount > 6) | 2
+        SELECT (SELECT count(*) FROM charges WHERE shipment_id = s.shipment_id), (SELECT sum(amount) FROM charges WHERE shipment_id = s.shipment_id) FROM shipments s | 2
+        SELECT lane_id FROM shipments LEFT JOIN (SELECT shipment_id, sum(amount) FROM charges GROUP BY 1) c USING (shipment_id) | 1
+        """)
+    void scansNoMoreOftenThanNeeded(String sql, int expectedScanCount) {
+        assertThat(findNodes(sql, TableScan.class)).hasSize(expectedScanCount);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT 1 FROM shipments s JOIN events e ON e.shipment_id = s.shipment_id OR e.trip_id = s.customer_id",
+                "SELECT 1 FROM shipments WHERE (lane_id, ship_day) IN ((1, 2), (3, 4), (5, 6), (7, 8), (9, 10), (11, 12), (13, 14), (15, 16))"
+            })
+    void joinsByHashOnDisjunctions(String sql) {
+        assertThat(findNodes(sql, Join.class))
+                .singleElement()
+                .matches(join -> join.keys().size() == 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "WITH p AS (SELECT 100 AS first_day) SELECT count(*) FROM shipments, p WHERE ship_day >= first_day",
+                "SELECT count(*) FROM shipments a JOIN shipments b ON b.lane_id = a.lane_id AND b.ship_day = a.ship_day - 7 WHERE a.ship_day = 100",
+                "WITH t AS (SELECT lane_id, ship_day, count(*) FROM shipments GROUP BY 1, 2) SELECT * FROM t a JOIN t b USING (lane_id) WHERE a.ship_day = 3 AND b.ship_day = 4"
+            })
+    void restrictsEveryScan(String sql) {
+        assertThat(findNodes(sql, TableScan.class))
+                .isNotEmpty()
+                .noneMatch(scan -> scan.domains().isEmpty());
+    }
+
+    @Test
+    void selectsUnmatchedRowsWithAnAntiJoin() {
+        assertThat(findNodes(
+                        "SELECT lane_id FROM shipments s LEFT JOIN charges c ON c.shipment_id = s.shipment_id WHERE c.shipment_id IS NULL",
+                        Join.class))
+                .singleElement()
+                .extracting(Join::type)
+                .isIn(JoinType.ANTI, JoinType.RIGHT_ANTI);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 48})
+    void readsASharedQueryOnItsWorkersInLaterPhases(int threadLimit) {
+        DistributedPlan plan = catalog.bindQuery(
+                        planner,
+                        "WITH t AS (SELECT shipment_id, lane_id, random() AS r FROM shipments) SELECT count(*) FROM t x JOIN t y USING (r)")
+                .planDistributed(new ExecutionTarget(catalog, threadLimit, Set.of(), _ -> Double.NaN));
+        Stage producer = plan.stages().stream().filter(Stage::isMaterialized).collect(MoreCollectors.onlyElement());
+
+        assertThat(plan.vector().getMaxThreads()).isLessThanOrEqualTo(threadLimit);
+        assertThat(plan.stages())
+                .filteredOn(stage -> !PlanNodes.findNodes(stage.root(), PlanNode.MaterializedScan.class)
+                        .isEmpty())
+                .hasSize(2)
+                .allMatch(reader ->
+                        reader.phase() > producer.phase() && Arrays.equals(reader.workers(), producer.workers()));
+    }
+
+    private <T extends PlanNode> List<T> findNodes(String sql, Class<T> nodeClass) {
+        return PlanShapeTest.findNodes(catalog.planQuery(planner, sql), nodeClass);
+    }
+}
