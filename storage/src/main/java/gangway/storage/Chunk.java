@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param payloads one per block if the integers are lengths, otherwise empty
  * @param minimum the least integer of all blocks
  * @param scales the scale of each row, if the encoding is {@code DECIMAL}
- * @param bytesPerRow the mean size of a decoded row in the block where it is greatest
+ * @param bytesPerRow the mean size of a decoded row in the block where it is greatest, or an upper bound of that
  */
 record Chunk(
         Encoding encoding,
@@ -64,8 +64,10 @@ record Chunk(
             maximum = Math.max(maximum, block.maximum());
             hasNulls |= block.hasNulls();
         }
-        int textBytes =
-                dictionary == null ? 0 : dictionary.getEntries().offsets()[dictionary.getSize()] / dictionary.getSize();
+        int textBytes = 0;
+        for (int code = 0; dictionary != null && code < dictionary.getSize(); code++) {
+            textBytes = Math.max(textBytes, dictionary.getEntries().getLength(code));
+        }
         for (int blockIndex = 0; blockIndex < payloads.size(); blockIndex++) {
             int blockRowCount = Math.min(RowGroup.BLOCK_ROW_COUNT, rowCount - blockIndex * RowGroup.BLOCK_ROW_COUNT);
             textBytes = Math.max(textBytes, payloads.get(blockIndex).extent().length() / blockRowCount);
