@@ -19,11 +19,15 @@ latitude `53.551` as 53551, `NO` as false, a total row as data. Each came from a
 
 The chosen column. It costs refusals of small files that 0.2.0 happened to read right, and a slower path for floats with
 more than 15 digits. Of 74 generated variants of one file, such as other delimiters, titles and spellings, none changed a
-value silently; a row of units under the header makes its columns text, with a message. Of 114 files of the
-apache/parquet-testing repository, each loads or is refused with a reason, and none hangs with Hardwood 1.1.0. Their
-values were not compared with another reader's.
+value silently; a row of units under the header makes its columns text, with a message. Of 110 files of the
+apache/parquet-testing repository, each loads or is refused with a reason, and none hangs with Hardwood 1.1.0. Of the 82
+that load, 74 equal PyArrow's reading. Four have no such reading, two differ only in the Python types of the comparison, and
+in two PyArrow returns fewer rows than the footer states.
 
 ## Wrong guesses
+
+The first rule for totals compared each number with the sum above it. It missed a total in the first row, one in the first
+column, and one of zero. The first support for lists left their elements to the server, which rounded them.
 
 A lookup in a table that 0.1.0 had damaged returned another row's text, which looked like a read path without the length
 check. The block was consistent: a second compaction had copied shifted values into it. Now one damaged block condemns

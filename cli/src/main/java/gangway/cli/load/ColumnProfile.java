@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.ImmutableSet;
+import gangway.cli.load.SummaryRows.RunningSum;
 import gangway.columnar.DataType;
 import gangway.expression.value.Numerics;
 import java.math.BigDecimal;
@@ -72,10 +73,8 @@ final class ColumnProfile {
     private String firstValue = "";
     private @Nullable String textReason;
     private long textLineNumber;
-    /** The sum of the numbers so far, by the ordinal of the {@link DecimalMark}. */
-    private final double[] sums = new double[2];
-
-    private long sumLineNumber;
+    private final RunningSum pointSum = new RunningSum();
+    private final RunningSum commaSum = new RunningSum();
 
     static ColumnProfile ofValue(String value) {
         ColumnProfile profile = new ColumnProfile();
@@ -138,7 +137,12 @@ final class ColumnProfile {
 
     /** Returns whether the line's number is about the sum of those above it. */
     boolean hasSumOnLine(long lineNumber) {
-        return sumLineNumber == lineNumber;
+        return pointSum.sumLineNumber == lineNumber || commaSum.sumLineNumber == lineNumber;
+    }
+
+    /** Returns whether the first number is about the sum of all others. */
+    boolean startsWithSum() {
+        return pointSum.startsWithSum() || commaSum.startsWithSum();
     }
 
     boolean becameTextOnLine(long lineNumber) {
@@ -256,7 +260,7 @@ final class ColumnProfile {
             BigDecimal number = new BigDecimal(reading);
             boolean hasExponent = CharMatcher.anyOf("eE").matchesAnyOf(reading);
             int scale = (hasExponent ? number.stripTrailingZeros() : number).scale();
-            addToSum(mark, number.doubleValue(), lineNumber);
+            (mark == DecimalMark.POINT ? pointSum : commaSum).addValue(number.doubleValue(), lineNumber);
             hasFloat |= hasExponent;
             hasComma |= text.indexOf(',') >= 0;
             maxIntegerDigitCount = Math.max(maxIntegerDigitCount, number.precision() - number.scale());
@@ -272,15 +276,6 @@ final class ColumnProfile {
         }
         isCanonical &= text.equals(readings.get(DecimalMark.POINT));
         return !readings.isEmpty();
-    }
-
-    /** The tolerance is for a total of amounts that were rounded after they were added. */
-    @SuppressWarnings("EnumOrdinal") // An EnumMap would box each sum.
-    private void addToSum(DecimalMark mark, double value, long lineNumber) {
-        if (Math.abs(value - sums[mark.ordinal()]) < Math.abs(value) * 0.002) {
-            sumLineNumber = lineNumber;
-        }
-        sums[mark.ordinal()] += value;
     }
 
     /** Records the field and returns true if it is a plain decimal with no more digits than an earlier one. */
@@ -310,8 +305,8 @@ final class ColumnProfile {
         if (digitCount + scale <= MAX_BIGINT_DIGITS) {
             double value =
                     (double) (firstDigit == start ? unscaled : -unscaled) / (double) Numerics.getPowerOfTen(scale);
-            addToSum(DecimalMark.POINT, value, lineNumber);
-            addToSum(DecimalMark.COMMA, value, lineNumber);
+            pointSum.addValue(value, lineNumber);
+            commaSum.addValue(value, lineNumber);
         }
         return true;
     }

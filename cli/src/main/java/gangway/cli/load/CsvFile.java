@@ -19,6 +19,7 @@ import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A CSV file. Construction reads it once, to learn each column's type and conventions from all of its values. */
 final class CsvFile implements SourceFile {
@@ -43,6 +44,7 @@ final class CsvFile implements SourceFile {
     /** Whether a column name starts with a digit. */
     private final boolean hasNumberedName;
 
+    private CsvLayout.@Nullable Line firstDataRow;
     private int batchRowCount;
     private int batchBytes;
 
@@ -55,6 +57,9 @@ final class CsvFile implements SourceFile {
         hasNumberedName = header.stream().anyMatch(name -> name.matches("\\s*\\d.*"));
         profiles = Stream.generate(ColumnProfile::new).limit(header.size()).toList();
         visitRows("Analyzing", this::profileRow);
+        if (firstDataRow != null) {
+            SummaryRows.requireFirstDataRow(path + ", line " + firstDataRow.number(), firstDataRow.fields(), profiles);
+        }
         fieldIndexes = IntStream.range(0, header.size())
                 .filter(index -> options.hasNoHeader
                         || !header.get(index).isBlank()
@@ -194,6 +199,9 @@ final class CsvFile implements SourceFile {
                     profile.markAsCode();
                 }
             }
+        }
+        if (firstDataRow == null) {
+            firstDataRow = new CsvLayout.Line(records.getLineNumber(), records.getFields());
         }
         SummaryRows.requireDataRow(records, profiles);
     }

@@ -9,6 +9,8 @@ import java.util.stream.IntStream;
 
 /** Tells the header of a CSV file from the titles above it and the data below it, or refuses if two lines qualify. */
 final class CsvHeader {
+    private static final int MAX_PREAMBLE_LINE_COUNT = 3;
+
     private CsvHeader() {}
 
     static Line findHeader(Path path, List<Line> sample) throws LoadException {
@@ -35,7 +37,9 @@ final class CsvHeader {
         }
         for (int index = headerIndex + 1; index < sample.size() && hasOnlyNames(sample.get(index)); index++) {
             Line line = sample.get(index);
-            if (fillsWidth(line, width) && !line.fields().equals(header.fields()) && startsTypedColumn(sample, index)) {
+            if (fillsWidth(line, width)
+                    && !line.fields().equals(header.fields())
+                    && (startsTypedColumn(sample, index) || followsPreamble(sample, index))) {
                 throw createAmbiguityError(path, header, line);
             }
         }
@@ -87,6 +91,18 @@ final class CsvHeader {
         return header.number() > title.number() + 1
                 || (title.countValues() == 1 && title.fields().size() > 2)
                 || title.fields().getFirst().equals("sep=");
+    }
+
+    /** Returns whether an empty row separates the line from fewer lines above than there are in the block that it starts. */
+    private static boolean followsPreamble(List<Line> sample, int lineIndex) {
+        Line previous = sample.get(lineIndex - 1);
+        long lineNumber = sample.get(lineIndex).number();
+        return lineIndex <= MAX_PREAMBLE_LINE_COUNT
+                && lineNumber
+                        > previous.number()
+                                + String.join(" ", previous.fields()).lines().count()
+                && 2 * lineIndex < sample.size()
+                && sample.get(2 * lineIndex).number() == lineNumber + lineIndex;
     }
 
     /** Returns whether the line has only names, and one of them is above a column without any text. */

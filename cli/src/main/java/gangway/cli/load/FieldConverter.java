@@ -6,6 +6,7 @@ import gangway.columnar.Gatherer;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.columnar.TypeKind;
+import gangway.columnar.Values;
 import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
 import gangway.expression.kernel.Casts;
@@ -19,7 +20,9 @@ import gangway.formats.CopyColumn;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.regex.Pattern;
@@ -38,6 +41,8 @@ final class FieldConverter {
     private final @Nullable Convention convention;
     private final boolean isVerbatim;
     private final boolean isString;
+    /** Null unless the type is an array of elements other than text. */
+    private final @Nullable FieldConverter elementConverter;
 
     /** With {@code isVerbatim}, fields go to the type's codec without being trimmed or normalized. */
     FieldConverter(CopyColumn target, @Nullable Convention convention, boolean isVerbatim, LoadContext context) {
@@ -48,6 +53,10 @@ final class FieldConverter {
         isString = Casts.isString(target.type().kind());
         codec = TextCodec.forType(target.type(), context.getSession());
         builder = new VectorBuilder(target.type());
+        DataType elementType = target.type().elementType();
+        elementConverter = elementType == null || Casts.isString(elementType.kind())
+                ? null
+                : createForText(new CopyColumn(target.name(), elementType, true), context);
     }
 
     /** Creates a converter for text that has no profile, so that only an option decides between two readings. */
@@ -180,8 +189,24 @@ final class FieldConverter {
                         }
                         yield codec.parseValue(text);
                     }
+                    case ARRAY -> parseArray(text);
                     default -> codec.parseValue(text);
                 });
+    }
+
+    private Object parseArray(String text) {
+        if (elementConverter == null) {
+            return codec.parseValue(text);
+        }
+        List<@Nullable Object> elements = new ArrayList<>();
+        for (Object element : (List<?>) TextCodec.forType(DataType.ofArray(DataType.TEXT), context.getSession())
+                .parseValue(text)) {
+            VectorBuilder value = elementConverter.builder;
+            value.clear();
+            elementConverter.appendText(Objects.toString(element, ""));
+            elements.add(Values.getValue(value.getType(), value.build(), 0));
+        }
+        return elements;
     }
 
     private Object parseNumber(String text) {

@@ -90,9 +90,14 @@ final class FileLoader {
         }
     }
 
-    /** An array column is given the type text, so that only the server parses it. */
     private static DataType getColumnType(ResultSetMetaData metadata, int number) throws SQLException {
         String typeName = metadata.getColumnTypeName(number);
+        return typeName.startsWith("_")
+                ? DataType.ofArray(getScalarType(typeName.substring(1), metadata, number))
+                : getScalarType(typeName, metadata, number);
+    }
+
+    private static DataType getScalarType(String typeName, ResultSetMetaData metadata, int number) throws SQLException {
         TypeKind kind = Arrays.stream(TypeKind.values())
                 .filter(candidate -> candidate.getCatalogName().equals(typeName))
                 .findFirst()

@@ -93,6 +93,10 @@ class SourceFileTest {
             a,b~1,5~Total,5 => line 3: "Total 5" looks like a summary row
             id,name,n~1,Elm,10.00~2,Oak,20.00~,Total,30.00 => line 4: "Total 30.00" looks like a summary row
             name;n~Elm;1,5~Oak;2~Summe;3,5 => line 4: "Summe 3,5" looks like a summary row
+            n,name~10.0,Elm~20.0,Oak~30.0,Total => line 4: "30.0 Total" looks like a summary row
+            name,n~Total,30~Elm,10~Oak,20 => line 2: "Total 30" looks like a summary row
+            name,n~Elm,10~Oak,-10~Total,0 => line 4: "Total 0" looks like a summary row
+            Freight report~~customer~Acme~Elm => the header could be line 1 or line 3
             name,n~Elm,1~Oak,2~,3 => line 4: "3" looks like a summary row
             a,b~01/02/2024,13/02/2024 => pass --date-order
             a,b~31.01.2024,2/5/2024 2:30 PM => pass --date-order
@@ -309,6 +313,17 @@ class SourceFileTest {
     void readsListsAsArrays() throws IOException, SQLException {
         assertThat(readFile(writeParquet("FROM (VALUES (['a b', NULL]), (NULL), ([])) t(v)", "snappy"), null))
                 .isEqualTo("v text[] / {\"a b\",NULL} / \\N / {}");
+    }
+
+    @Test
+    void refusesToRoundTheElementsOfAList() throws IOException, SQLException {
+        SourceFile file = openFile(writeParquet("SELECT [1.25::double, NULL] AS v", "snappy"), null);
+
+        assertThat(formatRows(file, List.of(new CopyColumn("v", DataType.ofArray(DataType.ofNumeric(4, 2)), true))))
+                .endsWith("{1.25,NULL}");
+        assertThatThrownBy(() -> formatRows(
+                        file, List.of(new CopyColumn("v", DataType.ofArray(DataType.ofNumeric(4, 1)), true))))
+                .hasMessageContaining("cannot hold 2 fractional digits");
     }
 
     @Test
