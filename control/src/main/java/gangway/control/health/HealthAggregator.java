@@ -2,23 +2,24 @@ package gangway.control.health;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import gangway.control.catalog.Worker;
 import gangway.control.protocol.ClusterHealth;
 import gangway.control.protocol.ManagerMessage.HealthReport;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 
@@ -98,38 +99,47 @@ public final class HealthAggregator {
 
     /** Returns no worker if it would need more than {@code maxCount}. A coordinator in the cover is not returned. */
     private Set<Integer> coverBrokenLinks(List<Worker> workers, int maxCount) {
-        List<Evidence> links = new ArrayList<>(listEvidence(Symptom.UNREACHABLE));
-        Set<Integer> cover = new TreeSet<>();
-        IntFunction<String> hostByNode =
-                node -> node < 0 ? "" : workers.get(node).identity().host();
-        while (!links.isEmpty() && cover.size() <= maxCount) {
-            Multiset<Integer> weights = HashMultiset.create();
-            Multiset<String> targetHosts = HashMultiset.create();
-            Multiset<Integer> targets = HashMultiset.create();
-            for (Evidence link : links) {
-                Period period = requireNonNull(periodsByEvidence.get(link));
-                int weight = period.lastMillis() - period.firstMillis() >= PERSISTENCE_MILLIS ? MIN_EVIDENCE_WEIGHT : 1;
-                weights.add(link.reporter(), weight);
-                // Only that coordinator suffers from its own link, and it avoids the worker by itself.
-                weights.add(link.workerIndex(), link.reporter() < 0 ? 1 : weight);
-                targets.add(link.workerIndex());
-                targetHosts.add(hostByNode.apply(link.workerIndex()));
+        Set<Evidence> links = new HashSet<>(listEvidence(Symptom.UNREACHABLE));
+        ListMultimap<Integer, Evidence> linksByNode = ArrayListMultimap.create();
+        Multiset<Integer> weights = HashMultiset.create();
+        Multiset<Integer> targets = HashMultiset.create();
+        for (Evidence link : links) {
+            targets.add(link.workerIndex());
+            for (int end : List.of(link.reporter(), link.workerIndex())) {
+                linksByNode.put(end, link);
+                weights.add(end, getWeight(link, end));
             }
-            int node = Collections.max(
-                    weights.elementSet(),
-                    Comparator.<Integer>comparingInt(weights::count)
-                            .thenComparingInt(targets::count)
-                            .thenComparingInt(candidate -> targetHosts.count(hostByNode.apply(candidate)))
-                            .thenComparingInt(candidate -> candidate));
+        }
+        // Ties go to the same host each time, so that a cut between two hosts blames only one.
+        Comparator<Integer> order = Comparator.<Integer>comparingInt(weights::count)
+                .thenComparingInt(targets::count)
+                .thenComparing(
+                        node -> node < 0 ? "" : workers.get(node).identity().host())
+                .thenComparingInt(node -> node);
+        Set<Integer> cover = new TreeSet<>();
+        while (!weights.isEmpty() && cover.size() <= maxCount) {
+            int node = Collections.max(weights.elementSet(), order);
             if (weights.count(node) < MIN_EVIDENCE_WEIGHT) {
                 break;
             }
-            links.removeIf(link -> link.reporter() == node || link.workerIndex() == node);
+            for (Evidence link : linksByNode.get(node)) {
+                if (links.remove(link)) {
+                    List.of(link.reporter(), link.workerIndex())
+                            .forEach(end -> weights.remove(end, getWeight(link, end)));
+                }
+            }
             if (node >= 0) {
                 cover.add(node);
             }
         }
         return cover.size() <= maxCount ? cover : Set.of();
+    }
+
+    /** Only a coordinator suffers from its own link, and it avoids the worker by itself, so that link never suffices. */
+    private int getWeight(Evidence link, int end) {
+        Period period = requireNonNull(periodsByEvidence.get(link));
+        boolean isPersistent = period.lastMillis() - period.firstMillis() >= PERSISTENCE_MILLIS;
+        return isPersistent && (link.reporter() >= 0 || end < 0) ? MIN_EVIDENCE_WEIGHT : 1;
     }
 
     /** Adds all workers of each host that has several of {@code workerIndexes}, since they share its network. */
