@@ -1,7 +1,4 @@
 package gangway.rpc;
 
-/** A message that consists mostly of byte arrays. Its frame is allocated once, instead of growing by copies. */
-public interface BulkMessage {
-    /** Returns the total length of the arrays. */
-    long countBytes();
-}
+/** A message whose byte arrays never change, so that its frame can refer to them instead of copying them. */
+public interface BulkMessage {}

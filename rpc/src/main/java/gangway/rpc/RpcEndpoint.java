@@ -192,15 +192,12 @@ public final class RpcEndpoint implements AutoCloseable {
 
     private static Frame encodeFrame(int kind, long requestId, Object message) {
         MessageType type = MessageType.of(message);
-        ByteWriter writer = new ByteWriter(Frame.HEADER_BYTES);
-        if (message instanceof BulkMessage bulk) {
-            writer.ensureCapacity(Math.toIntExact(bulk.countBytes()));
-        }
+        ByteWriter writer = new ByteWriter(Frame.HEADER_BYTES, message instanceof BulkMessage);
         writer.writeByte(kind);
         writer.writeUnsigned(requestId);
         writer.writeFixedInt(type.id());
         type.codec().write(writer, message);
-        return Frame.wrap(writer.getArray(), writer.getLength());
+        return Frame.wrap(writer.listParts());
     }
 
     private static <T> T readMessage(ByteReader reader, Class<T> declaredType) {

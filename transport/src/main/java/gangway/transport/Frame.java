@@ -2,7 +2,9 @@ package gangway.transport;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Lists;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.zip.CRC32C;
 
 /**
@@ -23,30 +25,35 @@ public final class Frame {
     static final Frame PING = createProbe(PING_LENGTH);
     static final Frame PONG = createProbe(PONG_LENGTH);
 
-    private final byte[] bytes;
-    private final int length;
+    private final List<ByteBuffer> parts;
 
-    private Frame(byte[] bytes, int length) {
-        this.bytes = bytes;
-        this.length = length;
+    private Frame(List<ByteBuffer> parts) {
+        this.parts = parts;
     }
 
-    /** Takes ownership of {@code bytes}, which holds the payload from {@link #HEADER_BYTES} up to {@code length}. */
-    public static Frame wrap(byte[] bytes, int length) {
-        int payloadLength = length - HEADER_BYTES;
+    /** Takes ownership of {@code parts}, which hold the payload after {@link #HEADER_BYTES} of the first one. */
+    public static Frame wrap(List<ByteBuffer> parts) {
+        CRC32C checksum = new CRC32C();
+        long payloadLength = 0;
+        for (int index = 0; index < parts.size(); index++) {
+            ByteBuffer part = parts.get(index).duplicate();
+            part.position(part.position() + (index == 0 ? HEADER_BYTES : 0));
+            payloadLength += part.remaining();
+            checksum.update(part);
+        }
         checkArgument(
                 payloadLength <= MAX_PAYLOAD_BYTES,
                 "message of %s bytes exceeds the limit of %s bytes",
                 payloadLength,
                 MAX_PAYLOAD_BYTES);
-        ByteBuffer.wrap(bytes).putInt(payloadLength).putInt(computeChecksum(bytes, HEADER_BYTES, payloadLength));
-        return new Frame(bytes, length);
+        parts.getFirst().duplicate().putInt((int) payloadLength).putInt((int) checksum.getValue());
+        return new Frame(parts);
     }
 
     public static Frame copyOf(byte[] payload) {
         byte[] bytes = new byte[HEADER_BYTES + payload.length];
         System.arraycopy(payload, 0, bytes, HEADER_BYTES, payload.length);
-        return wrap(bytes, bytes.length);
+        return wrap(List.of(ByteBuffer.wrap(bytes)));
     }
 
     static int computeChecksum(byte[] bytes, int offset, int length) {
@@ -56,10 +63,11 @@ public final class Frame {
     }
 
     private static Frame createProbe(int lengthField) {
-        return new Frame(ByteBuffer.allocate(HEADER_BYTES).putInt(lengthField).array(), HEADER_BYTES);
+        return new Frame(List.of(ByteBuffer.allocate(HEADER_BYTES).putInt(0, lengthField)));
     }
 
-    ByteBuffer toBuffer() {
-        return ByteBuffer.wrap(bytes, 0, length);
+    /** Returns the frame as consecutive buffers with their own positions. */
+    List<ByteBuffer> listParts() {
+        return Lists.transform(parts, ByteBuffer::duplicate);
     }
 }

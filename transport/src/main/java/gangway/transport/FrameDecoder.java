@@ -3,6 +3,8 @@ package gangway.transport;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
 import org.jspecify.annotations.Nullable;
 
 /** Splits a byte stream into verified frames. It holds a buffer only while a frame is incomplete. */
@@ -13,6 +15,13 @@ final class FrameDecoder {
 
         void onPing();
     }
+
+    private static final int REUSED_BUFFER_BYTES = 512 << 10;
+
+    /** A smaller frame gets its own buffer, so that many incomplete frames hold at most four times their size. */
+    private static final int MIN_REUSE_BYTES = REUSED_BUFFER_BYTES / 4;
+
+    private static final Queue<ByteBuffer> IDLE_BUFFERS = new ArrayBlockingQueue<>(8);
 
     private final Sink sink;
     private final ByteBuffer header = ByteBuffer.allocate(Frame.HEADER_BYTES);
@@ -25,7 +34,7 @@ final class FrameDecoder {
         this.sink = sink;
     }
 
-    /** Consumes all of {@code input}, which is a heap buffer. */
+    /** Consumes all of {@code input}, which is a heap buffer smaller than {@link #REUSED_BUFFER_BYTES}. */
     void decodeFrames(ByteBuffer input) throws IOException {
         while (fillBuffer(header, input)) {
             int length = header.getInt(0);
@@ -41,6 +50,9 @@ final class FrameDecoder {
                 }
                 maxPayloadBytes = Frame.MAX_PAYLOAD_BYTES;
                 sink.onPayload(payload);
+                if (payload.capacity() == REUSED_BUFFER_BYTES) {
+                    var _ = IDLE_BUFFERS.offer(payload);
+                }
             }
             header.clear();
         }
@@ -56,7 +68,7 @@ final class FrameDecoder {
                 input.position(input.position() + length);
                 return payload;
             }
-            partialPayload = ByteBuffer.allocate(length);
+            partialPayload = allocatePayload(length);
         }
         if (!fillBuffer(partialPayload, input)) {
             return null;
@@ -64,6 +76,14 @@ final class FrameDecoder {
         ByteBuffer payload = partialPayload.flip();
         partialPayload = null;
         return payload;
+    }
+
+    private static ByteBuffer allocatePayload(int length) {
+        if (length < MIN_REUSE_BYTES || length > REUSED_BUFFER_BYTES) {
+            return ByteBuffer.allocate(length);
+        }
+        ByteBuffer buffer = IDLE_BUFFERS.poll();
+        return (buffer == null ? ByteBuffer.allocate(REUSED_BUFFER_BYTES) : buffer.clear()).limit(length);
     }
 
     /** Copies as many bytes as fit, and returns whether {@code target} is full. */

@@ -5,13 +5,20 @@ import java.nio.ByteBuffer;
 import java.nio.channels.WritableByteChannel;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.ConcurrentLinkedDeque;
 
 /** The unsent frames of a connection. Any thread may add frames, while one thread at a time writes them. */
 final class OutboundQueue {
-    /** Bounds the direct buffer that the JDK caches for each writing thread. */
     private static final int MAX_WRITE_BYTES = 128 << 10;
+
+    /** Idle write buffers. There are only as many as threads have written at once. A socket takes a direct one without a copy. */
+    private static final Deque<ByteBuffer> DIRECT_BUFFERS = new ConcurrentLinkedDeque<>();
+
+    /** The same for TLS, whose ciphers work on arrays. */
+    private static final Deque<ByteBuffer> HEAP_BUFFERS = new ConcurrentLinkedDeque<>();
 
     /** Senders of bulk data wait above this size, until half of it is written. */
     private static final int BACKLOG_BYTES = 1 << 20;
@@ -23,9 +30,10 @@ final class OutboundQueue {
 
     /** Returns the number of queued bytes, including those of {@code frame}. */
     synchronized long addFrame(Frame frame) {
-        ByteBuffer buffer = frame.toBuffer();
-        buffers.add(buffer);
-        byteCount += buffer.remaining();
+        for (ByteBuffer part : frame.listParts()) {
+            buffers.add(part);
+            byteCount += part.remaining();
+        }
         return byteCount;
     }
 
@@ -51,44 +59,43 @@ final class OutboundQueue {
 
     /** Writes until the queue is empty, and then returns true, or until {@code channel} accepts no more. */
     boolean writeTo(WritableByteChannel channel) throws IOException {
-        for (ByteBuffer buffer = coalesceHead(); buffer != null; buffer = coalesceHead()) {
-            ByteBuffer slice = buffer.slice(buffer.position(), Math.min(buffer.remaining(), MAX_WRITE_BYTES));
-            consumeBytes(channel.write(slice));
-            takeDueListeners().forEach(Runnable::run);
-            if (slice.hasRemaining()) {
-                return false;
-            }
+        boolean isEncrypted = channel instanceof TlsChannel;
+        Deque<ByteBuffer> pool = isEncrypted ? HEAP_BUFFERS : DIRECT_BUFFERS;
+        ByteBuffer buffer = pool.pollFirst();
+        if (buffer == null) {
+            buffer = isEncrypted ? ByteBuffer.allocate(MAX_WRITE_BYTES) : ByteBuffer.allocateDirect(MAX_WRITE_BYTES);
         }
-        return true;
+        try {
+            while (copyLeadingBytes(buffer.clear()).flip().hasRemaining()) {
+                consumeBytes(channel.write(buffer));
+                takeDueListeners().forEach(Runnable::run);
+                if (buffer.hasRemaining()) {
+                    return false;
+                }
+            }
+            return true;
+        } finally {
+            pool.addFirst(buffer);
+        }
     }
 
-    /** Merges the leading frames that fit in one write, and returns the first buffer. */
-    private synchronized @Nullable ByteBuffer coalesceHead() {
-        int mergedCount = 0;
-        int mergedBytes = 0;
-        for (ByteBuffer buffer : buffers) {
-            if (mergedBytes + buffer.remaining() > MAX_WRITE_BYTES) {
-                break;
-            }
-            mergedCount++;
-            mergedBytes += buffer.remaining();
+    private synchronized ByteBuffer copyLeadingBytes(ByteBuffer target) {
+        for (Iterator<ByteBuffer> parts = buffers.iterator(); parts.hasNext() && target.hasRemaining(); ) {
+            ByteBuffer part = parts.next();
+            int length = Math.min(part.remaining(), target.remaining());
+            target.put(target.position(), part, part.position(), length).position(target.position() + length);
         }
-        if (mergedCount > 1) {
-            ByteBuffer merged = ByteBuffer.allocate(mergedBytes);
-            while (merged.hasRemaining()) {
-                merged.put(buffers.remove());
-            }
-            buffers.addFirst(merged.flip());
-        }
-        return buffers.peek();
+        return target;
     }
 
     private synchronized void consumeBytes(int writtenBytes) {
-        ByteBuffer head = buffers.element();
-        head.position(head.position() + writtenBytes);
         byteCount -= writtenBytes;
-        if (!head.hasRemaining()) {
-            buffers.remove();
+        int remainingBytes = writtenBytes;
+        while (!buffers.isEmpty() && buffers.element().remaining() <= remainingBytes) {
+            remainingBytes -= buffers.remove().remaining();
+        }
+        if (remainingBytes > 0) {
+            buffers.element().position(buffers.element().position() + remainingBytes);
         }
     }
 

@@ -28,7 +28,7 @@ final class FrameDecoderTest implements FrameDecoder.Sink {
     void decodesStreamSplitAtAnyOffset() throws IOException {
         ByteBuffer stream = ByteBuffer.allocate(100);
         List.of(createFrame("first"), Frame.PING, Frame.PONG, createFrame(""), createFrame("last"))
-                .forEach(frame -> stream.put(frame.toBuffer()));
+                .forEach(frame -> stream.put(frame.listParts().getFirst()));
         for (int offset = 0; offset <= stream.position(); offset++) {
             events.clear();
             decoder.decodeFrames(stream.slice(0, offset));
@@ -39,7 +39,7 @@ final class FrameDecoderTest implements FrameDecoder.Sink {
 
     @Test
     void refusesCorruptPayload() {
-        ByteBuffer frame = createFrame("first").toBuffer().put(Frame.HEADER_BYTES, (byte) 'F');
+        ByteBuffer frame = createFrame("first").listParts().getFirst().put(Frame.HEADER_BYTES, (byte) 'F');
         assertThatThrownBy(() -> decoder.decodeFrames(frame)).hasMessageContaining("checksum mismatch");
     }
 

@@ -123,8 +123,11 @@ final class TransportTest {
         try (Node node = new Node(0, LONG_TIMEOUT);
                 Node restartedPeer = new Node(0, LONG_TIMEOUT);
                 SocketChannel oldSocket = SocketChannel.open(toSocketAddress(node.address.port()))) {
-            oldSocket.write(new Handshake(restartedPeer.address, 1).toFrame().toBuffer());
-            oldSocket.write(SMALL_FRAME.toBuffer());
+            oldSocket.write(new Handshake(restartedPeer.address, 1)
+                    .toFrame()
+                    .listParts()
+                    .getFirst());
+            oldSocket.write(SMALL_FRAME.listParts().getFirst());
             node.payloads.take();
 
             restartedPeer.transport.sendFrame(node.address, SMALL_FRAME);

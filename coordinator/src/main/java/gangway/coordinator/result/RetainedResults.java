@@ -6,6 +6,7 @@ import com.google.common.collect.SetMultimap;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.planner.OutputColumn;
+import gangway.rpc.BulkMessage;
 import gangway.rpc.query.NodeTimer;
 import gangway.rpc.query.SpoolSpace;
 import gangway.rpc.quota.ResourceOwner;
@@ -33,7 +34,8 @@ public final class RetainedResults {
     public record ReadChunk(long ticketId, int firstPageIndex) {}
 
     /** The reply to {@link ReadChunk}. {@code rowCount} is that of the whole result. */
-    public record Chunk(List<OutputColumn> columns, long rowCount, List<byte[]> pages, boolean isLast) {}
+    public record Chunk(List<OutputColumn> columns, long rowCount, List<byte[]> pages, boolean isLast)
+            implements BulkMessage {}
 
     private record Entry(
             long ticketId,

@@ -1,17 +1,31 @@
 package gangway.rpc.codec;
 
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /** A growing output buffer. */
 public final class ByteWriter {
     private static final int INITIAL_CAPACITY = 256;
     private static final int MAX_VARINT_BYTES = 10;
 
+    private static final int MIN_SHARED_BYTES = 512;
+
+    private final boolean sharesArrays;
+    private final List<ByteBuffer> finishedParts = new ArrayList<>();
+    private int partOffset;
     private byte[] bytes;
     private int length;
 
     /** Creates a buffer whose first {@code reservedBytes} are left for the caller to fill. */
     public ByteWriter(int reservedBytes) {
+        this(reservedBytes, false);
+    }
+
+    /** If {@code sharesArrays}, large byte arrays are referenced instead of copied, so only {@link #listParts} has the output. */
+    public ByteWriter(int reservedBytes, boolean sharesArrays) {
+        this.sharesArrays = sharesArrays;
         bytes = new byte[reservedBytes + INITIAL_CAPACITY];
         length = reservedBytes;
     }
@@ -23,6 +37,14 @@ public final class ByteWriter {
 
     public int getLength() {
         return length;
+    }
+
+    /** Returns the output as consecutive buffers. */
+    public List<ByteBuffer> listParts() {
+        List<ByteBuffer> parts = new ArrayList<>(finishedParts.size() + 1);
+        parts.addAll(finishedParts);
+        parts.add(ByteBuffer.wrap(bytes, partOffset, length - partOffset));
+        return parts;
     }
 
     public void writeByte(int value) {
@@ -63,7 +85,13 @@ public final class ByteWriter {
 
     void writeBytes(byte[] source) {
         writeLength(source.length);
-        appendBytes(source);
+        if (sharesArrays && source.length >= MIN_SHARED_BYTES) {
+            finishedParts.add(ByteBuffer.wrap(bytes, partOffset, length - partOffset));
+            finishedParts.add(ByteBuffer.wrap(source));
+            partOffset = length;
+        } else {
+            appendBytes(source);
+        }
     }
 
     /** Writes {@code source} without its length. */
@@ -74,7 +102,7 @@ public final class ByteWriter {
     }
 
     /** Makes room for at least {@code additionalBytes}. */
-    public void ensureCapacity(int additionalBytes) {
+    private void ensureCapacity(int additionalBytes) {
         if (additionalBytes > bytes.length - length) {
             int requiredCapacity = Math.addExact(length + INITIAL_CAPACITY, additionalBytes);
             bytes = Arrays.copyOf(bytes, Math.max(requiredCapacity, 2 * bytes.length));

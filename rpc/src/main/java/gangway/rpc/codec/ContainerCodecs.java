@@ -20,15 +20,6 @@ final class ContainerCodecs {
         public void writeValue(ByteWriter writer, Object value) {
             Collection<?> elements = (Collection<?>) value;
             writer.writeLength(elements.size());
-            // One allocation for a list of exchange pages, instead of a copy at each doubling.
-            int arrayBytes = 0;
-            for (Object element : elements) {
-                if (!(element instanceof byte[] bytes)) {
-                    break;
-                }
-                arrayBytes = Math.addExact(arrayBytes, bytes.length + Integer.BYTES);
-            }
-            writer.ensureCapacity(arrayBytes);
             for (Object element : elements) {
                 elementCodec.writeNullable(writer, element);
             }

@@ -1,6 +1,7 @@
 package gangway.rpc.query;
 
 import gangway.control.query.FailureCause;
+import gangway.rpc.BulkMessage;
 import gangway.rpc.query.StreamMessage.StreamData;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,4 +22,5 @@ public record QueryReport(
         @Nullable FailureCause failure,
         int peakThreadCount,
         List<TaskReport> tasks,
-        @Nullable StreamData resultTail) {}
+        @Nullable StreamData resultTail)
+        implements BulkMessage {}

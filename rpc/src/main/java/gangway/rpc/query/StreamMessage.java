@@ -15,7 +15,6 @@ public sealed interface StreamMessage {
             List<byte[]> pages,
             long rowCount,
             @Nullable EndMarker endMarker) implements StreamMessage, BulkMessage {
-        @Override
         public long countBytes() {
             long byteCount = 0;
             for (byte[] page : pages) {
