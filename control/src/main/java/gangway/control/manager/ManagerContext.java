@@ -21,9 +21,6 @@ final class ManagerContext {
     ClusterStateMachine state = new ClusterStateMachine();
     long leaderTerm = NOT_LEADER;
 
-    /** The cluster time at the latest tick. Unlike that of the state, it advances without log entries. */
-    long clusterTimeMillis;
-
     /** Forced recovery may return to any state from this index on, so workers keep the files of those states. */
     long replicatedStateIndex = Long.MAX_VALUE - 1;
 

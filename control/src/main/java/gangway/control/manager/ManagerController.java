@@ -114,7 +114,6 @@ public final class ManagerController {
     }
 
     public void onTick(long nowMillis) {
-        context.clusterTimeMillis = nowMillis + clusterTimeOffsetMillis;
         if (nowMillis >= nextLivenessCheckAtMillis) {
             nextLivenessCheckAtMillis = nowMillis + LIVENESS_CHECK_INTERVAL_MILLIS;
             long timeMillis = context.silenceClock.getTimeMillis(nowMillis);
@@ -124,7 +123,8 @@ public final class ManagerController {
             updateHealth(nowMillis);
         }
         isTimerEntryDue = context.isLeader()
-                && (!context.proposals.isEmpty() || context.clusterTimeMillis >= context.state.getNextEntryAtMillis());
+                && (!context.proposals.isEmpty()
+                        || nowMillis + clusterTimeOffsetMillis >= context.state.getNextEntryAtMillis());
     }
 
     /**

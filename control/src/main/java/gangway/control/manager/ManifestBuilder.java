@@ -46,9 +46,7 @@ final class ManifestBuilder {
         catalog = state.getCatalog();
         placement = context.placementIndex;
         writes = new WriteStatus(
-                state.listRetainedWriteIds(context.clusterTimeMillis),
-                state.listAbortedWriteIds(request.stateIndex()),
-                state.listLostWrites());
+                state.listOpenWriteIds(), state.listAbortedWriteIds(request.stateIndex()), state.listLostWrites());
         pins = request.needsPins()
                 ? new FilePins(
                         state.listLiveGrants(workerIndex), state.listSnapshotIndexes(), context.replicatedStateIndex)

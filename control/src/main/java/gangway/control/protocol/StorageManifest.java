@@ -57,7 +57,7 @@ public record StorageManifest(
     /**
      * The writes that are not in the catalog.
      *
-     * @param openWriteIds the writes that may still commit, or that a session may still read
+     * @param openWriteIds the write intents that may still commit
      * @param abortedWriteIds the writes that were aborted after the request's state index, as far as they are known
      */
     public record WriteStatus(List<Long> openWriteIds, List<Long> abortedWriteIds, List<LostWrites> lostWrites) {}

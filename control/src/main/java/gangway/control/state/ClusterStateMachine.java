@@ -1,6 +1,5 @@
 package gangway.control.state;
 
-import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import gangway.columnar.SqlError;
@@ -162,12 +161,6 @@ public final class ClusterStateMachine {
 
     public List<LostWrites> listLostWrites() {
         return lostWrites;
-    }
-
-    /** Returns the writes whose files stay although they are not in the catalog. */
-    public List<Long> listRetainedWriteIds(long clusterTimeMillis) {
-        return ImmutableList.copyOf(
-                Iterables.concat(listOpenWriteIds(), tickets.abortedWrites.listOrphanedWriteIds(clusterTimeMillis)));
     }
 
     /** Returns writes that were aborted after {@code stateIndex}; not all of them if that is long ago. */

@@ -569,9 +569,7 @@ public final class TicketRegistry {
     }
 
     private void closeIntent(LiveTicket ticket, boolean isCommitted) {
-        if (ticket.writeId != 0 && ticket.ownerId == 0 && ticket.writtenRowCount != null) {
-            abortedWrites.addOrphanedWrite(ticket.writeId, context.clusterTimeMillis);
-        } else if (ticket.writeId != 0 && !isCommitted) {
+        if (ticket.writeId != 0 && !isCommitted) {
             abortedWrites.addWrite(ticket.writeId, context.stateIndex);
         }
         setWriteId(ticket, 0);
