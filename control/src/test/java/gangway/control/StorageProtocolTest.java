@@ -27,9 +27,11 @@ import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.TableDefinition;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -37,6 +39,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the managers' and the workers' sides of repair and file deletion against each other. */
@@ -64,9 +67,7 @@ final class StorageProtocolTest {
         for (int step = 0; step < 40; step++) {
             writeTable(1 + random.nextInt(LARGE_TABLE_COUNT), random.nextBoolean());
             fixture.advanceTime(500);
-            listFilesByWorker(/* includesMissing= */ false)
-                    .forEach((worker, files) ->
-                            assertThat(Sets.difference(files, worker.files)).isEmpty());
+            assertStoredFilesExist();
             assertThat(getCatalog().getReadableReplicas(LARGE_TABLE_COUNT, 0)).hasSizeGreaterThanOrEqualTo(3);
         }
 
@@ -76,7 +77,80 @@ final class StorageProtocolTest {
         assertThat(getWorker(0).files).isEmpty();
     }
 
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("generateSeeds")
+    void neverListsAnAbsentFileDespiteMovesLossesAndReplayedMessages(long seed) {
+        int tableCount = 1_200;
+        createTables(tableCount);
+        IntStream.range(3, 6).forEach(this::startWorker);
+        Random random = new Random(seed);
+        List<Integer> workerIndexes = Lists.newArrayList(0, 1, 2, 3, 4, 5);
+        for (int step = 0; step < 100; step++) {
+            Collections.shuffle(workerIndexes, random);
+            StorageWorker worker = getWorker(workerIndexes.getFirst());
+            long tableId = 1 + random.nextInt(tableCount);
+            switch (random.nextInt(8)) {
+                case 0, 1 ->
+                    writeTable(tableId, random.nextBoolean() && getCatalog().getRowCount(tableId) > 0);
+                case 2 -> coordinator.commitChange(new CatalogChange.TruncateTable(tableId));
+                case 3, 4 ->
+                    coordinator.commitChange(new CatalogChange.AssignShard(
+                            getCatalog().getTable(tableId).groupId(),
+                            random.nextInt(SHARD_COUNT),
+                            List.copyOf(workerIndexes.subList(0, 3))));
+                case 5 -> worker.dropsReports = !worker.dropsReports;
+                case 6 ->
+                    worker.deliveries
+                            .get(random.nextInt(worker.deliveries.size()))
+                            .run();
+                default -> {
+                    getWorker(3)
+                            .destroyedFiles
+                            .addAll(getWorker(3).listFiles(new StorageManifest.TableRange(tableId, tableId + 200)));
+                    getWorker(3).files.removeAll(getWorker(3).destroyedFiles);
+                }
+            }
+            fixture.advanceTime(random.nextInt(1_000));
+            assertStoredFilesExist();
+        }
+
+        fixture.storageWorkers.values().forEach(worker -> worker.dropsReports = false);
+        fixture.advanceTime(90_000);
+        assertDisksMatchCatalog();
+    }
+
+    static LongStream generateSeeds() {
+        return LongStream.range(0, Long.getLong("gangway.seedCount", 2));
+    }
+
     @Test
+void ignoresOldReportsAndManifestsAfterAShardHasMovedAwayAndBack() {
+    createTables(1);
+    // A write that stays open suspends rebalancing after its first round.
+openWrite();
+StorageWorker worker = startWorker(3);
+    fixture.advanceTime(15_000);
+    long groupId = getCatalog().getTable(1).groupId();
+    for (int thirdWorker : List.of(3, 2)) {
+        coordinator.commitChange(new CatalogChange.AssignShard(groupId, 0, List.of(0, 1, thirdWorker)));
+        fixture.advanceTime(15_000);
+    }
+    assertThat(worker.files).noneMatch(file -> file.shard() == 0);
+    List<Runnable> oldDeliveries = List.copyOf(worker.deliveries);
+    coordinator.commitChange(new CatalogChange.AssignShard(groupId, 0, List.of(0, 1, 3)));
+    oldDeliveries.forEach(Runnable::run);
+    assertStoredFilesExist();
+
+    fixture.advanceTime(15_000);
+    for (Runnable delivery : oldDeliveries) {
+        delivery.run();
+        worker.onTick();
+        assertStoredFilesExist();
+    }
+    assertThat(worker.files).anyMatch(file -> file.shard() == 0);
+}
+
+@Test
     void refillsAnEmptyDiskInBoundedPages() {
         createTables(LARGE_TABLE_COUNT);
         StorageWorker replacement = startWorker(1);
@@ -286,6 +360,13 @@ final class StorageProtocolTest {
                 .isNull();
     }
 
+    private void assertStoredFilesExist() {
+        listFilesByWorker(/* includesMissing= */ false)
+                .forEach((worker, files) -> assertThat(
+                                Sets.difference(files, Sets.union(worker.files, worker.destroyedFiles)))
+                        .isEmpty());
+    }
+
     private void assertDisksMatchCatalog() {
         assertThat(getCatalog().groups().values())
                 .flatMap(PlacementGroup::shards)
@@ -304,7 +385,8 @@ final class StorageProtocolTest {
                 Shard shard = getCatalog().getShard(tableId, shardIndex);
                 for (Replica replica : shard.replicas()) {
                     for (long writeId : shard.getWriteIds()) {
-                        if (includesMissing || replica.hasWrite(writeId)) {
+                        if (getWorker(replica.workerIndex()) != null
+                                && (includesMissing || replica.hasWrite(writeId))) {
                             filesByWorker
                                     .get(getWorker(replica.workerIndex()))
                                     .add(new FileId(tableId, shardIndex, writeId));

@@ -1,5 +1,7 @@
 package gangway.control;
 
+import gangway.control.protocol.ManagerMessage;
+import java.util.ArrayList;
 import com.google.common.collect.Sets;
 import gangway.control.catalog.FileId;
 import gangway.control.catalog.WorkerIdentity;
@@ -21,7 +23,13 @@ final class StorageWorker implements FileStore {
     /** The table of each grant that has started here. */
     final Map<Long, Long> readTableIdsByGrant = new HashMap<>();
 
-    int maxListedFileCount;
+    /** The files that the test has removed, which the catalog may still list. */
+final Set<FileId> destroyedFiles = new HashSet<>();
+/** The manifests received and the reports sent so far. */
+final List<Runnable> deliveries = new ArrayList<>();
+
+int maxListedFileCount;
+boolean dropsReports;
 
     private final ControlFixture fixture;
     private final String name;
@@ -38,6 +46,9 @@ final class StorageWorker implements FileStore {
     }
 
     void onMessage(WorkerMessage message) {
+if (message instanceof WorkerMessage.ManifestReply) {
+deliveries.add(() -> performEffects(controller.onMessage(message, fixture.getNowMillis())));
+}
         performEffects(controller.onMessage(message, fixture.getNowMillis()));
     }
 
@@ -78,7 +89,12 @@ final class StorageWorker implements FileStore {
 
     private void performEffects(List<WorkerEffect> effects) {
         for (WorkerEffect effect : effects) {
-            if (effect instanceof WorkerEffect.Send send) {
+            if (effect instanceof WorkerEffect.Send send && send.message() instanceof ManagerMessage.StorageReport report) {
+deliveries.add(() -> fixture.sendToManager(name, report));
+if (!dropsReports) {
+deliveries.getLast().run();
+}
+} else if (effect instanceof WorkerEffect.Send send) {
                 fixture.sendToManager(name, send.message());
             } else if (effect instanceof WorkerEffect.ReconcileStorage(StorageManifest manifest)) {
                 pendingManifest = manifest;

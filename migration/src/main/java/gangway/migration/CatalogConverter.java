@@ -59,7 +59,7 @@ final class CatalogConverter {
         return new Table(
                 definition,
                 transcodeRecord(released.attributes(), ObjectAttributes.class),
-                placement.addTable(released, definition),
+                placement.addTable(definition, released.shards()),
                 WriteSet.fromSegments(segmentsByShard),
                 transcodeValues(released.statistics(), ColumnStatistics.class),
                 0,

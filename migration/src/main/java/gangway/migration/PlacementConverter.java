@@ -7,7 +7,6 @@ import gangway.control.catalog.ShardPlacement;
 import gangway.migration.v2.catalog.Replica;
 import gangway.migration.v2.catalog.Segment;
 import gangway.migration.v2.catalog.Shard;
-import gangway.migration.v2.catalog.Table;
 import gangway.plan.catalog.Distribution;
 import gangway.plan.catalog.TableDefinition;
 import java.util.ArrayList;
@@ -24,11 +23,14 @@ import java.util.stream.IntStream;
  * for any table, so no stored file loses its reference. A worker lacks all files of the tables for which it had none.
  */
 final class PlacementConverter {
+private record Table(long id, List<Shard> shards) {}
+
     private final Map<List<List<Integer>>, Long> unkeyedGroupIdsByPlacement = new HashMap<>();
     private final Map<Long, List<Table>> tablesByGroupId = new TreeMap<>();
 
     /** Returns the id of the table's group. Tables without a key share one only if they have the same workers. */
-    long addTable(Table table, TableDefinition definition) {
+    long addTable(TableDefinition definition, List<Shard> shards) {
+Table table = new Table(definition.id(), shards);
         long groupId = definition.distribution() instanceof Distribution.Unkeyed
                 ? unkeyedGroupIdsByPlacement.computeIfAbsent(
                         table.shards().stream()
@@ -79,7 +81,7 @@ final class PlacementConverter {
                     .filter(replica -> replica.workerIndex() == workerIndex)
                     .forEach(replica -> missingWriteIds.retainAll(replica.missingWriteIds()));
             if (!missingWriteIds.isEmpty()) {
-                missingWriteIdsByTable.put(table.definition().id(), missingWriteIds);
+                missingWriteIdsByTable.put(table.id(), missingWriteIds);
             }
         }
         return missingWriteIdsByTable;
