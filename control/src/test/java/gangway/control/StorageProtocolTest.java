@@ -88,7 +88,7 @@ final class StorageProtocolTest {
         for (int step = 0; step < 100; step++) {
             Collections.shuffle(workerIndexes, random);
             StorageWorker worker = getWorker(workerIndexes.getFirst());
-            long tableId = 1 + random.nextInt(tableCount);
+            long tableId = 1L + random.nextInt(tableCount);
             switch (random.nextInt(8)) {
                 case 0, 1 ->
                     writeTable(tableId, random.nextBoolean() && getCatalog().getRowCount(tableId) > 0);
@@ -124,33 +124,33 @@ final class StorageProtocolTest {
     }
 
     @Test
-void ignoresOldReportsAndManifestsAfterAShardHasMovedAwayAndBack() {
-    createTables(1);
-    // A write that stays open suspends rebalancing after its first round.
-openWrite();
-StorageWorker worker = startWorker(3);
-    fixture.advanceTime(15_000);
-    long groupId = getCatalog().getTable(1).groupId();
-    for (int thirdWorker : List.of(3, 2)) {
-        coordinator.commitChange(new CatalogChange.AssignShard(groupId, 0, List.of(0, 1, thirdWorker)));
+    void ignoresOldReportsAndManifestsAfterAShardHasMovedAwayAndBack() {
+        createTables(1);
+        // A write that stays open suspends rebalancing after its first round.
+        openWrite();
+        StorageWorker worker = startWorker(3);
         fixture.advanceTime(15_000);
-    }
-    assertThat(worker.files).noneMatch(file -> file.shard() == 0);
-    List<Runnable> oldDeliveries = List.copyOf(worker.deliveries);
-    coordinator.commitChange(new CatalogChange.AssignShard(groupId, 0, List.of(0, 1, 3)));
-    oldDeliveries.forEach(Runnable::run);
-    assertStoredFilesExist();
-
-    fixture.advanceTime(15_000);
-    for (Runnable delivery : oldDeliveries) {
-        delivery.run();
-        worker.onTick();
+        long groupId = getCatalog().getTable(1).groupId();
+        for (int thirdWorker : List.of(3, 2)) {
+            coordinator.commitChange(new CatalogChange.AssignShard(groupId, 0, List.of(0, 1, thirdWorker)));
+            fixture.advanceTime(15_000);
+        }
+        assertThat(worker.files).noneMatch(file -> file.shard() == 0);
+        List<Runnable> oldDeliveries = List.copyOf(worker.deliveries);
+        coordinator.commitChange(new CatalogChange.AssignShard(groupId, 0, List.of(0, 1, 3)));
+        oldDeliveries.forEach(Runnable::run);
         assertStoredFilesExist();
-    }
-    assertThat(worker.files).anyMatch(file -> file.shard() == 0);
-}
 
-@Test
+        fixture.advanceTime(15_000);
+        for (Runnable delivery : oldDeliveries) {
+            delivery.run();
+            worker.onTick();
+            assertStoredFilesExist();
+        }
+        assertThat(worker.files).anyMatch(file -> file.shard() == 0);
+    }
+
+    @Test
     void refillsAnEmptyDiskInBoundedPages() {
         createTables(LARGE_TABLE_COUNT);
         StorageWorker replacement = startWorker(1);

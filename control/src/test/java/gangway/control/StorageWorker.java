@@ -1,16 +1,16 @@
 package gangway.control;
 
-import gangway.control.protocol.ManagerMessage;
-import java.util.ArrayList;
 import com.google.common.collect.Sets;
 import gangway.control.catalog.FileId;
 import gangway.control.catalog.WorkerIdentity;
+import gangway.control.protocol.ManagerMessage;
 import gangway.control.protocol.StorageManifest;
 import gangway.control.protocol.WorkerMessage;
 import gangway.control.worker.FileStore;
 import gangway.control.worker.StorageReconciler;
 import gangway.control.worker.WorkerController;
 import gangway.control.worker.WorkerEffect;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -24,12 +24,12 @@ final class StorageWorker implements FileStore {
     final Map<Long, Long> readTableIdsByGrant = new HashMap<>();
 
     /** The files that the test has removed, which the catalog may still list. */
-final Set<FileId> destroyedFiles = new HashSet<>();
-/** The manifests received and the reports sent so far. */
-final List<Runnable> deliveries = new ArrayList<>();
+    final Set<FileId> destroyedFiles = new HashSet<>();
+    /** The manifests received and the reports sent so far. */
+    final List<Runnable> deliveries = new ArrayList<>();
 
-int maxListedFileCount;
-boolean dropsReports;
+    int maxListedFileCount;
+    boolean dropsReports;
 
     private final ControlFixture fixture;
     private final String name;
@@ -46,9 +46,9 @@ boolean dropsReports;
     }
 
     void onMessage(WorkerMessage message) {
-if (message instanceof WorkerMessage.ManifestReply) {
-deliveries.add(() -> performEffects(controller.onMessage(message, fixture.getNowMillis())));
-}
+        if (message instanceof WorkerMessage.ManifestReply) {
+            deliveries.add(() -> performEffects(controller.onMessage(message, fixture.getNowMillis())));
+        }
         performEffects(controller.onMessage(message, fixture.getNowMillis()));
     }
 
@@ -89,12 +89,13 @@ deliveries.add(() -> performEffects(controller.onMessage(message, fixture.getNow
 
     private void performEffects(List<WorkerEffect> effects) {
         for (WorkerEffect effect : effects) {
-            if (effect instanceof WorkerEffect.Send send && send.message() instanceof ManagerMessage.StorageReport report) {
-deliveries.add(() -> fixture.sendToManager(name, report));
-if (!dropsReports) {
-deliveries.getLast().run();
-}
-} else if (effect instanceof WorkerEffect.Send send) {
+            if (effect instanceof WorkerEffect.Send send
+                    && send.message() instanceof ManagerMessage.StorageReport report) {
+                deliveries.add(() -> fixture.sendToManager(name, report));
+                if (!dropsReports) {
+                    deliveries.getLast().run();
+                }
+            } else if (effect instanceof WorkerEffect.Send send) {
                 fixture.sendToManager(name, send.message());
             } else if (effect instanceof WorkerEffect.ReconcileStorage(StorageManifest manifest)) {
                 pendingManifest = manifest;

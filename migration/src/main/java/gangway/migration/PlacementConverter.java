@@ -23,14 +23,14 @@ import java.util.stream.IntStream;
  * for any table, so no stored file loses its reference. A worker lacks all files of the tables for which it had none.
  */
 final class PlacementConverter {
-private record Table(long id, List<Shard> shards) {}
+    private record Table(long id, List<Shard> shards) {}
 
     private final Map<List<List<Integer>>, Long> unkeyedGroupIdsByPlacement = new HashMap<>();
     private final Map<Long, List<Table>> tablesByGroupId = new TreeMap<>();
 
     /** Returns the id of the table's group. Tables without a key share one only if they have the same workers. */
     long addTable(TableDefinition definition, List<Shard> shards) {
-Table table = new Table(definition.id(), shards);
+        Table table = new Table(definition.id(), shards);
         long groupId = definition.distribution() instanceof Distribution.Unkeyed
                 ? unkeyedGroupIdsByPlacement.computeIfAbsent(
                         table.shards().stream()

@@ -1,7 +1,12 @@
 package gangway.migration;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import gangway.control.catalog.Assignment;
 import gangway.control.catalog.PlacementGroup;
+import gangway.migration.v2.catalog.Replica;
+import gangway.migration.v2.catalog.Segment;
+import gangway.migration.v2.catalog.Shard;
 import gangway.plan.catalog.Distribution;
 import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.TableDefinition;
@@ -10,10 +15,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import gangway.migration.v2.catalog.Replica;
-import gangway.migration.v2.catalog.Segment;
-import gangway.migration.v2.catalog.Shard;
 
 final class PlacementConverterTest {
     private final PlacementConverter converter = new PlacementConverter();
@@ -35,16 +36,20 @@ final class PlacementConverterTest {
     @Test
     void groupsTablesWithoutAKeyByTheirWorkers() {
         List<Long> groupIds = LongStream.rangeClosed(1, 4)
-                .mapToObj(tableId -> addTable(tableId, new Distribution.Unkeyed(1), new Replica((int) tableId % 2, Set.of(), false, 0)))
+                .mapToObj(tableId -> addTable(
+                        tableId, new Distribution.Unkeyed(1), new Replica((int) tableId % 2, Set.of(), false, 0)))
                 .toList();
 
         assertThat(groupIds).containsExactly(1L, 2L, 1L, 2L);
-        assertThat(converter.buildGroups().get(2L).shards().getFirst().getAssignedWorkers()).containsExactly(0);
+        assertThat(converter.buildGroups().get(2L).shards().getFirst().getAssignedWorkers())
+                .containsExactly(0);
     }
 
     /** Adds a table of one shard, whose only write has ten times its id. */
     private long addTable(long tableId, Distribution distribution, Replica... replicas) {
         Shard shard = new Shard(List.of(new Segment(10 * tableId, 1, 0, 1)), List.of(replicas));
-        return converter.addTable(new TableDefinition(tableId, new QualifiedName("public", "t" + tableId), List.of(), distribution), List.of(shard));
+        return converter.addTable(
+                new TableDefinition(tableId, new QualifiedName("public", "t" + tableId), List.of(), distribution),
+                List.of(shard));
     }
 }
