@@ -1,0 +1,55 @@
+# Bring scans near the memory rate of one core
+
+## Problem and evidence
+
+After [clustering](clustering.md), scans took 1.5 CPU seconds of a cold sample of 400 queries of the full close, or about 22 s
+for the trace. The whole close has about 130 s at its goal.
+
+One core of this machine copies a mapped file at 9 to 11 GB/s, with or without a CRC-32C of the copy. So the roofline is
+0.1 ns per stored byte, and checksums are not what separates a scan from it. A typical scan of four columns of
+`charge_lines` read 14 bytes per row in 2.0 ns.
+
+## Options
+
+`ScanBenchmark` scans 16.8 million rows on one thread. Cells are nanoseconds per row. `narrow` reads three small columns,
+`wide` a 38-bit id, `quarter` three columns of a quarter of the rows, and `sparse` five columns of 0.5%.
+
+| Change | Commit | Gain by itself | Machine |
+| --- | --- | --- | --- |
+| Pack by bits, with one permutation and shift per vector | 270a77d | `wide` 0.96 to 0.80, `quarter` 3.61 to 3.33, `sparse` 3.57 to 3.05, but `narrow` 1.17 to 1.25; files 581 to 476 MiB | Idle, medians of three alternating runs |
+| Copy selected text in fixed 64-byte steps, without a branch on its length | 9b5e27e | A quarter of a text column: 6.5 to 3.5 | Busy, one run each |
+| Copy up to 32,000 bytes of consecutive blocks at once | 5ae6e79 | `narrow` 1.02 to 0.82, `quarter` 2.27 to 1.72. With 12,000 bytes 0.85 and 1.83; with 100,000, 0.83 and 1.72 | Busy, medians of three concurrent runs |
+| Touch every 64th, 512th or 2,048th byte of all columns before decoding a block | Not kept | None: 12.2 and 11.4 ms without it, 19.0, 13.0 and 12.2 with it | Busy |
+
+The next changes are in 2458820. Each speeds up other statements, so each row is one change. They are CPU milliseconds for
+2 million rows, the least of eight runs on the busy machine, where unchanged statements varied by up to 2.5 times.
+
+| Change | Statement | Before | After |
+| --- | --- | --- | --- |
+| Dictionaries from 4 rows per value and up to 512 KiB, instead of 8 and 128 KiB | Group by 20,000 texts | 92 | 12 |
+| | The same for 15 rows | 0.7 | 2.0 |
+| A hash table for long `IN` lists, instead of a binary search | 5,000 texts | 557 | 47 |
+| | 5,000 sparse integers | 118 | 18 |
+| `IS NOT NULL` from the lengths | `remark`, 6 million rows | 132 | 3.6 |
+
+## Decision
+
+All but the early touch stay. In a warm sample of 600 queries, before 2458820, scans took 1.0 CPU second, about 10 s for the
+trace and 7.5% of the worker. Copying and checksums were 40% of that, and the rest was flat. Concurrent scans therefore share
+nothing: they could save only the copy, and their filters differ.
+
+Bit packing costs processors without 256-bit vectors, which unpack one field at a time: `narrow` takes 3.9 ns with
+`-XX:MaxVectorSize=16`, 1.15 with AVX2 and 0.69 with AVX-512. Text is not compressed, because a decoder would be slower
+than the copy.
+
+## Loading
+
+In a `COPY` of the full close's 20 million rows, a fifth of the coordinator's time went to 19-digit keys, which took a
+regular expression. One quoted field also sent its whole record through two byte loops. With both fixed (398f747) the
+coordinator used 9.5 instead of 20.3 CPU seconds, in one run each, while the unchanged worker went from 16.6 to 13.9.
+
+## Wrong guesses
+
+- Half the bytes were expected to take half the time. A block of 1 KiB ends before the hardware prefetcher is up to speed, so
+  narrow columns got slower until several blocks were copied together.
+- A scalar loop over 8-byte values was 44% of the first profile of scans, and 2% once the JVM was warm.
