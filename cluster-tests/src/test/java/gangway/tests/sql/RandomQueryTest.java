@@ -14,11 +14,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Compares seeded random queries with PostgreSQL. Each round has its own tables and 250 queries. The system properties
+ * Compares seeded random queries with PostgreSQL. Each round has its own tables and 350 queries, the last 100 in splits. The system properties
  * {@code gangway.random.rounds}, {@code .seed} and {@code .workers} select a longer or different run.
  */
 final class RandomQueryTest {
-    private static final int QUERIES_PER_ROUND = 250;
+    private static final int QUERIES_PER_ROUND = 350;
+    private static final int SPLIT_QUERIES_PER_ROUND = 100;
 
     static Stream<Integer> listWorkerCounts() {
         return Splitter.on(',')
@@ -61,6 +62,9 @@ final class RandomQueryTest {
                 QueryGenerator.GeneratedQuery query =
                         new QueryGenerator(querySeed * 4 / 5, querySeed).generateStatement();
                 comparedCount += report.compareQuery(oracle, gangway, schema, query.sql(), query.isOrdered()) ? 1 : 0;
+                if (comparedCount == QUERIES_PER_ROUND - SPLIT_QUERIES_PER_ROUND) {
+                    QueryOutcome.requireSuccess(gangway, "SET gangway.split_reads = on");
+                }
             }
         } catch (SQLException exception) {
             throw new IllegalStateException("round with seed " + seed + " failed", exception);

@@ -69,7 +69,7 @@ final class QueryExecution implements Attempt.Listener {
     private volatile boolean holdsGrant;
     private @Nullable Attempt attempt;
 
-    /** Set once a long attempt has been lost. */
+    /** Set once a long attempt has been lost, or from the start if the session asks for it. */
     private @Nullable SplitSequence splits;
 
     private @Nullable Future<?> timeout;
@@ -99,6 +99,7 @@ final class QueryExecution implements Attempt.Listener {
         controlPlane = services.controlPlane();
         plans = createPlanSelector(specification, services);
         InputBuffer input = specification.findInput();
+        splits = specification.startsWithSplits() ? new SplitSequence(SplitSequence.ASSUMED_LOST_MILLIS) : null;
         retries = new RetryPolicy(specification.request(), () -> input == null || input.isReplayable());
         handle = new QueryHandle(
                 controlPlane, specification.request().isDetached(), error -> enqueueEvent(() -> cancelQuery(error)));

@@ -37,6 +37,8 @@ public record QuerySpecification(
         Authorization authorization,
         @Nullable Function<Catalog, QuerySpecification> reanalysis) {
 
+    public static final String SPLIT_READS_SETTING = "gangway.split_reads";
+
     /** What runs once the ticket is granted. */
     public sealed interface Work {}
 
@@ -119,5 +121,9 @@ public record QuerySpecification(
 
     ResultSpool createSpool(SpoolSpace space, boolean hasPriority) {
         return new ResultSpool(space, request.team(), hasPriority, retainsResult());
+    }
+
+    boolean startsWithSplits() {
+        return "on".equals(request.settings().get(SPLIT_READS_SETTING));
     }
 }

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * further loss repeats only one split. Not thread-safe. See journal/splits.md.
  */
 final class SplitSequence implements AutoCloseable {
+    /** The time between failures for which splits are sized before there has been one. */
+    static final long ASSUMED_LOST_MILLIS = 30_000;
+
     /** All outputs pass through the coordinator and one worker, which is slower than a repetition beyond this size. */
     private static final long MAX_OUTPUT_BYTES = 1L << 30;
 

@@ -8,6 +8,7 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.coordinator.execution.QuerySpecification;
 import gangway.expression.value.TimeZones;
 import gangway.formats.ClientEncoding;
 import java.util.List;
@@ -28,6 +29,11 @@ public enum Setting {
     EXTRA_FLOAT_DIGITS("extra_float_digits", "1"),
     MAX_THREADS_PER_WORKER("gangway.max_threads_per_worker", "0"),
     REQUEST_ID("gangway.request_id", ""),
+    /**
+     * Saves the work that the first failure would lose. It is off because splits repeat scans and builds; turn it on for reads
+     * of many minutes. See journal/splits.md.
+     */
+    SPLIT_READS(QuerySpecification.SPLIT_READS_SETTING, "off"),
     IDLE_IN_TRANSACTION_SESSION_TIMEOUT("idle_in_transaction_session_timeout", "0"),
     IN_HOT_STANDBY("in_hot_standby", "off"),
     INTEGER_DATETIMES("integer_datetimes", "on"),
@@ -136,6 +142,7 @@ public enum Setting {
                     DEFAULT_TRANSACTION_READ_ONLY,
                     JIT,
                     ROW_SECURITY,
+                    SPLIT_READS,
                     SYNCHRONIZE_SEQSCANS,
                     TRANSACTION_READ_ONLY -> input.parseBoolean() ? "on" : "off";
 
