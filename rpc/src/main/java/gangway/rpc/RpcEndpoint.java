@@ -155,6 +155,11 @@ public final class RpcEndpoint implements AutoCloseable {
         return transport.watchBacklog(peer, listener);
     }
 
+    /** See {@link Transport#isSilent}. */
+    public boolean isSilent(NodeAddress peer, Duration duration) {
+        return transport.isSilent(peer, duration);
+    }
+
     /** Returns whether the silence of {@code peer} may be due to an unfinished handshake, which has its own timeout. */
     public boolean isInTlsHandshake(NodeAddress peer) {
         return transport.isInTlsHandshake(peer);

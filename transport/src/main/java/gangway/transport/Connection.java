@@ -14,6 +14,7 @@ import java.nio.channels.Channel;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLException;
 import jdk.net.ExtendedSocketOptions;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,7 @@ final class Connection implements FrameDecoder.Sink {
     private volatile boolean hasStartedTlsHandshake;
     private volatile boolean isClosed;
     private int silentTickCount;
+    private AtomicLong peerReadNanos = new AtomicLong();
 
     /** Creates a connection that queues frames until {@link #attachSocket}. {@code peer} is null if it is inbound. */
     Connection(Transport transport, EventLoop loop, Frame handshake, @Nullable NodeAddress peer) {
@@ -161,6 +163,7 @@ final class Connection implements FrameDecoder.Sink {
             throw new EOFException("closed by the peer");
         }
         decoder.decodeFrames(buffer.flip());
+        peerReadNanos.setRelease(System.nanoTime());
     }
 
     @Override
@@ -175,6 +178,7 @@ final class Connection implements FrameDecoder.Sink {
             peer = handshake.address();
             transport.registerInbound(handshake, this);
         }
+        peerReadNanos = transport.getReadNanos(requireNonNull(peer));
     }
 
     @Override

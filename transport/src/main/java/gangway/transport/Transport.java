@@ -22,6 +22,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -47,6 +48,9 @@ public final class Transport implements AutoCloseable {
 
     /** The connection that carries frames to each peer. If both sides connect at once, each sends on its own. */
     private final ConcurrentMap<NodeAddress, Connection> connections = new ConcurrentHashMap<>();
+
+    /** When bytes last arrived from each peer, on any connection. */
+    private final ConcurrentMap<NodeAddress, AtomicLong> readNanosByPeer = new ConcurrentHashMap<>();
 
     /** Binds the listening socket. Inbound connections wait until {@link #startAccepting}. */
     public Transport(TransportConfig config, FrameListener listener) throws IOException {
@@ -107,6 +111,17 @@ public final class Transport implements AutoCloseable {
     public boolean isInTlsHandshake(NodeAddress peer) {
         Connection connection = connections.get(peer);
         return connection != null && connection.isInTlsHandshake();
+    }
+
+    /** Returns whether no byte has arrived from {@code peer} for {@code duration}, outside a TLS handshake. */
+    public boolean isSilent(NodeAddress peer, Duration duration) {
+        AtomicLong readNanos = readNanosByPeer.get(peer);
+        return !isInTlsHandshake(peer)
+                && (readNanos == null || System.nanoTime() - readNanos.get() >= duration.toNanos());
+    }
+
+    AtomicLong getReadNanos(NodeAddress peer) {
+        return readNanosByPeer.computeIfAbsent(peer, _ -> new AtomicLong(System.nanoTime()));
     }
 
     private Connection openConnection(NodeAddress peer) {

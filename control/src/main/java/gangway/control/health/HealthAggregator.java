@@ -37,7 +37,7 @@ public final class HealthAggregator {
     private static final int MIN_EVIDENCE_WEIGHT = 2;
 
     /** If more than one worker in this many seems affected, the cause is general, and many shards have no other replica. */
-    private static final int WORKERS_PER_AVOIDED_WORKER = 4;
+    private static final int WORKERS_PER_AVOIDED_WORKER = 8;
 
     private enum Symptom {
         UNREACHABLE,

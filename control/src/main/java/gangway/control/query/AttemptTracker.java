@@ -3,7 +3,6 @@ package gangway.control.query;
 import com.google.common.collect.Sets;
 import gangway.control.ticket.Grant;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -19,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AttemptTracker {
     private static final int CONFIRMATION_TIMEOUT_TICKS = 2;
-    private static final int STALL_TICKS = 3;
 
     /** From this attempt on, only the full timeout fails a stalled query, so that false alarms can't use up its attempts. */
     private static final int FIRST_ATTEMPT_WITHOUT_EARLY_FAILURE = 4;
@@ -50,7 +48,6 @@ public final class AttemptTracker {
     private boolean isLastSplit;
     private @Nullable FailureCause failure;
     private int confirmationTicks;
-    private int remainingStallTicks;
 
     /** {@code cancelSender} sends a worker the message that stops and closes the grant. */
     public AttemptTracker(Grant grant, IntFunction<String> workerNames, IntConsumer cancelSender) {
@@ -98,12 +95,8 @@ public final class AttemptTracker {
         return reportedSplitIndex == splitIndex && pendingWorkers.remove(workerIndex);
     }
 
-    /** {@code isStalled} tells whether the worker misses keep-alives of another worker. */
-    public void onKeepAlive(int workerIndex, boolean isStalled) {
+    public void onKeepAlive(int workerIndex) {
         silenceDetector.recordKeepAlive(workerIndex);
-        if (isStalled) {
-            remainingStallTicks = STALL_TICKS;
-        }
     }
 
     /** {@code messageFormat} has a placeholder for a worker's name. */
@@ -125,7 +118,7 @@ public final class AttemptTracker {
             return List.of();
         }
         List<Integer> overdueWorkers = silenceDetector.findOverdueNodes(unconfirmedWorkers);
-        remainingStallTicks = overdueWorkers.isEmpty() ? remainingStallTicks - 1 : STALL_TICKS;
+
         onWorkersLost(
                 silenceDetector.findSilentNodes(overdueWorkers)::contains,
                 "worker \"%s\" sent no keep-alive for "
@@ -133,15 +126,12 @@ public final class AttemptTracker {
         return overdueWorkers;
     }
 
-    /** Fails a stalled attempt before its timeout if it uses one of {@code unreachableWorkers}. It must be repeatable. */
-    public void failIfStalled(Set<Integer> unreachableWorkers) {
-        if (remainingStallTicks > 0 && !isOutcomeKnown() && grant.attempt() < FIRST_ATTEMPT_WITHOUT_EARLY_FAILURE) {
-            unreachableWorkers.stream()
-                    .filter(workerIndex -> grant.vector().getThreads(workerIndex) > 0)
-                    .min(Comparator.naturalOrder())
-                    .ifPresent(workerIndex -> fail(new FailureCause.NodeLoss(
-                            "some nodes cannot reach worker \"%s\"".formatted(workerNames.apply(workerIndex)),
-                            List.of())));
+    /** Fails a repeatable attempt before its timeout, because it waits on a broken link of {@code unreachableWorker}. */
+    public void onLinkBroken(int unreachableWorker) {
+        if (!isOutcomeKnown() && grant.attempt() < FIRST_ATTEMPT_WITHOUT_EARLY_FAILURE) {
+            fail(new FailureCause.NodeLoss(
+                    "some nodes cannot reach worker \"%s\"".formatted(workerNames.apply(unreachableWorker)),
+                    List.of()));
         }
     }
 

@@ -13,6 +13,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides how one statement continues after a cancellation, the loss of its ticket or the end of an attempt. Not thread-safe. */
 public final class RetryPolicy {
+    /** Repeating less work per worker costs less than splitting it. */
+    private static final long MIN_SPLIT_WORK_MILLIS = 2_000;
+
+    private static final int MAX_UNSPLIT_LOSS_COUNT = 2;
+
     /** What the host does next. */
     public sealed interface Action {}
 
@@ -50,6 +55,7 @@ public final class RetryPolicy {
 
     private int attempt;
     private int lastAttemptWithProgress;
+    private int longLossCount;
 
     /** {@code isInputReplayable} tells whether the rows that the client has sent, if any, can be read again. */
     public RetryPolicy(QueryRequest request, BooleanSupplier isInputReplayable) {
@@ -77,6 +83,18 @@ public final class RetryPolicy {
     public boolean tryAbandonAttempt() {
         isAttemptAbandoned = isRepeatable() && hasAttemptLeft();
         return isAttemptAbandoned;
+    }
+
+    /**
+     * Records a lost attempt without splits, and returns whether the next should have them. A query that was slow only because
+     * it waited would wait again in each split, so it is split only if it keeps failing.
+     *
+     * @param workMillis the time for which its busiest task worked
+     */
+    public boolean recordLoss(long runMillis, long workMillis) {
+        return runMillis >= MIN_SPLIT_WORK_MILLIS
+                && (++longLossCount > MAX_UNSPLIT_LOSS_COUNT
+                        || workMillis >= Math.max(MIN_SPLIT_WORK_MILLIS, runMillis / 4));
     }
 
     /** An attempt that has finished a split does not count against the limit. */

@@ -14,8 +14,6 @@ import org.jspecify.annotations.Nullable;
  * this fixed cost, and later ones take a multiple of it.
  */
 public final class SplitProgress<T> {
-    /** Repeating a shorter attempt costs less than splitting it. */
-    public static final long MIN_LOST_MILLIS = 2_000;
 
     private static final int SPLITS_PER_LOST_ATTEMPT = 6;
     private static final int DURATION_PER_FIXED_COST = 4;

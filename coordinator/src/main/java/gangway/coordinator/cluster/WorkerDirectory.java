@@ -52,6 +52,10 @@ public final class WorkerDirectory {
         links.checkLink(workerIndex, getAddress(catalog.get().getWorker(workerIndex)));
     }
 
+    public boolean isLinkBroken(int workerIndex) {
+        return links.isBroken(workerIndex);
+    }
+
     public void onTick() {
         links.sendReport(health.updateEvidence(
                 links.findUnreachableWorkers(), catalog.get().workers(), NodeTimer.readClockMillis()));

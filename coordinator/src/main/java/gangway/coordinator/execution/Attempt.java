@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.Lists;
-import com.google.common.collect.Sets;
 import gangway.columnar.SqlException;
 import gangway.control.catalog.Catalog;
 import gangway.control.health.WorkerHealth;
@@ -210,8 +209,12 @@ final class Attempt {
     }
 
     synchronized void onKeepAlive(KeepAlive keepAlive) {
-        tracker.onKeepAlive(
-                keepAlive.workerIndex(), keepAlive.stalledGrantIndexes().contains(grant.grantIndex()));
+        tracker.onKeepAlive(keepAlive.workerIndex());
+        for (int peerIndex : keepAlive.brokenPeersByGrant().getOrDefault(grant.grantIndex(), List.of())) {
+            failIfUnreachable(peerIndex);
+            failIfUnreachable(keepAlive.workerIndex());
+        }
+        performTransition();
     }
 
     synchronized void onConnectionLost(NodeAddress address) {
@@ -228,17 +231,24 @@ final class Attempt {
     synchronized void onTick() {
         for (int workerIndex : tracker.onTick()) {
             if (services.endpoint().isInTlsHandshake(getAddress(workerIndex))) {
-                tracker.onKeepAlive(workerIndex, false);
+                tracker.onKeepAlive(workerIndex);
+            } else if (services.workers().isLinkBroken(workerIndex)) {
+                failIfUnreachable(workerIndex);
             } else {
                 services.workers().checkLink(workerIndex);
             }
         }
-        // The client has no rows yet, and has sent none that may be gone, so the statement is repeatable.
-        if (!isResultLarge && inputSender == null) {
-            tracker.failIfStalled(Sets.difference(
-                    services.workers().getHealth().getUnreachableWorkers(), initiallyUnreachableWorkers));
-        }
         performTransition();
+    }
+
+    /** The worker is an end of a broken link on which this attempt waits. A retry helps only if its plan avoids the worker. */
+    private void failIfUnreachable(int workerIndex) {
+        boolean isRepeatable = !isResultLarge && inputSender == null;
+        if (isRepeatable
+                && services.workers().getHealth().getUnreachableWorkers().contains(workerIndex)
+                && !initiallyUnreachableWorkers.contains(workerIndex)) {
+            tracker.onLinkBroken(workerIndex);
+        }
     }
 
     private void openStreams(SplitRun next, int splitIndex, StartMessages startMessages) {

@@ -13,7 +13,6 @@ import gangway.control.protocol.Command;
 import gangway.control.protocol.Outcome;
 import gangway.control.query.FailureCause;
 import gangway.control.query.RetryPolicy;
-import gangway.control.query.SplitProgress;
 import gangway.control.ticket.Demand;
 import gangway.control.ticket.Grant;
 import gangway.control.ticket.QueryRequest;
@@ -375,7 +374,11 @@ final class QueryExecution implements Attempt.Listener {
             case RetryPolicy.Fail(SqlError error) ->
                 releaseGrant(grant, result.unconfirmedWorkers(), statistics.getCpuMillis(), new Outcome.Failed(error));
             case RetryPolicy.Requeue(FailureCause cause) ->
-                releaseGrant(grant, result.unconfirmedWorkers(), statistics.getCpuMillis(), planRetry(grant, cause));
+                releaseGrant(
+                        grant,
+                        result.unconfirmedWorkers(),
+                        statistics.getCpuMillis(),
+                        planRetry(grant, cause, statistics));
             case RetryPolicy.TicketAction ticketAction -> performTicketAction(ticketAction);
         }
     }
@@ -479,10 +482,11 @@ final class QueryExecution implements Attempt.Listener {
                 .toList();
     }
 
-    private Outcome planRetry(Grant grant, FailureCause failure) {
+    private Outcome planRetry(Grant grant, FailureCause failure, QueryStatistics statistics) {
         if (splits != null) {
             splits.onAttemptLost(failure);
-        } else if (failure instanceof FailureCause.NodeLoss && runTime.toMillis() >= SplitProgress.MIN_LOST_MILLIS) {
+        } else if (failure instanceof FailureCause.NodeLoss
+                && retries.recordLoss(runTime.toMillis(), statistics.getMaxTaskWorkMillis())) {
             splits = new SplitSequence(runTime.toMillis());
         }
         TicketLog.logRetry(grant, failure.error());

@@ -9,6 +9,7 @@ import gangway.rpc.query.TaskReport;
 import java.util.List;
 import java.util.Locale;
 import java.util.LongSummaryStatistics;
+import java.util.concurrent.TimeUnit;
 
 /** The measurements of a successful attempt, for {@code EXPLAIN ANALYZE}. */
 public record QueryStatistics(DistributedPlan plan, Catalog catalog, List<QueryReport> reports) implements PlanNotes {
@@ -90,5 +91,15 @@ public record QueryStatistics(DistributedPlan plan, Catalog catalog, List<QueryR
             }
         }
         return Math.round(cpuNanos / NANOS_PER_MILLI);
+    }
+
+    /** Returns the longest CPU time of a task, or elapsed time of a task that sleeps. */
+    long getMaxTaskWorkMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(reports.stream()
+                .flatMap(report -> report.tasks().stream())
+                .mapToLong(
+                        task -> plan.stages().get(task.stageId()).isSleeping() ? task.elapsedNanos() : task.cpuNanos())
+                .max()
+                .orElse(0));
     }
 }

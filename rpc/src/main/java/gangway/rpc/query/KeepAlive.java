@@ -1,11 +1,11 @@
 package gangway.rpc.query;
 
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 
 /**
  * Tells a node that the worker still runs grants for which that node waits.
  *
- * @param stalledGrantIndexes those of the grants for which the keep-alive of another worker is overdue
+ * @param brokenPeersByGrant the workers for which a grant waits, and to which the sender's links are broken
  */
-public record KeepAlive(int workerIndex, List<Long> grantIndexes, Set<Long> stalledGrantIndexes) {}
+public record KeepAlive(int workerIndex, List<Long> grantIndexes, Map<Long, List<Integer>> brokenPeersByGrant) {}

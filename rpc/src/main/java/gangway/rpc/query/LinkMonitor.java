@@ -15,6 +15,9 @@ import java.util.concurrent.Future;
 public final class LinkMonitor {
     private static final Duration PROBE_TIMEOUT = Duration.ofMillis(1_500 * Timeouts.WORKER_TIMEOUT_FACTOR);
 
+    /** A link is broken if this many probes in a row have failed, and nothing else has arrived meanwhile. */
+    private static final int MIN_FAILURE_COUNT = 2;
+
     /** Ends the probes of a worker that has left for good. */
     private static final int MAX_FAILURE_COUNT = 400;
 
@@ -41,24 +44,32 @@ public final class LinkMonitor {
         }
     }
 
-    /** Repeats the probes that are due, and returns the addresses of the workers whose latest probe has failed. */
+    /** Repeats the probes that are due, and returns the addresses of the workers whose links are broken. */
     public synchronized Map<Integer, String> findUnreachableWorkers() {
         linksByWorker
                 .values()
                 .removeIf(link ->
                         link.reply().state() == Future.State.SUCCESS || link.failureCount() >= MAX_FAILURE_COUNT);
         long dueMillis = NodeTimer.readClockMillis() - PROBE_TIMEOUT.toMillis();
-        linksByWorker.replaceAll(
-                (_, link) -> link.reply().isCompletedExceptionally() && link.sentAtMillis() <= dueMillis
-                        ? sendProbe(link.address(), link.failureCount() + 1)
-                        : link);
+        linksByWorker.replaceAll((_, link) -> link.reply().isCompletedExceptionally()
+                        && link.sentAtMillis() <= dueMillis
+                ? sendProbe(
+                        link.address(), endpoint.isSilent(link.address(), PROBE_TIMEOUT) ? link.failureCount() + 1 : 0)
+                : link);
         Map<Integer, String> addresses = new HashMap<>();
         linksByWorker.forEach((workerIndex, link) -> {
-            if (link.failureCount() > 0 && !endpoint.isInTlsHandshake(link.address())) {
+            if (isBroken(workerIndex)) {
                 addresses.put(workerIndex, link.address().toString());
             }
         });
         return addresses;
+    }
+
+    public synchronized boolean isBroken(int workerIndex) {
+        Link link = linksByWorker.get(workerIndex);
+        return link != null
+                && link.failureCount() >= MIN_FAILURE_COUNT
+                && endpoint.isSilent(link.address(), PROBE_TIMEOUT);
     }
 
     public void sendReport(ManagerMessage.HealthReport report) {

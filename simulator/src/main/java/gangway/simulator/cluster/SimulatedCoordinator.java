@@ -123,7 +123,7 @@ final class SimulatedCoordinator extends SimulatedNode {
     void onMessage(SimulatedNode sender, Object message) {
         switch (message) {
             case TaskMessage.KeepAlive(long grantIndex, int workerIndex) ->
-                notifyAttempt(grantIndex, attempt -> attempt.tracker.onKeepAlive(workerIndex, false));
+                notifyAttempt(grantIndex, attempt -> attempt.tracker.onKeepAlive(workerIndex));
             case TaskMessage.Report report ->
                 notifyAttempt(report.grantIndex(), attempt -> {
                     if (attempt.tracker.onReport(

@@ -39,7 +39,7 @@ final class SimulatedQuery {
     void onAttemptLost(long lostMillis) {
         if (splits != null) {
             splits.onAttemptLost();
-        } else if (!model.isWrite() && Math.min(lostMillis, model.durationMillis()) >= SplitProgress.MIN_LOST_MILLIS) {
+        } else if (!model.isWrite() && retries.recordLoss(lostMillis, model.durationMillis())) {
             splits = new SplitProgress<>(lostMillis);
         }
     }

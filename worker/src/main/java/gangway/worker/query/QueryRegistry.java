@@ -102,10 +102,10 @@ public final class QueryRegistry {
             WorkerGrant grant = query.getGrant();
             for (NodeAddress peer : query.advanceTick()) {
                 KeepAlive keepAlive = keepAlives.computeIfAbsent(
-                        peer, _ -> new KeepAlive(grant.workerIndex(), new ArrayList<>(), new HashSet<>()));
+                        peer, _ -> new KeepAlive(grant.workerIndex(), new ArrayList<>(), new HashMap<>()));
                 keepAlive.grantIndexes().add(grant.grantIndex());
-                if (query.isStalled()) {
-                    keepAlive.stalledGrantIndexes().add(grant.grantIndex());
+                if (!query.listBrokenPeers().isEmpty()) {
+                    keepAlive.brokenPeersByGrant().put(grant.grantIndex(), query.listBrokenPeers());
                 }
             }
         }

@@ -81,7 +81,7 @@ final class WorkerQuery implements QueryContext, StreamLink {
     private final List<TaskReport> taskReports = new ArrayList<>();
     private int currentPhase = Integer.MIN_VALUE;
     private int peakDriverCount;
-    private volatile boolean isStalled;
+    private volatile List<Integer> brokenPeers = List.of();
     private volatile boolean hasExited;
     private volatile @Nullable FailureCause failure;
     private volatile @Nullable StreamData resultTail;
@@ -156,7 +156,7 @@ final class WorkerQuery implements QueryContext, StreamLink {
                 .forEach(this::onKeepAlive);
         List<Integer> overduePeers = silenceDetector.findOverdueNodes(peers);
         overduePeers.forEach(peer -> links.checkLink(peer, getAddress(peer)));
-        isStalled = !overduePeers.isEmpty();
+        brokenPeers = overduePeers.stream().filter(links::isBroken).toList();
         List<Integer> silentPeers = silenceDetector.findSilentNodes(overduePeers);
         if (!silentPeers.isEmpty()) {
             // A worker that misses several peers at once is probably the one that is cut off.
@@ -195,9 +195,9 @@ final class WorkerQuery implements QueryContext, StreamLink {
         return start.splitIndex();
     }
 
-    /** Returns whether the keep-alive of a peer was overdue at the latest tick. */
-    boolean isStalled() {
-        return isStalled;
+    /** Returns the awaited peers whose links were broken at the latest tick. */
+    List<Integer> listBrokenPeers() {
+        return brokenPeers;
     }
 
     boolean hasExited() {
