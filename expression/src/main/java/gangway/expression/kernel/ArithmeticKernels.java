@@ -46,7 +46,7 @@ public final class ArithmeticKernels {
                 new DecimalKernel(call, Decimal::subtract, boxed).setBatchFunction(DecimalLoops.createSum(operator));
             case MULTIPLY ->
                 new DecimalKernel(call, Decimal::multiply, boxed).setBatchFunction(DecimalLoops::multiplyRows);
-            case DIVIDE -> new DecimalKernel(call, Numerics::divide, boxed).setBatchFunction(DecimalLoops::divideRows);
+            case DIVIDE -> new DecimalKernel(call, Numerics::divide, boxed).setBatchFunction(new DecimalDivider());
         };
         return call.type().hasFixedScale() ? createLongKernel(operator, TypeKind.NUMERIC, wide) : wide;
     }

@@ -13,8 +13,7 @@ final class DecimalLoops {
     /** Exceeds the relative error of an estimated value after a multiplication and a division by powers of ten. */
     private static final double MAX_RELATIVE_ERROR = 2e-15;
 
-    /** The first estimate of a quotient omits this many low bits, so that it fits in a long. */
-    private static final int OMITTED_BIT_COUNT = 16;
+    
 
     private DecimalLoops() {}
 
@@ -39,44 +38,7 @@ final class DecimalLoops {
         return addScales(first.scales(), second.scales(), rowCount, results.scales()) ? Coverage.ALL : Coverage.NONE;
     }
 
-    /** Divides as {@link Decimal} does, with one correction and a remainder that fits in a long. */
-    static Coverage divideRows(DecimalVector dividends, DecimalVector divisors, int rowCount, DecimalVector results) {
-        if (!dividends.fitsInLongs(rowCount) || !divisors.fitsInLongs(rowCount)) {
-            return Coverage.NONE;
-        }
-        computeQuotientScales(dividends, divisors, rowCount, results);
-        Coverage coverage = Coverage.ALL;
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            int exponent = results.scales()[rowIndex]
-                    + divisors.scales()[rowIndex]
-                    - dividends.scales()[rowIndex];
-            long dividend = Math.abs(dividends.lows()[rowIndex]);
-            long divisor = Math.abs(divisors.lows()[rowIndex]);
-            double scaledDividend = (double) dividend * Decimal.estimatePower(exponent);
-            double reciprocal = 1 / (double) divisor;
-            double quotient = scaledDividend * reciprocal;
-            if (scaledDividend < 0x1p110
-                    && quotient < 0x1p78
-                    && dividend >= 0
-                    && divisor >>> 45 == 0
-                    && results.scales()[rowIndex] != DEFERRED) {
-                long leadingBits = (long) (quotient / (1 << OMITTED_BIT_COUNT));
-                long remainder = dividend * Decimal.getPowerLow(exponent)
-                        + (divisor >> 1)
-                        - (leadingBits << OMITTED_BIT_COUNT) * divisor;
-                long correction = (long) Math.rint((double) remainder * reciprocal);
-                correction += (remainder - correction * divisor) >> 63;
-                results.highs()[rowIndex] =
-                        (leadingBits + (correction >> OMITTED_BIT_COUNT)) >> (Long.SIZE - OMITTED_BIT_COUNT);
-                results.lows()[rowIndex] = (leadingBits << OMITTED_BIT_COUNT) + correction;
-            } else {
-                results.scales()[rowIndex] = DEFERRED;
-                coverage = Coverage.SOME;
-            }
-        }
-        restoreSigns(dividends.lows(), divisors.lows(), rowCount, results.highs(), results.lows());
-        return coverage;
-    }
+
 
     /** Rounds in floating point the rows that are not near a tie, and whose result is at most {@code maxResult}. */
     static Coverage roundRows(DecimalVector values, int scale, long maxResult, int rowCount, DecimalVector results) {
@@ -103,43 +65,11 @@ final class DecimalLoops {
         return 0.5 - Math.abs(estimate - rounded) > Math.abs(estimate) * MAX_RELATIVE_ERROR;
     }
 
-    /** Uses the words of {@code results} as scratch space. */
-    private static void computeQuotientScales(
-            DecimalVector dividends, DecimalVector divisors, int rowCount, DecimalVector results) {
-        computeRanks(dividends, rowCount, results.highs());
-        computeRanks(divisors, rowCount, results.lows());
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            int minScale = Math.max(dividends.scales()[rowIndex], divisors.scales()[rowIndex]);
-            results.scales()[rowIndex] = (byte) Math.min(
-                    Numerics.getQuotientScale(
-                            (int) results.highs()[rowIndex], (int) results.lows()[rowIndex], minScale),
-                    DEFERRED);
-        }
-    }
 
-    private static void computeRanks(DecimalVector values, int rowCount, long[] ranks) {
-        long[] lows = values.lows();
-        byte[] scales = values.scales();
-        boolean isConstant = rowCount > 1
-                && Arrays.equals(lows, 0, rowCount - 1, lows, 1, rowCount)
-                && Arrays.equals(scales, 0, rowCount - 1, scales, 1, rowCount);
-        int computedCount = isConstant ? 1 : rowCount;
-        for (int rowIndex = 0; rowIndex < computedCount; rowIndex++) {
-            ranks[rowIndex] = Numerics.getLeadingRank(Math.abs(lows[rowIndex]) & Long.MAX_VALUE, scales[rowIndex]);
-        }
-        if (isConstant) {
-            Arrays.fill(ranks, 1, rowCount, ranks[0]);
-        }
-    }
 
-    private static void restoreSigns(long[] dividends, long[] divisors, int rowCount, long[] highs, long[] lows) {
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            long sign = (dividends[rowIndex] ^ divisors[rowIndex]) >> 63;
-            long low = lows[rowIndex];
-            highs[rowIndex] = (highs[rowIndex] ^ sign) + ((sign & ~(low | -low)) >>> 63);
-            lows[rowIndex] = (low ^ sign) - sign;
-        }
-    }
+
+
+
 
     private static boolean addScales(byte[] first, byte[] second, int rowCount, byte[] sums) {
         int scaleBits = 0;

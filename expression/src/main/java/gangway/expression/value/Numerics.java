@@ -22,9 +22,9 @@ public final class Numerics {
     static final int MAX_INTEGER_DIGITS = 131_072;
     private static final int MAX_SCALE = 16_383;
     /** PostgreSQL stores base-10000 digits, and its scale rules depend on that. */
-    private static final int DIGITS_PER_GROUP = 4;
+    public static final int DIGITS_PER_GROUP = 4;
 
-    private static final int GROUP_BIT_COUNT = 14;
+    public static final int GROUP_BIT_COUNT = 14;
 
     private static final long[] POWERS_OF_TEN = new long[MAX_LONG_EXPONENT + 1];
 

@@ -70,7 +70,7 @@ class DecimalArithmeticTest {
         }
     }
 
-    /** Each batch has one row, so that a row which needs the boxed fallback does not take the others along. */
+    /** Each batch repeats one row, so that a row which needs the boxed fallback does not take the others along. */
     @ParameterizedTest
     @EnumSource
     void evaluatesAndRoundsVectorsExactly(ArithmeticOperator operator) {
@@ -91,7 +91,7 @@ class DecimalArithmeticTest {
             Expression rounded = new Cast(call, DataType.ofNumeric(DataType.UNSPECIFIED, random.nextInt(8)), true);
             BigDecimal expected = operator.applyToNumerics(row.getFirst(), row.getLast());
             Batch results = Evaluator.compileAll(List.of(call, rounded), () -> SessionValues.DEFAULT)
-                    .evaluateAll(Batch.fromRows(types, List.of(row)));
+                    .evaluateAll(Batch.fromRows(types, List.of(row, row)));
             assertThat(results.toRows(List.of(call.type(), rounded.type())).getFirst())
                     .as("%s", row)
                     .containsExactly(expected, Numerics.applyModifiers(expected, rounded.type()));
