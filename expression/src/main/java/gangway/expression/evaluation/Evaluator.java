@@ -38,7 +38,8 @@ public final class Evaluator {
         return Values.getValue(
                 expression.type(),
                 Checkpoints.callWithContext(
-                        context, () -> compile(expression, context).evaluate(SINGLE_ROW)),
+                        context,
+                        () -> NodeCompiler.compileConstant(expression, context).evaluate(SINGLE_ROW, null)),
                 0);
     }
 

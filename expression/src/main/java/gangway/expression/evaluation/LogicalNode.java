@@ -30,7 +30,7 @@ final class LogicalNode implements Node {
         long[] undecided = resultBuffers.getLongs(rowCount);
         Arrays.fill(undecided, 0, rowCount, 1);
         boolean[] resultNulls = null;
-        for (Operand next : order.getOperands(batch)) {
+        for (Operand next : order.getOperands(batch, excluded)) {
             long evaluatedCount = next.isEager() ? rowCount : sumValues(undecided, rowCount);
             if (evaluatedCount == 0) {
                 break;

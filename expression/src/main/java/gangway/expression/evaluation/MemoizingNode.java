@@ -13,6 +13,7 @@ import gangway.columnar.VectorBuilder;
 import gangway.columnar.simd.FlagLoops;
 import gangway.columnar.simd.ReductionLoops;
 import gangway.expression.EvaluationContext;
+import gangway.expression.Expression;
 import gangway.expression.function.RowFailures;
 import gangway.expression.kernel.Buffers;
 import gangway.expression.kernel.Casts;
@@ -49,6 +50,7 @@ final class MemoizingNode implements Node {
 
     private final DataType type;
     private final int maxKeyCount;
+    private final boolean acceptsUnusedEntries;
     private final EvaluationContext context;
     private final VectorBuilder missingKeys;
     private final Gatherer gatherer;
@@ -76,10 +78,12 @@ final class MemoizingNode implements Node {
         }
     }
 
-    MemoizingNode(Node key, DataType keyType, Node function, DataType type, EvaluationContext context) {
+    MemoizingNode(Node key, DataType keyType, Expression function, boolean isNullFalse, EvaluationContext context) {
         this.key = key;
-        this.function = function;
-        this.type = type;
+        this.function = NodeCompiler.compileFunction(function, isNullFalse, context);
+        type = function.type();
+        // A dictionary may hold the empty string in place of NULL, which is not a valid json or bytea value.
+        acceptsUnusedEntries = Casts.isString(keyType.kind()) && !RowFailures.canFail(function);
         this.context = context;
         maxKeyCount = keyType.kind() == TypeKind.DATE ? MAX_DATE_COUNT : MAX_NUMBER_COUNT;
         missingKeys = new VectorBuilder(keyType);
@@ -125,11 +129,7 @@ final class MemoizingNode implements Node {
         boolean isSmall = size <= rowCount / MIN_ROWS_PER_KEY;
         boolean needsStableDictionary = type.getRepresentation() == TypeKind.Representation.TEXT
                 && memo.rowCount * COMPLETION_ENTRIES_PER_ROW >= size;
-        // A dictionary may hold the empty string in place of NULL, which is not a valid json or bytea value.
-        if (dictionary != null
-                && !memo.isCompleted
-                && (isSmall || needsStableDictionary)
-                && Casts.isString(missingKeys.getType().kind())) {
+        if (dictionary != null && !memo.isCompleted && (isSmall || needsStableDictionary) && acceptsUnusedEntries) {
             memo.isCompleted = true;
             addAllEntries(memo.index, dictionary);
         }
@@ -192,8 +192,8 @@ final class MemoizingNode implements Node {
                 computeResults(index, keys, missingCodes, missingCount);
             }
         } catch (SqlException exception) {
-            // The failing entry may be unused. If a row has it, the error is raised again.
-            RowFailures.requireRowFailure(exception);
+            // A constant argument is invalid. If a row reaches the call, the error is raised again.
+            RowFailures.rethrowQueryFailure(exception);
         }
     }
 

@@ -47,10 +47,11 @@ final class NodeCompiler {
     /** False inside a {@link MemoizingNode}, which already covers its subexpressions. */
     private final boolean memoizes;
 
-    private NodeCompiler(List<Expression> expressions, EvaluationContext context, boolean memoizes) {
+    private NodeCompiler(
+            Map<Expression, SharedNode.Result> sharedResults, EvaluationContext context, boolean memoizes) {
         this.context = context;
         this.memoizes = memoizes;
-        sharedResults = SharedNode.findRepetitions(expressions);
+        this.sharedResults = sharedResults;
     }
 
     /**
@@ -62,7 +63,7 @@ final class NodeCompiler {
         List<Expression> prepared = expressions.stream()
                 .map(expression -> Expressions.rewriteBottomUp(expression, MemoKeys::exposeDate))
                 .toList();
-        NodeCompiler compiler = new NodeCompiler(prepared, context, true);
+        NodeCompiler compiler = new NodeCompiler(SharedNode.findRepetitions(prepared), context, true);
         return prepared.stream()
                 .map(expression -> compiler.compileNode(expression, isNullFalse))
                 .toList();
@@ -70,7 +71,13 @@ final class NodeCompiler {
 
     /** Compiles an expression that another node evaluates on batches of its own. */
     static Node compileFunction(Expression expression, boolean isNullFalse, EvaluationContext context) {
-        return new NodeCompiler(List.of(expression), context, false).compileNode(expression, isNullFalse);
+        return new NodeCompiler(SharedNode.findRepetitions(Expressions.getChildren(expression)), context, false)
+                .compileNode(expression, isNullFalse);
+    }
+
+    /** Compiles an expression that is evaluated once, for which no optimization would pay. */
+    static Node compileConstant(Expression expression, EvaluationContext context) {
+        return new NodeCompiler(Map.of(), context, false).compileValue(expression);
     }
 
     private Node compileValue(Expression expression) {
@@ -85,10 +92,12 @@ final class NodeCompiler {
     }
 
     private Node compileUnshared(Expression expression, boolean isNullFalse) {
-        Expression key = memoizes ? MemoKeys.findKey(expression) : null;
+        Expression key = memoizes && !(expression instanceof ColumnReference || expression instanceof Constant)
+                ? MemoKeys.findKey(expression)
+                : null;
         if (key != null) {
-            Node function = compileFunction(MemoKeys.replaceKey(expression, key), isNullFalse, context);
-            return new MemoizingNode(compileValue(key), key.type(), function, expression.type(), context);
+            return new MemoizingNode(
+                    compileValue(key), key.type(), MemoKeys.replaceKey(expression, key), isNullFalse, context);
         }
         return switch (expression) {
             case ColumnReference(int index, DataType _) -> (batch, _) -> batch.getColumn(index);

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Orders the operands of {@code AND} or {@code OR} by their cost for each row that they decide. Both depend on the data and its
@@ -45,30 +46,40 @@ final class OperandOrder {
     }
 
     /** Returns the operands in the order in which to evaluate {@code batch}. */
-    Operand[] getOperands(Batch batch) {
+    Operand[] getOperands(Batch batch, boolean @Nullable [] excluded) {
         if (batch.rowCount() >= MIN_BATCH_ROW_COUNT && ++batchCount == nextSampledBatch) {
             nextSampledBatch *= INTERVAL_GROWTH;
-            sortOperands(Arrays.stream(writtenOperands)
-                    .mapToDouble(operand -> operand.isEager()
-                            ? 0
-                            : measureRank(operand.node(), new Batch(SAMPLE_ROW_COUNT, batch.columns())))
-                    .toArray());
+            boolean[] decidedRows =
+                    excluded == null ? new boolean[SAMPLE_ROW_COUNT] : Arrays.copyOf(excluded, SAMPLE_ROW_COUNT);
+            double[] ranks = new double[operands.length];
+            for (int index = 0; index < ranks.length; index++) {
+                ranks[index] = measureRank(index, new Batch(SAMPLE_ROW_COUNT, batch.columns()), decidedRows);
+            }
+            sortOperands(ranks);
         }
         return operands;
     }
 
-    private double measureRank(Node node, Batch sample) {
+    /** Adds the rows that an operand decides to {@code decidedRows}. Only an operand that cannot fail is evaluated for those already there. */
+    private double measureRank(int index, Batch sample, boolean[] decidedRows) {
         try {
             long startNanos = System.nanoTime();
-            LongVector results = (LongVector) node.evaluate(sample, null);
+            LongVector results = (LongVector)
+                    writtenOperands[index].node().evaluate(sample, canFail[index] ? decidedRows.clone() : null);
             long elapsedNanos = System.nanoTime() - startNanos;
             int decidedCount = 0;
             for (int rowIndex = 0; rowIndex < SAMPLE_ROW_COUNT; rowIndex++) {
-                decidedCount += (results.isNull(rowIndex) ? 0 : results.values()[rowIndex]) == decidingValue ? 1 : 0;
+                if (!(canFail[index] && decidedRows[rowIndex])
+                        && (results.isNull(rowIndex) ? 0 : results.values()[rowIndex]) == decidingValue) {
+                    decidedRows[rowIndex] = true;
+                    decidedCount++;
+                }
             }
-            return (double) elapsedNanos / (decidedCount + 1);
+            return writtenOperands[index].isEager() ? 0 : (double) elapsedNanos / (decidedCount + 1);
         } catch (SqlException exception) {
-            RowFailures.requireRowFailure(exception);
+            // The error is raised again if a row reaches the operand.
+            RowFailures.rethrowQueryFailure(exception);
+            Arrays.fill(decidedRows, true);
             return Double.POSITIVE_INFINITY;
         }
     }

@@ -6,12 +6,12 @@ import gangway.columnar.VectorBuilder;
 import gangway.expression.EvaluationContext;
 import gangway.expression.Expression.Call;
 import gangway.expression.kernel.Row;
+import gangway.expression.kernel.UnboxedSet;
 import gangway.expression.library.FunctionCatalog;
 import gangway.expression.library.FunctionDefinition;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
-import java.util.PrimitiveIterator;
 import org.jspecify.annotations.Nullable;
 
 /** Computes the rows of a set-returning call for each row of a batch. Confined to one driver. */
@@ -44,9 +44,9 @@ public final class SetEvaluator {
 
     /** Appends the next values of the set until it ends or {@code target} has {@code maxRowCount} rows. */
     public void appendValues(VectorBuilder target, int maxRowCount) {
-        if ((Iterator<?>) generator instanceof PrimitiveIterator.OfLong longs) {
-            while (target.getRowCount() < maxRowCount && longs.hasNext()) {
-                target.appendLong(longs.nextLong());
+        if ((Iterator<?>) generator instanceof UnboxedSet<?> set) {
+            while (target.getRowCount() < maxRowCount && set.hasNext()) {
+                set.appendNext(target);
             }
         } else {
             while (target.getRowCount() < maxRowCount && generator.hasNext()) {

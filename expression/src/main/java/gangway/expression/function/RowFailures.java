@@ -71,7 +71,7 @@ public final class RowFailures {
     }
 
     /** Throws {@code exception} if it concerns the whole query, as a lack of memory or a cancellation does. */
-    public static void requireRowFailure(SqlException exception) {
+    public static void rethrowQueryFailure(SqlException exception) {
         String code = exception.getState().getCode();
         if (code.startsWith("53") || code.startsWith("57")) {
             throw exception;

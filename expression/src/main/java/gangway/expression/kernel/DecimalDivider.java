@@ -1,11 +1,13 @@
 package gangway.expression.kernel;
 
-import gangway.expression.value.Numerics;
-import gangway.columnar.DecimalVector;
-import gangway.columnar.Decimal;
-import java.util.Arrays;
 import static gangway.expression.kernel.DecimalKernel.DEFERRED;
+
+import gangway.columnar.Decimal;
+import gangway.columnar.DecimalVector;
 import gangway.expression.kernel.DecimalKernel.Coverage;
+import gangway.expression.value.Numerics;
+import java.util.Arrays;
+
 /**
  * Divides a batch of 64-bit numerics as {@link Decimal} does, with one correction and a remainder that fits in a long. Each
  * step is a short loop of its own, which the JIT compiler vectorizes.
@@ -44,14 +46,18 @@ final class DecimalDivider implements DecimalKernel.BatchFunction {
         byte[] scales = results.scales();
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             int minScale = Math.max(firstScales[rowIndex], secondScales[rowIndex]);
-            int scale = Math.min(Numerics.getQuotientScale((int) highs[rowIndex], (int) lows[rowIndex], minScale), DEFERRED);
+            int scale = Math.min(
+                    Numerics.getQuotientScale((int) highs[rowIndex], (int) lows[rowIndex], minScale), DEFERRED);
             int exponent = scale + secondScales[rowIndex] - firstScales[rowIndex];
             double dividend = (double) dividends[rowIndex] * Decimal.estimatePower(exponent);
             double divisor = (double) divisors[rowIndex];
             estimates[rowIndex] = dividend;
             dividends[rowIndex] *= Decimal.getPowerLow(exponent);
             scales[rowIndex] = (byte) scale;
-            if (dividend >= MAX_SCALED_DIVIDEND || dividend >= MAX_QUOTIENT * divisor || divisor >= MAX_DIVISOR || scale == DEFERRED) {
+            if (dividend >= MAX_SCALED_DIVIDEND
+                    || dividend >= MAX_QUOTIENT * divisor
+                    || divisor >= MAX_DIVISOR
+                    || scale == DEFERRED) {
                 // The row may be NULL. A large value there would keep later steps from their batch functions.
                 estimates[rowIndex] = 0;
                 dividends[rowIndex] = 0;
@@ -75,9 +81,15 @@ final class DecimalDivider implements DecimalKernel.BatchFunction {
             return false;
         }
         byte[] scales = values.scales();
-        if (rowCount > 1 && allBits < LongLoops.MAX_EXACT_DOUBLE / 1000 && Arrays.equals(scales, 0, rowCount - 1, scales, 1, rowCount)) {
+        if (rowCount > 1
+                && allBits < LongLoops.MAX_EXACT_DOUBLE / 1000
+                && Arrays.equals(scales, 0, rowCount - 1, scales, 1, rowCount)) {
             int fractionGroupCount = Math.ceilDiv(scales[0], Numerics.DIGITS_PER_GROUP);
-            LongLoops.multiplyByConstant(magnitudes, Numerics.getPowerOfTen(fractionGroupCount * Numerics.DIGITS_PER_GROUP - scales[0]), ranks, rowCount);
+            LongLoops.multiplyByConstant(
+                    magnitudes,
+                    Numerics.getPowerOfTen(fractionGroupCount * Numerics.DIGITS_PER_GROUP - scales[0]),
+                    ranks,
+                    rowCount);
             convertToRanks(ranks, (long) fractionGroupCount << Numerics.GROUP_BIT_COUNT, rowCount);
         } else {
             for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
@@ -105,8 +117,11 @@ final class DecimalDivider implements DecimalKernel.BatchFunction {
             long hasTwo = (GROUP_BASE - 1 - value) >> 63;
             long hasThree = (square - 1 - value) >> 63;
             long hasFour = (cube - 1 - value) >> 63;
-            long unit = 1 + (hasTwo & (GROUP_BASE - 1)) + (hasThree & (square - GROUP_BASE)) + (hasFour & (cube - square));
-            values[rowIndex] = (long) ((double) value / (double) unit) - ((hasTwo + hasThree + hasFour) << Numerics.GROUP_BIT_COUNT) - (offset & (-value >> 63));
+            long unit =
+                    1 + (hasTwo & (GROUP_BASE - 1)) + (hasThree & (square - GROUP_BASE)) + (hasFour & (cube - square));
+            values[rowIndex] = (long) ((double) value / (double) unit)
+                    - ((hasTwo + hasThree + hasFour) << Numerics.GROUP_BIT_COUNT)
+                    - (offset & (-value >> 63));
         }
     }
 
@@ -119,14 +134,17 @@ final class DecimalDivider implements DecimalKernel.BatchFunction {
     /** Replaces each dividend, which is known modulo 2^64. Adding half the divisor makes the quotient round half up. */
     private static void computeRemainders(long[] dividends, long[] divisors, long[] leadingBits, int rowCount) {
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            dividends[rowIndex] += (divisors[rowIndex] >> 1) - (leadingBits[rowIndex] << OMITTED_BIT_COUNT) * divisors[rowIndex];
+            dividends[rowIndex] +=
+                    (divisors[rowIndex] >> 1) - (leadingBits[rowIndex] << OMITTED_BIT_COUNT) * divisors[rowIndex];
         }
     }
 
     /** Writes the integer nearest to each quotient, which is its floor or one more. */
     private static void estimateCorrections(long[] remainders, long[] divisors, int rowCount, long[] corrections) {
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            corrections[rowIndex] = (long) ((double) remainders[rowIndex] / (double) divisors[rowIndex] + (CORRECTION_BIAS + 0.5)) - CORRECTION_BIAS;
+            corrections[rowIndex] =
+                    (long) ((double) remainders[rowIndex] / (double) divisors[rowIndex] + (CORRECTION_BIAS + 0.5))
+                            - CORRECTION_BIAS;
         }
     }
 

@@ -5,15 +5,12 @@ import static gangway.expression.kernel.DecimalKernel.DEFERRED;
 import gangway.columnar.Decimal;
 import gangway.columnar.DecimalVector;
 import gangway.expression.kernel.DecimalKernel.Coverage;
-import gangway.expression.value.Numerics;
 import java.util.Arrays;
 
 /** The batch functions of {@link DecimalKernel}. They cover usual magnitudes, and leave other rows to {@link Decimal}. */
 final class DecimalLoops {
     /** Exceeds the relative error of an estimated value after a multiplication and a division by powers of ten. */
     private static final double MAX_RELATIVE_ERROR = 2e-15;
-
-    
 
     private DecimalLoops() {}
 
@@ -37,8 +34,6 @@ final class DecimalLoops {
         }
         return addScales(first.scales(), second.scales(), rowCount, results.scales()) ? Coverage.ALL : Coverage.NONE;
     }
-
-
 
     /** Rounds in floating point the rows that are not near a tie, and whose result is at most {@code maxResult}. */
     static Coverage roundRows(DecimalVector values, int scale, long maxResult, int rowCount, DecimalVector results) {
@@ -64,12 +59,6 @@ final class DecimalLoops {
     static boolean isCertain(double estimate, double rounded) {
         return 0.5 - Math.abs(estimate - rounded) > Math.abs(estimate) * MAX_RELATIVE_ERROR;
     }
-
-
-
-
-
-
 
     private static boolean addScales(byte[] first, byte[] second, int rowCount, byte[] sums) {
         int scaleBits = 0;

@@ -4,12 +4,14 @@ import com.google.common.collect.Iterables;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.columnar.TypeKind;
+import gangway.expression.Expression.Call;
 import gangway.expression.Volatility;
 import gangway.expression.kernel.Row;
 import gangway.expression.text.TextCodec;
 import gangway.expression.value.Texts;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.function.Consumer;
@@ -19,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Functions on arrays, which have one dimension with lower bound 1, or none if they are empty. */
 final class ArrayFunctions {
+    private static final String STRING_TO_TABLE = "string_to_table(text,text,text?)";
+
     private ArrayFunctions() {}
 
     static void defineFunctions(FunctionLibrary library) {
@@ -31,11 +35,17 @@ final class ArrayFunctions {
         library.define("string_to_array(text,text,text?) text[]", row -> row.isNull(0) ? null : splitText(row))
                 .acceptNulls();
         library.define(
-                        "string_to_table(text,text,text?) text",
-                        row -> splitText(row).iterator())
+                        STRING_TO_TABLE + " text",
+                        row -> row.getCount() == 2 && !row.isNull(0) && !row.isNull(1)
+                                ? new SubstringFunctions.Parts(row.getUtf8(0), row.getUtf8(1))
+                                : splitText(row).iterator())
                 .acceptNulls()
                 .markSetReturning();
         library.define("unnest(anyarray) anyelement", row -> row.getArray(0).iterator())
+                .setRewriter(call -> call.arguments().getFirst() instanceof Call array
+                                && array.getName().equals("string_to_array")
+                        ? new Call(STRING_TO_TABLE, array.arguments(), call.type())
+                        : call)
                 .markSetReturning();
         library.define(
                         "generate_subscripts(anyarray,int4) int4",
@@ -213,16 +223,13 @@ final class ArrayFunctions {
         if (row.isNull(0) || row.getUtf8(0).getByteCount() == 0) {
             return elements;
         }
-        List<String> parts;
-        if (row.isNull(1)) {
-            String text = row.getText(0);
-            Texts.checkElementCount(Texts.getLength(text));
-            parts = text.codePoints().mapToObj(Character::toString).toList();
-        } else {
-            parts = SubstringFunctions.splitText(row.getUtf8(0), row.getUtf8(1));
-        }
-        for (String part : parts) {
+        Iterator<String> parts = row.isNull(1)
+                ? row.getText(0).codePoints().mapToObj(Character::toString).iterator()
+                : new SubstringFunctions.Parts(row.getUtf8(0), row.getUtf8(1));
+        while (parts.hasNext()) {
+            String part = parts.next();
             elements.add(row.getCount() > 2 && part.equals(row.getValue(2)) ? null : part);
+            Texts.checkElementCount(elements.size());
         }
         return elements;
     }

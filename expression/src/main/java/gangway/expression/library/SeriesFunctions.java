@@ -3,6 +3,8 @@ package gangway.expression.library;
 import com.google.common.collect.AbstractSequentialIterator;
 import gangway.columnar.Interval;
 import gangway.columnar.TypeKind;
+import gangway.columnar.VectorBuilder;
+import gangway.expression.kernel.UnboxedSet;
 import gangway.expression.value.DateTimes;
 import gangway.expression.value.Intervals;
 import gangway.expression.value.ValueErrors;
@@ -10,7 +12,6 @@ import java.math.BigDecimal;
 import java.time.ZoneId;
 import java.util.Iterator;
 import java.util.List;
-import java.util.PrimitiveIterator;
 import org.jspecify.annotations.Nullable;
 
 /** {@code generate_series}. Rows are produced on demand. */
@@ -74,7 +75,7 @@ final class SeriesFunctions {
         }
     }
 
-    private static final class IntegerSeries implements PrimitiveIterator.OfLong {
+    private static final class IntegerSeries implements UnboxedSet<Long> {
         private final long stop;
         private final long step;
         private long nextValue;
@@ -93,7 +94,16 @@ final class SeriesFunctions {
         }
 
         @Override
-        public long nextLong() {
+        public Long next() {
+            return takeValue();
+        }
+
+        @Override
+        public void appendNext(VectorBuilder target) {
+            target.appendLong(takeValue());
+        }
+
+        private long takeValue() {
             long value = nextValue;
             nextValue += step;
             hasOverflowed = (nextValue < value) != (step < 0);

@@ -2,15 +2,15 @@ package gangway.expression.library;
 
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.columnar.VectorBuilder;
 import gangway.expression.Checkpoints;
 import gangway.expression.kernel.Row;
+import gangway.expression.kernel.UnboxedSet;
 import gangway.expression.text.OutputBuffer;
 import gangway.expression.text.Utf8Slice;
 import gangway.expression.text.Utf8Text;
 import gangway.expression.value.Texts;
 import gangway.expression.value.ValueErrors;
-import java.util.ArrayList;
-import java.util.List;
 
 /** The functions that find, cut out or replace parts of a string. Positions count code points from 1. */
 final class SubstringFunctions {
@@ -70,18 +70,40 @@ final class SubstringFunctions {
         });
     }
 
-    /** Returns the parts between the occurrences of {@code delimiter}, or the whole text if that is empty. */
-    static List<String> splitText(Utf8Slice text, Utf8Slice delimiter) {
-        List<String> parts = new ArrayList<>();
-        int start = text.getStart();
-        int end;
-        do {
-            end = findPartEnd(text, delimiter, start);
-            parts.add(text.decodeRange(start, end));
-            Texts.checkElementCount(parts.size());
+    /** The parts between the occurrences of a delimiter, or the whole text if that is empty. An empty text has none. */
+    static final class Parts implements UnboxedSet<String> {
+        private final Utf8Slice text;
+        private final Utf8Slice delimiter;
+        private int start;
+        private int end;
+
+        Parts(Utf8Slice text, Utf8Slice delimiter) {
+            this.text = text;
+            this.delimiter = delimiter;
+            end = text.getByteCount() == 0 ? text.getEnd() : text.getStart() - delimiter.getByteCount();
+        }
+
+        @Override
+        public boolean hasNext() {
+            return end < text.getEnd();
+        }
+
+        @Override
+        public String next() {
+            findNextPart();
+            return text.decodeRange(start, end);
+        }
+
+        @Override
+        public void appendNext(VectorBuilder target) {
+            findNextPart();
+            target.appendText(text.getBytes(), start, end - start);
+        }
+
+        private void findNextPart() {
             start = end + delimiter.getByteCount();
-        } while (end < text.getEnd());
-        return parts;
+            end = findPartEnd(text, delimiter, start);
+        }
     }
 
     private static long checkLength(long length) {

@@ -135,6 +135,9 @@ final class Automaton {
                     break;
                 }
                 position += step;
+                if (successor == row && isForward && !isComplete) {
+                    position = skipLoop(bytes, position, lastPosition, row);
+                }
                 row = successor & ~ACCEPTING_BIT;
                 if (isComplete) {
                     endFlags[(position - origin) * step] = (byte) (successor & ACCEPTING_BIT);
@@ -152,6 +155,16 @@ final class Automaton {
         }
         cache.countSteps(Math.abs(position - origin) + 1);
         return end;
+    }
+
+    /** Skips the characters that lead from a state to itself. No load here depends on the previous one, unlike in other steps. */
+    private int skipLoop(byte[] bytes, int start, int lastPosition, int row) {
+        int[] table = transitions;
+        int position = start;
+        while (position < lastPosition && bytes[position] >= 0 && table[row + bytes[position]] == row) {
+            position++;
+        }
+        return position;
     }
 
     /** Returns the state at {@code position} after {@code codePoint}, and adds the transition to the table if it is the same everywhere. */

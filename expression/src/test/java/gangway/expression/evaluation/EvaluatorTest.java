@@ -193,6 +193,17 @@ class EvaluatorTest {
         assertThat(names).contains("1000").hasSizeLessThan(ids.length / 10);
     }
 
+    @Test
+    void neverEvaluatesAGuardedConjunctToMeasureIt() {
+        List<Object> names = new ArrayList<>();
+        Expression id = new ColumnReference(0, DataType.BIGINT);
+        Expression guard = new Comparison(ComparisonOperator.EQUAL, id, new Constant(1000L, DataType.BIGINT));
+        long[] ids = LongStream.range(0, Batch.MAX_ROW_COUNT).toArray();
+        Filter.compile(new And(List.of(guard, new IsNull(createSettingLookup(id)))), createRecordingContext(names))
+                .selectRows(new Batch(ids.length, new LongVector(ids, null)));
+        assertThat(names).containsExactly("1000");
+    }
+
     private static Expression createSettingLookup(Expression name) {
         return FunctionRegistry.resolveFunction("current_setting", List.of(new Cast(name, DataType.TEXT, true)));
     }

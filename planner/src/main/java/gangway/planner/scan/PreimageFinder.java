@@ -177,7 +177,7 @@ final class PreimageFinder {
         try {
             return evaluation.get();
         } catch (SqlException exception) {
-            RowFailures.requireRowFailure(exception);
+            RowFailures.rethrowQueryFailure(exception);
             return null;
         }
     }
