@@ -1,5 +1,8 @@
 package gangway.planner.rewrite;
 
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
 import gangway.expression.Expression;
 import gangway.planner.algebra.ColumnAllocator;
 import gangway.planner.algebra.QueryNode;
@@ -15,16 +18,20 @@ public final class LogicalRewriter {
     private final SharedQueries sharedQueries;
     private final ColumnAllocator allocator;
 
-    private LogicalRewriter(QueryNode tree) {
-        sharedQueries = new SharedQueries(tree);
+    private LogicalRewriter(QueryNode tree, Set<Integer> inlinedIds) {
+        sharedQueries = new SharedQueries(tree, inlinedIds);
         allocator = ColumnAllocator.continueAfter(tree);
     }
 
     /** Returns a plan that computes only what {@code outputs} need, with each predicate as close to the scans as it can be. */
     public static LogicalPlan rewriteQuery(QueryNode tree, List<Expression> outputs) {
-        LogicalRewriter rewriter = new LogicalRewriter(tree);
-        QueryNode root = rewriter.rewriteTree(tree, QueryNodes.getColumnIds(outputs));
-        return new LogicalPlan(root, rewriter.sharedQueries.rewriteQueries(rewriter::rewriteTree), rewriter.allocator);
+        Set<Integer> inlinedIds = new HashSet<>();
+while (true) {
+LogicalRewriter rewriter = new LogicalRewriter(tree, inlinedIds);
+QueryNode root = rewriter.rewriteTree(tree, QueryNodes.getColumnIds(outputs));
+Map<Integer, LogicalPlan.SharedQuery> queries = rewriter.sharedQueries.rewriteQueries(rewriter::rewriteTree);
+// Only the rewritten trees show which queries are better not shared.
+if (!inlinedIds.addAll(rewriter.sharedQueries.findPartlyReadIds())) { return new LogicalPlan(root, queries, rewriter.allocator); } }
     }
 
     private QueryNode rewriteTree(QueryNode tree, BitSet outputIds) {

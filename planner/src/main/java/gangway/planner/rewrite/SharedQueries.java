@@ -1,5 +1,11 @@
 package gangway.planner.rewrite;
 
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+import gangway.expression.Expressions;
+import java.util.HashSet;
+import java.util.stream.IntStream;
+import gangway.planner.algebra.Repeatability;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
@@ -36,7 +42,14 @@ final class SharedQueries {
     private final SetMultimap<Integer, ColumnReference> columnsById = LinkedHashMultimap.create();
     private final SetMultimap<Integer, Expression> conditionsById = LinkedHashMultimap.create();
 
-    SharedQueries(QueryNode tree) {
+    /** The queries with a reference that needs all of their groups. */
+private final Set<Integer> fullyReadIds = new HashSet<>();
+
+private final Set<Integer> inlinedIds;
+
+/** Each reference to a query of {@code inlinedIds} evaluates its own copy. */
+SharedQueries(QueryNode tree, Set<Integer> inlinedIds) {
+this.inlinedIds = inlinedIds;
         collectQueries(tree);
     }
 
@@ -45,7 +58,7 @@ final class SharedQueries {
         if (!(node instanceof Shared(int id, QueryNode query))) {
             return QueryNodes.mapNode(node, this::replaceReferences, UnaryOperator.identity());
         }
-        return referencedIds.count(id) == 1
+        return referencedIds.count(id) <= 1
                 ? replaceReferences(query)
                 : new SharedScan(
                         id,
@@ -54,18 +67,20 @@ final class SharedQueries {
     }
 
     /** Records what the references in a rewritten tree read. */
-    void recordReads(QueryNode node) {
-        if (node instanceof Filter(SharedScan scan, Expression condition)) {
-            recordRead(
-                    scan,
-                    Predicates.weakenPredicate(
-                            condition, term -> !FunctionRegistry.isVolatile(term) && !RowFailures.canFail(term)));
-        } else if (node instanceof SharedScan scan) {
-            recordRead(scan, Constant.TRUE);
-        } else {
-            QueryNodes.getInputs(node).forEach(this::recordReads);
-        }
-    }
+    void recordReads(QueryNode tree) { if (!queriesById.isEmpty()) { recordReads(tree, findJoinedWithFilteredScan(tree)); } }
+
+/**
+ * Returns the queries that need not be shared, and of which each reference reads another part. A copy for each computes only
+ * that part, also where a join selects it.
+ */
+Set<Integer> findPartlyReadIds() {
+return conditionsById.keySet().stream().filter(id -> !fullyReadIds.contains(id) && Repeatability.isRepeatable(requireNonNull(queriesById.get(id)))).collect(Collectors.toSet()); }
+
+private void recordReads(QueryNode node, BitSet joinedIds) {
+if (node instanceof Filter(SharedScan scan, Expression condition)) {
+recordRead(scan, Predicates.weakenPredicate(condition, term -> !FunctionRegistry.isVolatile(term) && !RowFailures.canFail(term)), joinedIds);
+} else if (node instanceof SharedScan scan) { recordRead(scan, Constant.TRUE, joinedIds);
+} else { QueryNodes.getInputs(node).forEach(input -> recordReads(input, joinedIds)); } }
 
     /** Applies {@code rewriter} to each query that is read, after all trees that may read it. */
     Map<Integer, LogicalPlan.SharedQuery> rewriteQueries(BiFunction<QueryNode, BitSet, QueryNode> rewriter) {
@@ -85,7 +100,11 @@ final class SharedQueries {
         return rewritten;
     }
 
-    private void recordRead(SharedScan scan, Expression condition) {
+    private void recordRead(SharedScan scan, Expression condition, BitSet joinedIds) {
+BitSet restrictedIds = Expressions.getColumnIndexes(condition);
+restrictedIds.or(joinedIds);
+BitSet resultIds = findAggregatedIds(requireNonNull(queriesById.get(scan.id())));
+if (IntStream.range(0, scan.columns().size()).noneMatch(index -> restrictedIds.get(scan.columns().get(index).index()) && !resultIds.get(scan.queryColumns().get(index).index()))) { fullyReadIds.add(scan.id()); }
         columnsById.putAll(scan.id(), scan.queryColumns());
         conditionsById.put(
                 scan.id(),
@@ -93,11 +112,33 @@ final class SharedQueries {
     }
 
     private void collectQueries(QueryNode node) {
-        if (!(node instanceof Shared(int id, QueryNode query))) {
+        if (!(node instanceof Shared(int id, QueryNode query)) || inlinedIds.contains(id)) {
             QueryNodes.getInputs(node).forEach(this::collectQueries);
         } else if (referencedIds.add(id, 1) == 0) {
             collectQueries(query);
             queriesById.put(id, query);
         }
     }
+
+/** Returns the ids of the columns that a join of {@code tree} compares with a column of a filtered scan. */
+private static BitSet findJoinedWithFilteredScan(QueryNode tree) {
+BitSet filteredIds = new BitSet();
+BitSet joinedIds = new BitSet();
+for (QueryNode node : QueryNodes.listNodes(tree).reversed()) {
+if (node instanceof Filter(QueryNode.Scan scan, Expression _)) { filteredIds.or(QueryNodes.getOutputIds(scan)); }
+else if (node instanceof QueryNode.Join join) {
+Expressions.splitConjuncts(join.condition()).stream().map(Expressions::getColumnIndexes).filter(filteredIds::intersects).forEach(joinedIds::or); } }
+return joinedIds; }
+
+/** Returns the ids of the columns that depend on an aggregate or window function, so that a filter on them saves no work. */
+private static BitSet findAggregatedIds(QueryNode query) {
+BitSet ids = new BitSet();
+BiConsumer<ColumnReference, Expression> propagator = (column, value) -> ids.set(column.index(), Expressions.getColumnIndexes(value).intersects(ids));
+for (QueryNode node : QueryNodes.listNodes(query).reversed()) {
+switch (node) {
+case QueryNode.Aggregate _, QueryNode.Window _ -> ids.or(QueryNodes.getColumnIds(QueryNodes.getDefinedColumns(node)));
+case QueryNode.Union union -> QueryNodes.mapColumns(union.columns(), union.rows().getFirst()).forEach(propagator);
+default -> {} }
+QueryNodes.getDerivedColumns(node).forEach(propagator); }
+return ids; }
 }
