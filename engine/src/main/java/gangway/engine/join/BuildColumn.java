@@ -46,6 +46,11 @@ final class BuildColumn {
     private long plainBytes;
 
     private @Nullable Dictionary lastDictionary;
+
+    /** The dictionary of the latest batches, kept or not, and their row count. */
+    private @Nullable Dictionary seenDictionary;
+
+    private long seenRowCount;
     private long[] widenedCodes = {};
 
     BuildColumn(DataType type) {
@@ -131,10 +136,14 @@ final class BuildColumn {
         }
     }
 
-    /** Each change of dictionary makes the table copy it, which must cost no more than copying the rows. */
+    /** The table copies a kept dictionary once, which must cost little more than copying the rows that have used it so far. */
     private boolean shouldKeep(Dictionary dictionary, int rowCount) {
+        seenRowCount = rowCount + (dictionary.equals(seenDictionary) ? seenRowCount : 0);
+        seenDictionary = dictionary;
         return dictionary.equals(lastDictionary)
-                || (dictionary.getSize() <= (lastDictionary == null ? MAX_DICTIONARY_SIZE : rowCount)
+                || dictionary.getSize() <= 2 * seenRowCount
+                || (lastDictionary == null
+                        && dictionary.getSize() <= MAX_DICTIONARY_SIZE
                         && countBytes(dictionary) <= MAX_DICTIONARY_BYTES);
     }
 

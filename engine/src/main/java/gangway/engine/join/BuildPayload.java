@@ -57,7 +57,7 @@ final class BuildPayload {
             Batch batch = batches.get(batchIndex);
             for (int index = 0; index < columns.length; index++) {
                 codes[index] = columns[index].encodeValues(
-                        batch.getColumn(index), input.getFirstRow(batchIndex), batch.rowCount(), buffers[index]);
+                        batch.getColumn(index), batchIndex, batch.rowCount(), buffers[index]);
             }
             finder.findPositions(batchIndex, batch.rowCount(), positions);
             writer.storeRows(codes, batch.rowCount(), positions);
@@ -102,12 +102,11 @@ final class BuildPayload {
     private static CodeRange measureCodes(PayloadColumn column, List<Batch> batches) {
         long[] buffer = {};
         CodeRange range = new CodeRange();
-        int firstRow = 0;
+        int batchIndex = 0;
         for (Batch batch : batches) {
             buffer = Buffers.ensureCapacity(buffer, batch.rowCount());
             range.includeCodes(
-                    column.encodeValues(batch.getColumn(0), firstRow, batch.rowCount(), buffer), batch.rowCount());
-            firstRow += batch.rowCount();
+                    column.encodeValues(batch.getColumn(0), batchIndex++, batch.rowCount(), buffer), batch.rowCount());
         }
         return range;
     }

@@ -24,11 +24,11 @@ import org.jspecify.annotations.Nullable;
  * @param keyFilter contains them too; null if it would add nothing to {@code domain}
  */
 public record KeySummary(ValueDomain domain, @Nullable KeyFilter keyFilter) {
-    /** Up to this many values, storage can look each one up in its value index. */
-    private static final int MAX_LISTED_ROW_COUNT = 256;
+    /** Text has no other filter. Up to this many values, storage can look each one up in its value index. */
+    private static final int MAX_LISTED_TEXT_COUNT = 256;
 
-    /** An unfiltered dimension usually has every key of the probe side, and a scan cannot stop testing a list. */
-    private static final int MAX_LISTED_TABLE_ROW_COUNT = 32;
+    /** A scan cannot stop testing a list that rejects nothing, and tests a longer one more slowly than a {@link KeyFilter}. */
+    private static final int MAX_LISTED_ROW_COUNT = 32;
 
     private static final int BOXED_VALUE_BYTES = 48;
 
@@ -42,7 +42,7 @@ public record KeySummary(ValueDomain domain, @Nullable KeyFilter keyFilter) {
             DataType type, BuildRows rows, int keyColumn, @Nullable BitmapKeyIndex bitmap, boolean isWholeTable) {
         boolean isInteger = type.getRepresentation() == TypeKind.Representation.LONG;
         boolean isText = type.getRepresentation() == TypeKind.Representation.TEXT;
-        int maxListedCount = isWholeTable ? MAX_LISTED_TABLE_ROW_COUNT : MAX_LISTED_ROW_COUNT;
+        int maxListedCount = isText && !isWholeTable ? MAX_LISTED_TEXT_COUNT : MAX_LISTED_ROW_COUNT;
         if ((isInteger || isText) && rows.getRowCount() <= maxListedCount) {
             return new KeySummary(listMembers(type, rows.selectColumns(keyColumn)), null);
         }

@@ -2,7 +2,6 @@ package gangway.engine.join;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Iterables;
 import gangway.columnar.Batch;
 import gangway.columnar.Buffers;
 import gangway.columnar.Codes;
@@ -17,6 +16,9 @@ import gangway.columnar.TextVector;
 import gangway.columnar.TypeKind;
 import gangway.columnar.Vector;
 import gangway.columnar.simd.FlagLoops;
+import gangway.engine.vector.Selections;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,52 +28,95 @@ import org.jspecify.annotations.Nullable;
  */
 final class PayloadColumn {
     private final DataType type;
-    /** Null if the batches hold numbers, or codes of one dictionary. */
+    /** Null if the batches hold numbers or text. */
     private final @Nullable Vector indexedValues;
 
     private final @Nullable Dictionary dictionary;
+
+    /** For each batch, the code of its first row, or of the first entry of its dictionary. */
+    private final int[] firstCodes;
+
     private final long retainedBytes;
+
+    /** The first {@code count} of {@code strings}. */
+    private record TextPart(TextVector strings, int count) {
+        int getByteCount() {
+            return strings.offsets()[count] - strings.offsets()[0];
+        }
+    }
 
     PayloadColumn(DataType type, BuildRows rows, int columnIndex) {
         List<Batch> batches = rows.selectColumns(columnIndex);
-        int rowCount = rows.getRowCount();
         this.type = type;
-        Dictionary firstDictionary =
-                !batches.isEmpty() && batches.getFirst().getColumn(0) instanceof DictionaryVector first
-                        ? first.dictionary()
-                        : null;
-        if (rows.getRange(columnIndex) != null
-                || Iterables.all(batches, batch -> hasOwnCodes(batch.getColumn(0), firstDictionary))) {
+        firstCodes = new int[batches.size()];
+        dictionary =
+                type.getRepresentation() == TypeKind.Representation.TEXT ? concatenateText(batches, firstCodes) : null;
+        if (dictionary != null
+                || rows.getRange(columnIndex) != null
+                || type.getRepresentation() == TypeKind.Representation.DOUBLE) {
             indexedValues = null;
-            dictionary = firstDictionary;
-            retainedBytes =
-                    firstDictionary == null ? 0 : firstDictionary.getEntries().bytes().length;
+            retainedBytes = dictionary == null
+                    ? 0
+                    : dictionary.getEntries().bytes().length + (long) Integer.BYTES * dictionary.getSize();
             return;
         }
-        ColumnBuffer buffer = ColumnBuffer.concatenateColumn(type, batches, 0, rowCount);
+        Arrays.setAll(firstCodes, rows::getFirstRow);
+        ColumnBuffer buffer = ColumnBuffer.concatenateColumn(type, batches, 0, rows.getRowCount());
         retainedBytes = buffer.getRetainedBytes();
         indexedValues = buffer.build();
-        if (indexedValues instanceof DictionaryVector encoded) {
-            dictionary = encoded.dictionary();
-        } else {
-            dictionary = indexedValues instanceof TextVector text ? new Dictionary(text, rowCount) : null;
+    }
+
+    /** Returns one dictionary of the plain strings and the dictionaries of {@code batches}, and fills {@code firstCodes}. */
+    private static Dictionary concatenateText(List<Batch> batches, int[] firstCodes) {
+        List<TextPart> parts = new ArrayList<>();
+        Dictionary previous = null;
+        int entryCount = 0;
+        for (int batchIndex = 0; batchIndex < firstCodes.length; batchIndex++) {
+            Batch batch = batches.get(batchIndex);
+            Dictionary current = batch.getColumn(0) instanceof DictionaryVector encoded ? encoded.dictionary() : null;
+            if (current == null || !current.equals(previous)) {
+                parts.add(
+                        current == null
+                                ? new TextPart((TextVector) batch.getColumn(0), batch.rowCount())
+                                : new TextPart(current.getEntries(), current.getSize()));
+                entryCount += parts.getLast().count;
+            }
+            firstCodes[batchIndex] = entryCount - parts.getLast().count;
+            previous = current;
         }
+        if (parts.size() == 1 && previous != null) {
+            return previous;
+        }
+        byte[] bytes = new byte
+                [Math.toIntExact(
+                        parts.stream().mapToLong(TextPart::getByteCount).sum())];
+        // A dictionary has at least one entry.
+        int[] offsets = new int[Math.max(1, entryCount) + 1];
+        int firstEntry = 0;
+        for (TextPart part : parts) {
+            int[] partOffsets = part.strings.offsets();
+            int displacement = offsets[firstEntry] - partOffsets[0];
+            System.arraycopy(part.strings.bytes(), partOffsets[0], bytes, offsets[firstEntry], part.getByteCount());
+            for (int index = 1; index <= part.count; index++) {
+                offsets[firstEntry + index] = partOffsets[index] + displacement;
+            }
+            firstEntry += part.count;
+        }
+        return new Dictionary(new TextVector(bytes, offsets, null), offsets.length - 1);
     }
 
     long getRetainedBytes() {
         return retainedBytes;
     }
 
-    /** Returns the codes of {@code values}, which are the column's rows from {@code firstRow}. May use {@code buffer}. */
-    LongVector encodeValues(Vector values, int firstRow, int count, long[] buffer) {
-        if (indexedValues instanceof DictionaryVector encoded) {
-            Codes.widenCodes(encoded.codes(), firstRow, count, buffer);
-        } else if (indexedValues != null) {
+    /** Returns the codes of {@code values}, which are the column's batch at {@code batchIndex}. May use {@code buffer}. */
+    LongVector encodeValues(Vector values, int batchIndex, int count, long[] buffer) {
+        if (dictionary != null || indexedValues != null) {
+            int[] indexes = values instanceof DictionaryVector encoded ? encoded.codes() : Selections.getIdentity();
+            long firstCode = firstCodes[batchIndex];
             for (int index = 0; index < count; index++) {
-                buffer[index] = (long) firstRow + index;
+                buffer[index] = firstCode + indexes[index];
             }
-        } else if (values instanceof DictionaryVector encoded) {
-            Codes.widenCodes(encoded.codes(), 0, count, buffer);
         } else if (values instanceof DoubleVector doubles) {
             for (int index = 0; index < count; index++) {
                 buffer[index] = Double.doubleToRawLongBits(doubles.values()[index]);
@@ -118,12 +163,5 @@ final class PayloadColumn {
                             .withNulls(nulls)
                     : new DictionaryVector(indexes, dictionary, nulls);
         }
-    }
-
-    private static boolean hasOwnCodes(Vector values, @Nullable Dictionary commonDictionary) {
-        return values instanceof LongVector
-                || values instanceof DoubleVector
-                || (values instanceof DictionaryVector encoded
-                        && encoded.dictionary().equals(commonDictionary));
     }
 }

@@ -18,6 +18,7 @@ import gangway.planner.algebra.QueryNode;
 import gangway.planner.algebra.WindowComputation;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
@@ -63,10 +64,15 @@ final class OperandList {
         return operands.stream().map(this::addOperand).toList();
     }
 
+    /** Omits a repeated key, which cannot affect the order. */
     List<SortKey> addSortKeys(List<OrderKey> keys) {
-        return keys.stream()
-                .map(key -> new SortKey(addOperand(key.expression()), key.isDescending(), key.isNullsFirst()))
-                .toList();
+        Map<Integer, SortKey> keysByColumn = new LinkedHashMap<>();
+        for (OrderKey key : keys) {
+            keysByColumn.computeIfAbsent(
+                    addOperand(key.expression()),
+                    column -> new SortKey(column, key.isDescending(), key.isNullsFirst()));
+        }
+        return List.copyOf(keysByColumn.values());
     }
 
     WindowCall addWindowCall(WindowComputation call) {

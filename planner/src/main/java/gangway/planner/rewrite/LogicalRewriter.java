@@ -1,14 +1,14 @@
 package gangway.planner.rewrite;
 
-import java.util.HashSet;
-import java.util.Map;
-import java.util.Set;
 import gangway.expression.Expression;
 import gangway.planner.algebra.ColumnAllocator;
 import gangway.planner.algebra.QueryNode;
 import gangway.planner.algebra.QueryNodes;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /** Applies the logical rewrites to an analyzed tree. An instance is used once. */
 public final class LogicalRewriter {
@@ -26,12 +26,16 @@ public final class LogicalRewriter {
     /** Returns a plan that computes only what {@code outputs} need, with each predicate as close to the scans as it can be. */
     public static LogicalPlan rewriteQuery(QueryNode tree, List<Expression> outputs) {
         Set<Integer> inlinedIds = new HashSet<>();
-while (true) {
-LogicalRewriter rewriter = new LogicalRewriter(tree, inlinedIds);
-QueryNode root = rewriter.rewriteTree(tree, QueryNodes.getColumnIds(outputs));
-Map<Integer, LogicalPlan.SharedQuery> queries = rewriter.sharedQueries.rewriteQueries(rewriter::rewriteTree);
-// Only the rewritten trees show which queries are better not shared.
-if (!inlinedIds.addAll(rewriter.sharedQueries.findPartlyReadIds())) { return new LogicalPlan(root, queries, rewriter.allocator); } }
+        while (true) {
+            LogicalRewriter rewriter = new LogicalRewriter(tree, inlinedIds);
+            QueryNode root = rewriter.rewriteTree(tree, QueryNodes.getColumnIds(outputs));
+            Map<Integer, LogicalPlan.SharedQuery> queries =
+                    rewriter.sharedQueries.rewriteQueries(rewriter::rewriteTree);
+            // Only the rewritten trees show which queries are better not shared.
+            if (!inlinedIds.addAll(rewriter.sharedQueries.findPartlyReadIds())) {
+                return new LogicalPlan(root, queries, rewriter.allocator);
+            }
+        }
     }
 
     private QueryNode rewriteTree(QueryNode tree, BitSet outputIds) {

@@ -1,11 +1,5 @@
 package gangway.planner.rewrite;
 
-import java.util.function.BiConsumer;
-import java.util.stream.Collectors;
-import gangway.expression.Expressions;
-import java.util.HashSet;
-import java.util.stream.IntStream;
-import gangway.planner.algebra.Repeatability;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
@@ -16,6 +10,7 @@ import gangway.expression.Expression;
 import gangway.expression.Expression.ColumnReference;
 import gangway.expression.Expression.Constant;
 import gangway.expression.Expression.Or;
+import gangway.expression.Expressions;
 import gangway.expression.function.FunctionRegistry;
 import gangway.expression.function.RowFailures;
 import gangway.planner.algebra.QueryNode;
@@ -23,15 +18,20 @@ import gangway.planner.algebra.QueryNode.Filter;
 import gangway.planner.algebra.QueryNode.Shared;
 import gangway.planner.algebra.QueryNode.SharedScan;
 import gangway.planner.algebra.QueryNodes;
+import gangway.planner.algebra.Repeatability;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Separates the shared queries of a statement from their references, and restricts each to the rows and columns that they read. */
 final class SharedQueries {
@@ -43,13 +43,13 @@ final class SharedQueries {
     private final SetMultimap<Integer, Expression> conditionsById = LinkedHashMultimap.create();
 
     /** The queries with a reference that needs all of their groups. */
-private final Set<Integer> fullyReadIds = new HashSet<>();
+    private final Set<Integer> fullyReadIds = new HashSet<>();
 
-private final Set<Integer> inlinedIds;
+    private final Set<Integer> inlinedIds;
 
-/** Each reference to a query of {@code inlinedIds} evaluates its own copy. */
-SharedQueries(QueryNode tree, Set<Integer> inlinedIds) {
-this.inlinedIds = inlinedIds;
+    /** Each reference to a query of {@code inlinedIds} evaluates its own copy. */
+    SharedQueries(QueryNode tree, Set<Integer> inlinedIds) {
+        this.inlinedIds = inlinedIds;
         collectQueries(tree);
     }
 
@@ -67,20 +67,36 @@ this.inlinedIds = inlinedIds;
     }
 
     /** Records what the references in a rewritten tree read. */
-    void recordReads(QueryNode tree) { if (!queriesById.isEmpty()) { recordReads(tree, findJoinedWithFilteredScan(tree)); } }
+    void recordReads(QueryNode tree) {
+        if (!queriesById.isEmpty()) {
+            recordReads(tree, findJoinedWithFilteredScan(tree));
+        }
+    }
 
-/**
- * Returns the queries that need not be shared, and of which each reference reads another part. A copy for each computes only
- * that part, also where a join selects it.
- */
-Set<Integer> findPartlyReadIds() {
-return conditionsById.keySet().stream().filter(id -> !fullyReadIds.contains(id) && Repeatability.isRepeatable(requireNonNull(queriesById.get(id)))).collect(Collectors.toSet()); }
+    /**
+     * Returns the queries that need not be shared, and of which each reference reads another part. A copy for each computes only
+     * that part, also where a join selects it.
+     */
+    Set<Integer> findPartlyReadIds() {
+        return conditionsById.keySet().stream()
+                .filter(id ->
+                        !fullyReadIds.contains(id) && Repeatability.isRepeatable(requireNonNull(queriesById.get(id))))
+                .collect(Collectors.toSet());
+    }
 
-private void recordReads(QueryNode node, BitSet joinedIds) {
-if (node instanceof Filter(SharedScan scan, Expression condition)) {
-recordRead(scan, Predicates.weakenPredicate(condition, term -> !FunctionRegistry.isVolatile(term) && !RowFailures.canFail(term)), joinedIds);
-} else if (node instanceof SharedScan scan) { recordRead(scan, Constant.TRUE, joinedIds);
-} else { QueryNodes.getInputs(node).forEach(input -> recordReads(input, joinedIds)); } }
+    private void recordReads(QueryNode node, BitSet joinedIds) {
+        if (node instanceof Filter(SharedScan scan, Expression condition)) {
+            recordRead(
+                    scan,
+                    Predicates.weakenPredicate(
+                            condition, term -> !FunctionRegistry.isVolatile(term) && !RowFailures.canFail(term)),
+                    joinedIds);
+        } else if (node instanceof SharedScan scan) {
+            recordRead(scan, Constant.TRUE, joinedIds);
+        } else {
+            QueryNodes.getInputs(node).forEach(input -> recordReads(input, joinedIds));
+        }
+    }
 
     /** Applies {@code rewriter} to each query that is read, after all trees that may read it. */
     Map<Integer, LogicalPlan.SharedQuery> rewriteQueries(BiFunction<QueryNode, BitSet, QueryNode> rewriter) {
@@ -101,10 +117,14 @@ recordRead(scan, Predicates.weakenPredicate(condition, term -> !FunctionRegistry
     }
 
     private void recordRead(SharedScan scan, Expression condition, BitSet joinedIds) {
-BitSet restrictedIds = Expressions.getColumnIndexes(condition);
-restrictedIds.or(joinedIds);
-BitSet resultIds = findAggregatedIds(requireNonNull(queriesById.get(scan.id())));
-if (IntStream.range(0, scan.columns().size()).noneMatch(index -> restrictedIds.get(scan.columns().get(index).index()) && !resultIds.get(scan.queryColumns().get(index).index()))) { fullyReadIds.add(scan.id()); }
+        BitSet restrictedIds = Expressions.getColumnIndexes(condition);
+        restrictedIds.or(joinedIds);
+        BitSet resultIds = findAggregatedIds(requireNonNull(queriesById.get(scan.id())));
+        if (IntStream.range(0, scan.columns().size())
+                .noneMatch(index -> restrictedIds.get(scan.columns().get(index).index())
+                        && !resultIds.get(scan.queryColumns().get(index).index()))) {
+            fullyReadIds.add(scan.id());
+        }
         columnsById.putAll(scan.id(), scan.queryColumns());
         conditionsById.put(
                 scan.id(),
@@ -120,25 +140,39 @@ if (IntStream.range(0, scan.columns().size()).noneMatch(index -> restrictedIds.g
         }
     }
 
-/** Returns the ids of the columns that a join of {@code tree} compares with a column of a filtered scan. */
-private static BitSet findJoinedWithFilteredScan(QueryNode tree) {
-BitSet filteredIds = new BitSet();
-BitSet joinedIds = new BitSet();
-for (QueryNode node : QueryNodes.listNodes(tree).reversed()) {
-if (node instanceof Filter(QueryNode.Scan scan, Expression _)) { filteredIds.or(QueryNodes.getOutputIds(scan)); }
-else if (node instanceof QueryNode.Join join) {
-Expressions.splitConjuncts(join.condition()).stream().map(Expressions::getColumnIndexes).filter(filteredIds::intersects).forEach(joinedIds::or); } }
-return joinedIds; }
+    /** Returns the ids of the columns that a join of {@code tree} compares with a column of a filtered scan. */
+    private static BitSet findJoinedWithFilteredScan(QueryNode tree) {
+        BitSet filteredIds = new BitSet();
+        BitSet joinedIds = new BitSet();
+        for (QueryNode node : QueryNodes.listNodes(tree).reversed()) {
+            if (node instanceof Filter(QueryNode.Scan scan, Expression _)) {
+                filteredIds.or(QueryNodes.getOutputIds(scan));
+            } else if (node instanceof QueryNode.Join join) {
+                Expressions.splitConjuncts(join.condition()).stream()
+                        .map(Expressions::getColumnIndexes)
+                        .filter(filteredIds::intersects)
+                        .forEach(joinedIds::or);
+            }
+        }
+        return joinedIds;
+    }
 
-/** Returns the ids of the columns that depend on an aggregate or window function, so that a filter on them saves no work. */
-private static BitSet findAggregatedIds(QueryNode query) {
-BitSet ids = new BitSet();
-BiConsumer<ColumnReference, Expression> propagator = (column, value) -> ids.set(column.index(), Expressions.getColumnIndexes(value).intersects(ids));
-for (QueryNode node : QueryNodes.listNodes(query).reversed()) {
-switch (node) {
-case QueryNode.Aggregate _, QueryNode.Window _ -> ids.or(QueryNodes.getColumnIds(QueryNodes.getDefinedColumns(node)));
-case QueryNode.Union union -> QueryNodes.mapColumns(union.columns(), union.rows().getFirst()).forEach(propagator);
-default -> {} }
-QueryNodes.getDerivedColumns(node).forEach(propagator); }
-return ids; }
+    /** Returns the ids of the columns that depend on an aggregate or window function, so that a filter on them saves no work. */
+    private static BitSet findAggregatedIds(QueryNode query) {
+        BitSet ids = new BitSet();
+        BiConsumer<ColumnReference, Expression> propagator = (column, value) ->
+                ids.set(column.index(), Expressions.getColumnIndexes(value).intersects(ids));
+        for (QueryNode node : QueryNodes.listNodes(query).reversed()) {
+            switch (node) {
+                case QueryNode.Aggregate _, QueryNode.Window _ ->
+                    ids.or(QueryNodes.getColumnIds(QueryNodes.getDefinedColumns(node)));
+                case QueryNode.Union union ->
+                    QueryNodes.mapColumns(union.columns(), union.rows().getFirst())
+                            .forEach(propagator);
+                default -> {}
+            }
+            QueryNodes.getDerivedColumns(node).forEach(propagator);
+        }
+        return ids;
+    }
 }
