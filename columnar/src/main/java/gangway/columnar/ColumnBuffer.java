@@ -37,6 +37,16 @@ public final class ColumnBuffer {
     /** Returns a buffer with one column of {@code batches}, which have {@code rowCount} rows in total. */
     public static ColumnBuffer concatenateColumn(DataType type, List<Batch> batches, int columnIndex, int rowCount) {
         ColumnBuffer column = new ColumnBuffer(type, Integer.MAX_VALUE, rowCount);
+        long textBytes = 0;
+        for (Batch batch : batches) {
+            textBytes += batch.getColumn(columnIndex) instanceof TextVector text
+                    ? text.offsets()[batch.rowCount()] - text.offsets()[0]
+                    : 0;
+        }
+        if (textBytes > 0) {
+            column.values.reserveRows(rowCount);
+            column.values.reserveBytes(Math.toIntExact(textBytes));
+        }
         for (Batch batch : batches) {
             column.appendRows(batch.getColumn(columnIndex), null, 0, batch.rowCount());
         }

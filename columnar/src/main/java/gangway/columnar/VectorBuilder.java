@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class VectorBuilder {
     private static final int ESTIMATED_OBJECT_BYTES = 48;
+    private static final int MIN_PREFETCHED_BYTES = 4 << 20;
     private static final long[] NO_LONGS = {};
     private static final double[] NO_DOUBLES = {};
     private static final byte[] NO_BYTES = {};
@@ -46,6 +47,10 @@ public final class VectorBuilder {
 
     private boolean hasNulls;
     private long variableObjectBytes;
+    /** Keeps the JIT from removing the reads of {@link #prefetchText}. */
+    @SuppressWarnings("unused")
+    private int prefetchChecksum;
+
     private int capacity;
     private int rowCount;
 
@@ -315,7 +320,22 @@ public final class VectorBuilder {
         }
     }
 
+    /** Reads each selected string in a loop without a branch, so that the cache misses overlap. */
+    private void prefetchText(TextVector source, int[] selection, int offset, int count) {
+        int[] sourceOffsets = source.offsets();
+        byte[] sourceBytes = source.bytes();
+        int checksum = 0;
+        for (int index = offset; index < offset + count; index++) {
+            checksum += sourceBytes[Math.min(sourceOffsets[selection[index]], sourceBytes.length - 1)]
+                    + sourceBytes[Math.min(sourceOffsets[selection[index] + 1], sourceBytes.length - 1)];
+        }
+        prefetchChecksum = checksum;
+    }
+
     private void copySelectedText(TextVector source, int[] selection, int offset, int count) {
+        if (source.bytes().length >= MIN_PREFETCHED_BYTES) {
+            prefetchText(source, selection, offset, count);
+        }
         int[] sourceOffsets = source.offsets();
         int start = offsets[rowCount];
         for (int index = 0; index < count; index++) {

@@ -20,7 +20,9 @@ public final class Accumulators {
             case AVG ->
                 new AverageAccumulator(call, createSum(call.getStateTypes().getFirst()));
             case ANY_VALUE ->
-                call.orderBy().isEmpty() ? createExtremum(type, false) : new FoldAccumulator(type, (first, _) -> first);
+                call.orderBy().isEmpty()
+                        ? new AnyValueAccumulator(createExtremum(type, false), new GroupPresence())
+                        : new FoldAccumulator(type, (first, _) -> first);
             case MIN, BOOL_AND -> createExtremum(type, false);
             case MAX, BOOL_OR -> createExtremum(type, true);
             case BIT_AND -> new FoldAccumulator(type, (left, right) -> (Long) left & (Long) right);

@@ -20,8 +20,12 @@ final class GroupPresence {
         groupCount = newGroupCount;
     }
 
+    boolean isComplete() {
+        return firstEmptyGroup == groupCount;
+    }
+
     void markGroups(int[] groups, boolean @Nullable [] nulls, int rowCount) {
-        if (firstEmptyGroup == groupCount) {
+        if (isComplete()) {
             return;
         }
         boolean[] flags = hasValue;

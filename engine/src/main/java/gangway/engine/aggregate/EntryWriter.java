@@ -2,6 +2,8 @@ package gangway.engine.aggregate;
 
 import com.google.common.math.IntMath;
 import gangway.columnar.Batch;
+import gangway.columnar.Buffers;
+import gangway.columnar.LongVector;
 import gangway.columnar.Vector;
 import gangway.engine.accumulator.Accumulators;
 import gangway.engine.accumulator.GroupedRowConsumer;
@@ -9,6 +11,7 @@ import gangway.engine.accumulator.MergeableAccumulator;
 import gangway.engine.key.KeyNumbering;
 import gangway.engine.vector.ConstantVectors;
 import gangway.plan.node.AggregateCall;
+import gangway.plan.node.PartialLayout;
 import java.util.Arrays;
 import java.util.function.Consumer;
 
@@ -20,6 +23,7 @@ final class EntryWriter {
     private final Vector[] emptyRows;
 
     private int capacity;
+    private long[] tags = {};
 
     EntryWriter(AggregationLayout layout, KeyNumbering keys) {
         this.layout = layout;
@@ -35,6 +39,11 @@ final class EntryWriter {
             Vector[] columns = emptyRows.clone();
             System.arraycopy(keys.gatherKeys(groups, count), 0, columns, 0, layout.keyTypes.size());
             System.arraycopy(entries, 0, columns, firstColumn, entries.length);
+            if (layout.partial.tagColumn() != PartialLayout.NO_TAG) {
+                tags = Buffers.ensureCapacity(tags, count);
+                Arrays.fill(tags, 0, count, setIndex);
+                columns[layout.partial.tagColumn()] = new LongVector(tags, null);
+            }
             output.accept(new Batch(count, columns));
         };
     }

@@ -25,7 +25,9 @@ import gangway.engine.vector.ConstantVectors;
 import gangway.engine.vector.Selections;
 import gangway.plan.node.AggregateCall;
 import gangway.plan.node.PartialLayout;
+import java.nio.IntBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -140,7 +142,11 @@ final class GroupTable {
             ((MergeableAccumulator) state.accumulator)
                     .addStates(groups, Columns.selectColumns(batch, state.stateColumns), batch.rowCount());
         }
-        collectValues(batch, true);
+        if (layout.partial.tagColumn() == PartialLayout.NO_TAG) {
+            collectValues(batch, true);
+        } else {
+            collectTaggedEntries(batch);
+        }
     }
 
     /** Returns how many of the {@code rowCount} rows that were added last have a group below {@code groupLimit}. */
@@ -188,15 +194,34 @@ final class GroupTable {
 
     /** Passes the state rows to {@code consumer}, and releases the table. */
     void moveGroups(Driver driver, Consumer<Batch> consumer) {
-        BatchReader stateRows =
-                readGroups((startGroup, count) -> createStateRows(getKeys(startGroup, count), startGroup, count));
+        emitGroups(driver, consumer);
+        release();
+    }
+
+    /** Passes the state rows to {@code consumer}. The table must then be cleared or released. */
+    void emitGroups(Driver driver, Consumer<Batch> consumer) {
+        BatchReader stateRows = readStateRows();
         for (Batch batch = stateRows.readBatch(); batch != null; batch = stateRows.readBatch()) {
             consumer.accept(batch);
         }
         for (int index = 0; index < valueSets.length; index++) {
             valueSets[index].moveEntries(driver, entryWriter.writeTo(index, consumer));
         }
-        release();
+    }
+
+    /** Merges the groups of {@code other} into this table, and releases it. */
+    void absorbGroups(GroupTable other, Driver driver) {
+        IntBuffer groupMap = IntBuffer.allocate(other.getGroupCount());
+        BatchReader stateRows = other.readStateRows();
+        for (Batch batch = stateRows.readBatch(); batch != null; batch = stateRows.readBatch()) {
+            addStateRows(batch);
+            groupMap.put(groups, 0, batch.rowCount());
+            driver.checkpoint();
+        }
+        for (int index = 0; index < valueSets.length; index++) {
+            valueSets[index].absorbEntries(other.valueSets[index], groupMap.array(), driver);
+        }
+        other.release();
     }
 
     BatchReader readResults(Driver driver) {
@@ -251,9 +276,34 @@ final class GroupTable {
 
     private void collectValues(Batch batch, boolean hasEntries) {
         for (int index = 0; index < valueSets.length; index++) {
-            valueSets[index].addRows(
-                    groups, batch, hasEntries, entryBypass == null ? null : entryWriter.writeTo(index, entryBypass));
+            addToSet(index, batch, hasEntries);
         }
+    }
+
+    private void collectTaggedEntries(Batch batch) {
+        LongVector tags = (LongVector) batch.getColumn(layout.partial.tagColumn());
+        BitSet setIndexes = new BitSet();
+        for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
+            if (!tags.isNull(rowIndex)) {
+                setIndexes.set((int) tags.values()[rowIndex]);
+            }
+        }
+        long[] isInSet = new long[batch.rowCount()];
+        Vector[] columns = batch.columns().clone();
+        columns[layout.partial.tagColumn()] = new LongVector(isInSet, tags.nulls());
+        setIndexes.stream().forEach(setIndex -> {
+            Arrays.setAll(isInSet, rowIndex -> tags.values()[rowIndex] == setIndex ? 1 : 0);
+            addToSet(setIndex, new Batch(batch.rowCount(), columns), true);
+        });
+    }
+
+    private void addToSet(int setIndex, Batch batch, boolean hasEntries) {
+        valueSets[setIndex].addRows(
+                groups, batch, hasEntries, entryBypass == null ? null : entryWriter.writeTo(setIndex, entryBypass));
+    }
+
+    private BatchReader readStateRows() {
+        return readGroups((startGroup, count) -> createStateRows(getKeys(startGroup, count), startGroup, count));
     }
 
     private BatchReader readGroups(RangeReader.RangeFunction function) {
@@ -308,9 +358,8 @@ final class GroupTable {
             Vector[] stateVectors = ((MergeableAccumulator) state.accumulator).getStates(startGroup, count);
             System.arraycopy(stateVectors, 0, columns, state.stateColumns[0], stateVectors.length);
         }
-        for (PartialLayout.ValueSet set : layout.partial.valueSets()) {
-            set.columns()
-                    .forEach(column -> columns[column] = ConstantVectors.getNulls(layout.stateRowTypes.get(column)));
+        for (int column = columns.length - 1; column >= 0 && columns[column] == null; column--) {
+            columns[column] = ConstantVectors.getNulls(layout.stateRowTypes.get(column));
         }
         return new Batch(count, columns);
     }

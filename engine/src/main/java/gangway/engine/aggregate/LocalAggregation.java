@@ -68,10 +68,19 @@ abstract class LocalAggregation implements Operator {
                 && revisitCount < groupCount / 3
                 && (groupCount + revisitCount) * groupCount > 2 * revisitCount * MAX_CACHED_GROUP_COUNT;
         boolean isPartitioningCheaper = isMergeLocal() && isPartitioningCheaper(table, batch.rowCount());
-        if (!table.tryReserveMemory() || isPartitioningCheaper || (isRarelyRevisited && isMergeExpected())) {
+        boolean hasMemory = table.tryReserveMemory();
+        if (!hasMemory || isPartitioningCheaper || (isRarelyRevisited && isMergeExpected())) {
             isBypassed = layout.partial.valueSets().isEmpty()
                     && (isPartitioningCheaper || tableRowCount - groupCount < tableRowCount / 3);
-            flushGroups();
+            if (hasMemory && !isBypassed) {
+                // The arrays have the right size, and are still in the CPU cache.
+                table.emitGroups(driver, stateConsumer::processBatch);
+                table.clear();
+                tableRowCount = 0;
+                revisitCount = 0;
+            } else {
+                flushGroups();
+            }
         }
     }
 

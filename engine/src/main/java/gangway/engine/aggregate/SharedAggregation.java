@@ -104,10 +104,7 @@ public final class SharedAggregation {
         GroupTable merged = Collections.max(finishedTables, Comparator.comparingLong(GroupTable::getStateRowCount));
         finishedTables.remove(merged);
         while (!finishedTables.isEmpty()) {
-            finishedTables.remove().moveGroups(driver, batch -> {
-                merged.addStateRows(batch);
-                driver.checkpoint();
-            });
+            merged.absorbGroups(finishedTables.remove(), driver);
             if (!merged.tryReserveMemory()) {
                 finishedTables.add(merged);
                 return null;

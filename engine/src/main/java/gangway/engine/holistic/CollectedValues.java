@@ -9,6 +9,7 @@ import gangway.columnar.Buffers;
 import gangway.columnar.Codes;
 import gangway.columnar.DataType;
 import gangway.columnar.DoubleVector;
+import gangway.columnar.Gatherer;
 import gangway.columnar.LongVector;
 import gangway.columnar.TypeKind;
 import gangway.columnar.Vector;
@@ -75,19 +76,14 @@ public final class CollectedValues {
                 inputTypes,
                 Ints.toArray(call.argumentColumns().subList(0, definition.getValueColumnCount())),
                 call.filterColumn());
-        entryBinding = new ArgumentBinding(
-                call,
-                layout.types(),
-                entryColumns,
-                call.function().ignoresNulls()
-                        ? AggregateCall.NO_FILTER
-                        : definition.columns().getLast());
+        entryBinding = new ArgumentBinding(call, layout.types(), entryColumns, findEntryFilter(layout));
         skippedEntries = new RowBuffer(Columns.concatenateTypes(entryTypes, List.of(DataType.INTEGER)));
         values = createValues();
     }
 
     /**
-     * Adds rows of the aggregation's input, or of its partial layout if {@code hasEntries}.
+     * Adds rows of the aggregation's input, or of its partial layout if {@code hasEntries}. A tag must have been replaced
+     * by whether it is that of this set.
      *
      * @param bypass if not null, it receives the entries whose duplicates are not worth removing
      */
@@ -104,6 +100,15 @@ public final class CollectedValues {
                         batch);
     }
 
+    /** Takes over the entries of {@code other}, whose groups {@code groupMap} translates. */
+    public void absorbEntries(CollectedValues other, int[] groupMap, Driver driver) {
+        int[] mappedGroups = new int[Batch.MAX_ROW_COUNT];
+        other.moveEntries(driver, (groups, columns, count) -> {
+            Gatherer.gatherInts(groupMap, groups, 0, count, mappedGroups, 0);
+            addEntries(mappedGroups, columns, count, null);
+        });
+    }
+
     public long getEntryCount() {
         return values.getEntryCount() + skippedEntries.getRowCount();
     }
@@ -115,7 +120,7 @@ public final class CollectedValues {
     /** Removes the entries, and passes them to {@code consumer}. */
     public void moveEntries(Driver driver, GroupedRowConsumer consumer) {
         boolean ignoresCounts = definition.isCounted() && calls.getFirst().isDistinct();
-        values.readEntries(true, (groups, columns, count) -> {
+        values.readRows((groups, columns, count) -> {
             if (ignoresCounts) {
                 columns[columns.length - 1] = ConstantVectors.ONES;
             }
@@ -238,7 +243,7 @@ public final class CollectedValues {
             }
             if (bypass == null && shouldPartitionTexts()) {
                 GroupedValues partitioned = new PartitionedTexts();
-                values.readEntries(true, partitioned);
+                values.readRows(partitioned);
                 values = partitioned;
             }
         } else if (bypass != null) {
@@ -249,6 +254,16 @@ public final class CollectedValues {
             skippedEntries.appendBatch(
                     new Batch(count, Columns.concatenateColumns(columns, new LongVector(wideGroups, null))));
         }
+    }
+
+    /** Returns the column that is true in the rows of this set, unless those are the rows with a value. */
+    private int findEntryFilter(PartialLayout layout) {
+        if (layout.tagColumn() != PartialLayout.NO_TAG) {
+            return layout.tagColumn();
+        }
+        return calls.getFirst().function().ignoresNulls()
+                ? AggregateCall.NO_FILTER
+                : definition.columns().getLast();
     }
 
     private boolean shouldPartitionTexts() {

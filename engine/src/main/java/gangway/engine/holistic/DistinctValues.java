@@ -3,13 +3,12 @@ package gangway.engine.holistic;
 import com.google.common.primitives.Longs;
 import gangway.columnar.Batch;
 import gangway.columnar.Buffers;
-import gangway.columnar.Codes;
 import gangway.columnar.DataType;
-import gangway.columnar.LongVector;
 import gangway.columnar.Vector;
 import gangway.columnar.simd.ReductionLoops;
 import gangway.engine.accumulator.GroupedRowConsumer;
 import gangway.engine.key.KeyTable;
+import java.nio.LongBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,19 +19,19 @@ import org.jspecify.annotations.Nullable;
 final class DistinctValues implements GroupedValues {
     private static final long MIN_BITMAP_BITS = 1 << 21;
     private static final long MAX_BITMAP_BITS = 1L << 31;
-    private static final int MAX_BITS_PER_ENTRY = 256;
+    private static final int MAX_BITS_PER_ENTRY = 128;
 
     private final KeyTable values;
     /** Has the bit {@code valueId << groupBitCount | group} of each entry. */
     private long[] bitmap = {};
 
     private int groupBitCount;
-    /** Replaces the bitmap once that would be too sparse. */
-    private @Nullable GroupedKeyTable sparseEntries;
+    /** Replaces the bitmap once that would be too sparse. It holds the same bit indexes. */
+    private @Nullable SortedLongSet sparseEntries;
 
     private long entryCount;
     private int[] valueIds = {};
-    private long[] wideValueIds = {};
+    private long[] pairs = {};
 
     DistinctValues(List<DataType> types) {
         values = new KeyTable(types);
@@ -42,9 +41,7 @@ final class DistinctValues implements GroupedValues {
     public void addValues(int[] groups, Vector[] columns, int rowCount) {
         valueIds = Buffers.ensureCapacity(valueIds, rowCount);
         values.insertKeys(columns, rowCount, valueIds);
-        if (sparseEntries == null) {
-            growBitmap(ReductionLoops.findBounds(groups, rowCount).maximum());
-        }
+        growEntries(ReductionLoops.findBounds(groups, rowCount).maximum());
         addEntries(groups, valueIds, rowCount);
     }
 
@@ -61,15 +58,31 @@ final class DistinctValues implements GroupedValues {
     public void readEntries(boolean needsValues, GroupedRowConsumer consumer) {
         EntryConsumer decoder = (groups, ids, count) ->
                 consumer.addValues(groups, needsValues ? values.gatherKeys(ids, count) : new Vector[0], count);
+        readPairs(bitmap, sparseEntries, groupBitCount, entryCount, decoder);
+    }
+
+    private static void readPairs(
+            long[] bitmap,
+            @Nullable SortedLongSet sparseEntries,
+            int groupBitCount,
+            long entryCount,
+            EntryConsumer decoder) {
         if (sparseEntries == null) {
             readBitmap(bitmap, groupBitCount, entryCount, decoder);
             return;
         }
-        sparseEntries.readEntries((groups, columns, count) -> {
-            valueIds = Buffers.ensureCapacity(valueIds, count);
-            Codes.narrowCodes(((LongVector) columns[0]).values(), count, valueIds);
-            decoder.acceptEntries(groups, valueIds, count);
-        });
+        LongBuffer members = sparseEntries.listMembers();
+        int[] groups = new int[Math.min(members.remaining(), Batch.MAX_ROW_COUNT)];
+        int[] ids = new int[groups.length];
+        while (members.hasRemaining()) {
+            int count = Math.min(members.remaining(), groups.length);
+            for (int index = 0; index < count; index++) {
+                long pair = members.get();
+                groups[index] = (int) pair & ((1 << groupBitCount) - 1);
+                ids[index] = (int) (pair >>> groupBitCount);
+            }
+            decoder.acceptEntries(groups, ids, count);
+        }
     }
 
     @Override
@@ -83,23 +96,28 @@ final class DistinctValues implements GroupedValues {
     }
 
     /** Makes room for all values and for the groups up to {@code maxGroup}, or gives up the bitmap. */
-    private void growBitmap(int maxGroup) {
+    private void growEntries(int maxGroup) {
         int previousBitCount = groupBitCount;
         groupBitCount = Math.max(groupBitCount, Integer.SIZE - Integer.numberOfLeadingZeros(maxGroup));
         long bitCount = (long) values.getKeyCount() << groupBitCount;
-        boolean isSparse = bitCount
-                > Math.clamp(MAX_BITS_PER_ENTRY * (entryCount + Batch.MAX_ROW_COUNT), MIN_BITMAP_BITS, MAX_BITMAP_BITS);
+        boolean isSparse = sparseEntries != null
+                || bitCount
+                        > Math.clamp(
+                                MAX_BITS_PER_ENTRY * (entryCount + Batch.MAX_ROW_COUNT),
+                                MIN_BITMAP_BITS,
+                                MAX_BITMAP_BITS);
         int wordCount = isSparse ? 0 : (int) Math.ceilDiv(bitCount, Long.SIZE);
-        if (!isSparse && groupBitCount == previousBitCount) {
+        if (isSparse == (sparseEntries != null) && groupBitCount == previousBitCount) {
             bitmap = Longs.ensureCapacity(bitmap, wordCount, wordCount);
             return;
         }
         long[] previousBitmap = bitmap;
+        SortedLongSet previousEntries = sparseEntries;
         long previousEntryCount = entryCount;
         bitmap = new long[wordCount];
-        sparseEntries = isSparse ? new GroupedKeyTable(List.of(DataType.INTEGER)) : null;
+        sparseEntries = isSparse ? new SortedLongSet() : null;
         entryCount = 0;
-        readBitmap(previousBitmap, previousBitCount, previousEntryCount, this::addEntries);
+        readPairs(previousBitmap, previousEntries, previousBitCount, previousEntryCount, this::addEntries);
     }
 
     private void addEntries(int[] groups, int[] ids, int count) {
@@ -107,10 +125,12 @@ final class DistinctValues implements GroupedValues {
             entryCount += setBits(bitmap, groupBitCount, groups, ids, count);
             return;
         }
-        wideValueIds = Buffers.ensureCapacity(wideValueIds, count);
-        Codes.widenCodes(ids, 0, count, wideValueIds);
-        sparseEntries.insertEntries(groups, new Vector[] {new LongVector(wideValueIds, null)}, count);
-        entryCount = sparseEntries.getEntryCount();
+        pairs = Buffers.ensureCapacity(pairs, count);
+        for (int index = 0; index < count; index++) {
+            pairs[index] = ((long) ids[index] << groupBitCount) | groups[index];
+        }
+        sparseEntries.addMembers(pairs, count);
+        entryCount = sparseEntries.estimateCount();
     }
 
     /** Returns the number of bits that were clear. */

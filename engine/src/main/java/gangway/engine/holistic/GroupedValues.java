@@ -4,11 +4,16 @@ import gangway.engine.accumulator.GroupedRowConsumer;
 
 /** The distinct values of each group. A value has one or more columns. Not thread-safe. */
 sealed interface GroupedValues extends GroupedRowConsumer permits DistinctValues, CountedValues, PartitionedTexts {
-    /** Returns the number of distinct pairs of a group and a value. */
+    /** Returns the number of distinct pairs of a group and a value. It is exact only for counted values. */
     long getEntryCount();
 
     /** Passes each entry to {@code consumer}, in batches. Unless {@code needsValues}, their columns are unspecified. */
     void readEntries(boolean needsValues, GroupedRowConsumer consumer);
+
+    /** Like {@link #readEntries}, for a consumer that needs the values and accepts duplicates. */
+    default void readRows(GroupedRowConsumer consumer) {
+        readEntries(true, consumer);
+    }
 
     long getRetainedBytes();
 }

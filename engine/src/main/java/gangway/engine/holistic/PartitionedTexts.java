@@ -93,7 +93,6 @@ final class PartitionedTexts implements GroupedValues {
         }
     }
 
-    /** Includes the duplicates that are not removed yet. */
     @Override
     public long getEntryCount() {
         return recordCount;
@@ -101,24 +100,30 @@ final class PartitionedTexts implements GroupedValues {
 
     @Override
     public void readEntries(boolean needsValues, GroupedRowConsumer consumer) {
-        int[] groups = new int[BatchSizes.computeRowLimit(chunkBytes, recordCount)];
-        VectorBuilder values = new VectorBuilder(DataType.TEXT);
-        Runnable flush = () -> {
-            consumer.addValues(groups, new Vector[] {values.build()}, values.getRowCount());
-            values.clear();
-        };
+        BatchWriter writer = new BatchWriter(needsValues, consumer);
         for (Log log : logs) {
-            readDistinctRecords(log, (_, group, bytes, offset, length) -> {
-                groups[values.getRowCount()] = group;
-                values.appendText(bytes, offset, needsValues ? length : 0);
-                if (values.getRowCount() == groups.length) {
-                    flush.run();
+            readDistinctRecords(log, writer);
+        }
+        writer.flushRows();
+    }
+
+    @Override
+    public void readRows(GroupedRowConsumer consumer) {
+        BatchWriter writer = new BatchWriter(true, consumer);
+        for (Log log : logs) {
+            for (Chunk chunk : log.chunks) {
+                for (int offset = 0, length; offset < chunk.length; offset += HEADER_BYTES + length) {
+                    length = (int) INTS.get(chunk.bytes, offset + LENGTH_OFFSET);
+                    writer.acceptRecord(
+                            0,
+                            (int) INTS.get(chunk.bytes, offset + GROUP_OFFSET),
+                            chunk.bytes,
+                            offset + HEADER_BYTES,
+                            length);
                 }
-            });
+            }
         }
-        if (values.getRowCount() > 0) {
-            flush.run();
-        }
+        writer.flushRows();
     }
 
     @Override
@@ -198,5 +203,37 @@ final class PartitionedTexts implements GroupedValues {
                         bytes,
                         offset,
                         offset + HEADER_BYTES + length);
+    }
+
+    private final class BatchWriter implements RecordConsumer {
+        private final boolean needsValues;
+        private final GroupedRowConsumer consumer;
+        private final int[] groups = new int[BatchSizes.computeRowLimit(chunkBytes, recordCount)];
+        private final VectorBuilder values = new VectorBuilder(DataType.TEXT);
+        private int count;
+
+        BatchWriter(boolean needsValues, GroupedRowConsumer consumer) {
+            this.needsValues = needsValues;
+            this.consumer = consumer;
+        }
+
+        @Override
+        public void acceptRecord(int hash, int group, byte[] bytes, int offset, int length) {
+            groups[count++] = group;
+            if (needsValues) {
+                values.appendText(bytes, offset, length);
+            }
+            if (count == groups.length) {
+                flushRows();
+            }
+        }
+
+        void flushRows() {
+            if (count > 0) {
+                consumer.addValues(groups, needsValues ? new Vector[] {values.build()} : new Vector[0], count);
+                values.clear();
+                count = 0;
+            }
+        }
     }
 }

@@ -11,12 +11,18 @@ import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
 import gangway.engine.accumulator.GroupedRowConsumer;
 import gangway.engine.accumulator.PercentileAccumulator;
+import gangway.engine.vector.ConstantVectors;
 import gangway.expression.AggregateFunction;
 import gangway.plan.node.AggregateCall;
+import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 
 /** Computes percentiles of counted longs or doubles in linear time: it orders the values by group, and selects within each. */
 final class PercentileSelector implements GroupedRowConsumer {
+    private static final int SAMPLE_SIZE = 128;
+    private static final int SAMPLE_MARGIN = 6;
+
     private final Runnable checkpoint;
     /** The index of each group's first value, and the value count. Until the last value, the size of each group. */
     private final int[] groupOffsets;
@@ -25,7 +31,9 @@ final class PercentileSelector implements GroupedRowConsumer {
     /** The values, as longs with the same order. */
     private long[] images;
 
-    private long[] rowCounts;
+    /** Null while every value stands for one row. */
+    private long @Nullable [] rowCounts;
+
     private int valueCount;
 
     /** Creates a selector that must receive exactly {@code totalCount} non-null values. */
@@ -34,7 +42,6 @@ final class PercentileSelector implements GroupedRowConsumer {
         groupOffsets = new int[groupCount + 1];
         groupByValue = new int[totalCount];
         images = new long[totalCount];
-        rowCounts = new long[totalCount];
     }
 
     static boolean canCompute(AggregateCall call) {
@@ -53,7 +60,14 @@ final class PercentileSelector implements GroupedRowConsumer {
         } else {
             System.arraycopy(((LongVector) columns[0]).values(), 0, images, valueCount, count);
         }
-        System.arraycopy(((LongVector) columns[1]).values(), 0, rowCounts, valueCount, count);
+        long[] counts = ((LongVector) columns[1]).values();
+        if (rowCounts == null && !Arrays.equals(counts, 0, count, ConstantVectors.ONES.values(), 0, count)) {
+            rowCounts = new long[images.length];
+            Arrays.fill(rowCounts, 0, valueCount, 1);
+        }
+        if (rowCounts != null) {
+            System.arraycopy(counts, 0, rowCounts, valueCount, count);
+        }
         System.arraycopy(groups, 0, groupByValue, valueCount, count);
         valueCount += count;
         if (valueCount == images.length) {
@@ -86,15 +100,20 @@ final class PercentileSelector implements GroupedRowConsumer {
         for (int group = 1; group < groupOffsets.length; group++) {
             groupOffsets[group] += groupOffsets[group - 1];
         }
-        long[] orderedImages = new long[valueCount];
-        long[] orderedCounts = new long[valueCount];
+        // Each group is replaced by the new index of its value.
         for (int index = 0; index < valueCount; index++) {
-            int target = --groupOffsets[groupByValue[index]];
-            orderedImages[target] = images[index];
-            orderedCounts[target] = rowCounts[index];
+            groupByValue[index] = --groupOffsets[groupByValue[index]];
         }
-        images = orderedImages;
-        rowCounts = orderedCounts;
+        images = scatterValues(images, groupByValue);
+        rowCounts = rowCounts == null ? null : scatterValues(rowCounts, groupByValue);
+    }
+
+    private static long[] scatterValues(long[] values, int[] targets) {
+        long[] scattered = new long[values.length];
+        for (int index = 0; index < values.length; index++) {
+            scattered[targets[index]] = values[index];
+        }
+        return scattered;
     }
 
     private Object selectPercentile(AggregateCall call, int start, int end, double fraction) {
@@ -123,7 +142,7 @@ final class PercentileSelector implements GroupedRowConsumer {
             if (high - low > Batch.MAX_ROW_COUNT) {
                 checkpoint.run();
             }
-            long pivot = images[ThreadLocalRandom.current().nextInt(low, high)];
+            long pivot = choosePivot(low, high, remainingRank);
             int lessEnd = pivot == Long.MIN_VALUE ? low : partitionImages(low, high, pivot - 1);
             // Images equal to the pivot are split off only if that is needed for progress.
             int frontEnd = lessEnd > low ? lessEnd : partitionImages(low, high, pivot);
@@ -140,6 +159,20 @@ final class PercentileSelector implements GroupedRowConsumer {
         return high;
     }
 
+    /** For a long range, returns a value that is probably just beyond {@code rank}, seen from the nearer end. */
+    private long choosePivot(int start, int end, long rank) {
+        if (end - start <= Batch.MAX_ROW_COUNT) {
+            return images[ThreadLocalRandom.current().nextInt(start, end)];
+        }
+        long[] sample = ThreadLocalRandom.current()
+                .ints(SAMPLE_SIZE, start, end)
+                .mapToLong(index -> images[index])
+                .sorted()
+                .toArray();
+        int index = (int) ((double) rank / countRows(start, end) * SAMPLE_SIZE);
+        return sample[index + (index < SAMPLE_SIZE / 2 ? SAMPLE_MARGIN : -SAMPLE_MARGIN)];
+    }
+
     /** Moves the images up to {@code maximum} to the front of the range without a branch, and returns where they end. */
     private int partitionImages(int start, int end, long maximum) {
         long[] values = images;
@@ -147,17 +180,22 @@ final class PercentileSelector implements GroupedRowConsumer {
         int frontEnd = start;
         for (int index = start; index < end; index++) {
             long value = values[index];
-            long count = counts[index];
             values[index] = values[frontEnd];
-            counts[index] = counts[frontEnd];
             values[frontEnd] = value;
-            counts[frontEnd] = count;
+            if (counts != null) {
+                long count = counts[index];
+                counts[index] = counts[frontEnd];
+                counts[frontEnd] = count;
+            }
             frontEnd += value <= maximum ? 1 : 0;
         }
         return frontEnd;
     }
 
     private long countRows(int start, int end) {
+        if (rowCounts == null) {
+            return (long) end - start;
+        }
         long rowCount = 0;
         for (int index = start; index < end; index++) {
             rowCount += rowCounts[index];

@@ -1,12 +1,12 @@
 package gangway.engine.key;
 
-import com.google.common.math.IntMath;
 import gangway.columnar.ByteWords;
 import gangway.columnar.DataType;
 import gangway.columnar.Dictionary;
 import gangway.columnar.TextVector;
 import gangway.columnar.VectorBuilder;
 import gangway.engine.vector.Prefetcher;
+import java.util.Arrays;
 
 /** Numbers distinct strings from 0. Several threads may find strings while none inserts. */
 final class StringTable {
@@ -19,18 +19,23 @@ final class StringTable {
     private TextVector strings;
     private long[] slots;
 
+    StringTable() {
+        this(0, 0, new long[16]);
+    }
+
     /** Creates an empty table with room for {@code stringCount} strings of {@code byteCount} bytes in total. */
-    StringTable(int stringCount, int byteCount) {
+    private StringTable(int stringCount, int byteCount, long[] slots) {
         builder.reserveRows(stringCount);
         builder.reserveBytes(byteCount);
         strings = (TextVector) builder.build();
-        slots = new long[IntMath.ceilingPowerOfTwo(Math.max(16, 2 * stringCount))];
+        this.slots = slots;
     }
 
-    /** Returns an empty table with room for a few more strings than this one has. */
+    /** Returns an empty table with room for a few more strings than this one, which must not be used again. */
     StringTable createSuccessor() {
         int byteCount = strings.offsets()[getSize()];
-        return new StringTable(getSize() + getSize() / 8, byteCount + byteCount / 8);
+        Arrays.fill(slots, HashSlots.EMPTY);
+        return new StringTable(getSize() + getSize() / 8, byteCount + byteCount / 8, slots);
     }
 
     /**

@@ -34,7 +34,7 @@ public final class TextKeyEncoder implements KeyEncoder {
     private int[] outputCodes = {};
 
     public TextKeyEncoder() {
-        this(new StringTable(0, 0), false);
+        this(new StringTable(), false);
     }
 
     private TextKeyEncoder(StringTable strings, boolean isReadOnly) {

@@ -7,17 +7,23 @@ import gangway.engine.memory.MemoryReservation;
 import gangway.engine.memory.TaskResources;
 import gangway.engine.pipeline.Driver;
 import gangway.engine.vector.BatchBuffer;
+import gangway.engine.vector.BatchSizes;
 import gangway.engine.vector.RowBuffer;
 import gangway.plan.node.SortKey;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A stable sort of any number of rows. It sorts its buffer into a run when that is very large or memory is
+ * A stable sort of any number of rows. It sorts its buffer into runs when that is very large or memory is
  * refused, and merges the runs at the end. Not thread-safe.
  */
 public final class ExternalSorter {
     private static final long MAX_BUFFER_BYTES = 256 << 20;
+    /** Rows that must be merged anyway are sorted in parts that fit in the CPU cache. */
+    private static final long RUN_BYTES = 16 << 20;
 
     private final List<DataType> types;
     private final List<SortKey> keys;
@@ -44,10 +50,12 @@ public final class ExternalSorter {
     private void reserveBuffer(Driver driver) {
         // Sorting concatenates the buffered batches, so two copies exist for a moment.
         if (!memory.tryResize(2 * rows.getRetainedBytes() + BatchSorter.BYTES_PER_ROW * rows.getRowCount())) {
-            runs.moveToDisk(driver);
-            finishRun(driver);
+            if (rows.getRetainedBytes() <= RUN_BYTES) {
+                runs.moveToDisk(driver);
+            }
+            finishRuns(driver);
         } else if (rows.getRetainedBytes() > MAX_BUFFER_BYTES) {
-            finishRun(driver);
+            finishRuns(driver);
         }
     }
 
@@ -69,11 +77,11 @@ public final class ExternalSorter {
     public BatchReader readSorted(Driver driver) {
         if (runs.isEmpty()) {
             long sortedBytes = rows.getRetainedBytes() + Integer.BYTES * rows.getRowCount();
-            BatchReader sorted = sortBufferedRows(driver);
+            BatchReader sorted = sortBatches(rows.removeBatches(), driver);
             memory.resize(sortedBytes);
             return sorted;
         }
-        finishRun(driver);
+        finishRuns(driver);
         return runs.readMerged(driver);
     }
 
@@ -83,13 +91,25 @@ public final class ExternalSorter {
         runs.release();
     }
 
-    private BatchReader sortBufferedRows(Driver driver) {
-        Batch batch = BatchBuffer.concatenateBatches(types, rows.removeBatches());
+    private BatchReader sortBatches(List<Batch> batches, Driver driver) {
+        Batch batch = BatchBuffer.concatenateBatches(types, batches);
         return BatchSorter.readSorted(types, keys, batch, driver::checkpoint);
     }
 
-    private void finishRun(Driver driver) {
-        runs.addRun(sortBufferedRows(driver), driver);
+    private void finishRuns(Driver driver) {
+        long remainingBytes = rows.getRetainedBytes();
+        Queue<Batch> batches = new ArrayDeque<>(rows.removeBatches());
+        while (!batches.isEmpty()) {
+            memory.shrink(remainingBytes + 4 * RUN_BYTES);
+            List<Batch> part = new ArrayList<>();
+            long partBytes = 0;
+            while (partBytes < RUN_BYTES && !batches.isEmpty()) {
+                part.add(batches.remove());
+                partBytes += BatchSizes.estimateBytes(part.getLast());
+            }
+            runs.addRun(sortBatches(part, driver), driver);
+            remainingBytes -= remainingBytes * part.size() / (part.size() + batches.size());
+        }
         memory.release();
     }
 }

@@ -6,12 +6,12 @@ import java.math.RoundingMode;
 import java.util.Arrays;
 
 /**
- * Sorts distinct, non-negative longs that are already ascending wherever their upper bits are equal. Not thread-safe.
+ * Sorts non-negative longs. Not thread-safe.
  *
  * <p>It sorts by a prefix of the differing bits, least significant digit first, which has no branch on the data. The prefix
  * is a few bits longer than the logarithm of the length, so few words tie in it unless they are skewed.
  */
-final class WordSorter {
+public final class WordSorter {
     private static final int MAX_INSERTION_SORT_LENGTH = 24;
     private static final int MAX_DIGIT_BIT_COUNT = 11;
     private static final int EXTRA_PREFIX_BIT_COUNT = 4;
@@ -19,8 +19,8 @@ final class WordSorter {
     private long[] scattered = {};
     private int[] offsets = {};
 
-    /** Sorts a range by the bits above the lowest {@code ignoredBitCount}. */
-    void sortWords(long[] words, int start, int end, int ignoredBitCount) {
+    /** Sorts a range in which the words that differ only in their lowest {@code ignoredBitCount} bits are already ascending. */
+    public void sortWords(long[] words, int start, int end, int ignoredBitCount) {
         if (end - start <= MAX_INSERTION_SORT_LENGTH) {
             sortByInsertion(words, start, end);
             return;

@@ -215,16 +215,19 @@ final class NodeFormatter {
     private Description describeAggregate(Aggregate aggregate, List<String> names) {
         List<String> keyNames = selectNames(aggregate.groupColumns(), names);
         PartialLayout layout = PartialLayout.of(List.of(), aggregate.calls());
-        List<Integer> callByColumn = new ArrayList<>();
+        List<Integer> callByColumn =
+                new ArrayList<>(Collections.nCopies(layout.types().size(), 0));
         for (int index = 0; index < aggregate.calls().size(); index++) {
-            callByColumn.addAll(
-                    Collections.nCopies(layout.stateColumns().get(index).size(), index));
+            for (int column : layout.stateColumns().get(index)) {
+                callByColumn.set(column, index);
+            }
         }
         List<Integer> firstColumns =
                 new ArrayList<>(Lists.transform(layout.stateColumns(), columns -> Iterables.getFirst(columns, 0)));
         for (PartialLayout.ValueSet set : layout.valueSets()) {
-            callByColumn.addAll(
-                    Collections.nCopies(set.columns().size(), set.callIndexes().getFirst()));
+            set.columns()
+                    .forEach(
+                            column -> callByColumn.set(column, set.callIndexes().getFirst()));
             set.callIndexes()
                     .forEach(index -> firstColumns.set(index, set.columns().getFirst()));
         }

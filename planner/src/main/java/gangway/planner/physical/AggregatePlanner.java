@@ -76,7 +76,7 @@ final class AggregatePlanner {
                     && !Costs.isHotKey(
                             input.context().estimateValues(keys.getFirst()).estimateLargestShare(true),
                             input.locality().taskCount());
-            if (aggregation.hasPartialStep() && !isPartialUseless) {
+            if (aggregation.hasPartialStep() && !isPartialUseless && !areOrderedValuesUnique(input, aggregation)) {
                 return mergeStates(
                         aggregation.addStep(input, Aggregate.Step.PARTIAL, aggregation.estimatePartialRows(input)),
                         aggregation,
@@ -88,6 +88,17 @@ final class AggregatePlanner {
         return aggregation.measures().stream().allMatch(Measure::isOrderIndependent)
                 ? result
                 : result.forbidReplication();
+    }
+
+    /** Returns whether the values of some ordered set are known to repeat too rarely for a partial step to count them. */
+    private static boolean areOrderedValuesUnique(Subplan input, Aggregation aggregation) {
+        return aggregation.measures().stream()
+                .anyMatch(measure -> measure.function().isOrderedSet()
+                        && input.context()
+                                .estimateValues(measure.arguments().getFirst())
+                                .hasStatistics()
+                        && new Aggregation(aggregation.keys(), List.of(measure)).estimatePartialRows(input)
+                                > MAX_PARTIAL_FRACTION * input.rowCount());
     }
 
     /** Merges {@code states}, which has the output layout of a partial step. */
