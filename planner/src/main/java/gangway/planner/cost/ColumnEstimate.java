@@ -145,6 +145,12 @@ public record ColumnEstimate(
                 fraction == 1 ? frequentFractions : Map.of());
     }
 
+    /** Returns the estimate of the same values in a type with other hashes. */
+    ColumnEstimate withoutFrequentValues() {
+        return new ColumnEstimate(
+                distinctCount, domainSize, sourceRowCount, nullFraction, minimum, maximum, byteCount, Map.of());
+    }
+
     public ColumnEstimate withNullFraction(double fraction) {
         return new ColumnEstimate(
                 distinctCount, domainSize, sourceRowCount, fraction, minimum, maximum, byteCount, frequentFractions);

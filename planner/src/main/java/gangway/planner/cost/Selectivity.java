@@ -1,5 +1,6 @@
 package gangway.planner.cost;
 
+import gangway.columnar.DataType;
 import gangway.columnar.ValueDomain;
 import gangway.expression.Expression;
 import gangway.expression.Expression.ArrayComparison;
@@ -99,6 +100,10 @@ public final class Selectivity {
     public ColumnEstimate estimateValues(Expression expression) {
         if (expression instanceof ColumnReference column) {
             return columns.apply(column.index());
+        }
+        if (expression instanceof Expression.Cast(ColumnReference column, DataType type, boolean _)
+                && type.equals(DataType.DOUBLE)) {
+            return estimateValues(column).withoutFrequentValues();
         }
         List<Expression> children = Expressions.getChildren(expression);
         double distinctCount = switch (expression) {
