@@ -8,6 +8,9 @@ import java.util.Arrays;
 
 /** Consecutive unsigned little-endian fields of {@code bitWidth} bits, from bit {@code firstBit} of {@code bytes}. */
 record BitStream(byte[] bytes, int firstBit, int bitWidth) {
+    /** One load yields four fields of this width, which matters on processors that skip the vector loops. */
+    private static final int MAX_QUARTER_WORD_BITS = 14;
+
     /**
      * Returns the least width that holds the unsigned {@code maxValue} and that {@link BitStreamLoops} can unpack. A field of
      * up to 32 bits is a non-negative {@code int}.
@@ -45,6 +48,14 @@ record BitStream(byte[] bytes, int firstBit, int bitWidth) {
         int index = firstBit % Byte.SIZE == 0
                 ? BitStreamLoops.unpackInts(bytes, firstBit / Byte.SIZE, bitWidth, count, target)
                 : 0;
+        int mask = (int) getMask();
+        for (; bitWidth <= MAX_QUARTER_WORD_BITS && index + 4 <= count; index += 4) {
+            long word = readBits(index);
+            target[index] = (int) word & mask;
+            target[index + 1] = (int) (word >>> bitWidth) & mask;
+            target[index + 2] = (int) (word >>> (2 * bitWidth)) & mask;
+            target[index + 3] = (int) (word >>> (3 * bitWidth)) & mask;
+        }
         for (; index < count; index++) {
             target[index] = (int) readField(index);
         }
@@ -59,6 +70,12 @@ record BitStream(byte[] bytes, int firstBit, int bitWidth) {
         int index = firstBit % Byte.SIZE == 0
                 ? BitStreamLoops.unpackLongs(bytes, firstBit / Byte.SIZE, bitWidth, count, base, target)
                 : 0;
+        long mask = getMask();
+        for (; bitWidth <= 2 * MAX_QUARTER_WORD_BITS && index + 2 <= count; index += 2) {
+            long word = readBits(index);
+            target[index] = base + (word & mask);
+            target[index + 1] = base + ((word >>> bitWidth) & mask);
+        }
         for (; index < count; index++) {
             target[index] = base + readField(index);
         }
@@ -79,8 +96,16 @@ record BitStream(byte[] bytes, int firstBit, int bitWidth) {
     }
 
     private long readField(int index) {
+        return readBits(index) & getMask();
+    }
+
+    /** Returns at least 57 bits, from field {@code index} on. */
+    private long readBits(int index) {
         int bit = firstBit + index * bitWidth;
-        long mask = bitWidth == 0 ? 0 : -1L >>> -bitWidth;
-        return (ByteWords.readWord(bytes, bit >>> 3) >>> (bit & 7)) & mask;
+        return ByteWords.readWord(bytes, bit >>> 3) >>> (bit & 7);
+    }
+
+    private long getMask() {
+        return bitWidth == 0 ? 0 : -1L >>> -bitWidth;
     }
 }
