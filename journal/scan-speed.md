@@ -32,14 +32,16 @@ The next changes are in 2458820. Each speeds up other statements, so each row is
 | | 5,000 sparse integers | 118 | 18 |
 | `IS NOT NULL` from the lengths | `remark`, 6 million rows | 132 | 3.6 |
 
+The hash probe still mispredicted. A join's bitmap filter before it took 200 integers over 2.9 million rows from 19.1 to 6.4 ms.
+
 ## Decision
 
 All but the early touch stay. In a warm sample of 600 queries, before 2458820, scans took 1.0 CPU second, about 10 s for the
 trace and 7.5% of the worker. Copying and checksums were 40% of that, and the rest was flat. Concurrent scans therefore share
 nothing: they could save only the copy, and their filters differ.
 
-Bit packing costs processors without 256-bit vectors, which unpack one field at a time: `narrow` takes 3.9 ns with
-`-XX:MaxVectorSize=16`, 1.15 with AVX2 and 0.69 with AVX-512. Text is not compressed, because a decoder would be slower
+Bit packing costs processors without 256-bit vectors, which unpack in scalar code: `narrow` takes 2.7 ns with
+`-XX:MaxVectorSize=16` (3.8 with one load per field), 1.15 with AVX2 and 0.69 with AVX-512. Text is not compressed, because a decoder would be slower
 than the copy.
 
 ## Loading

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
 import gangway.columnar.FloatKeys;
-import gangway.columnar.KeyHash;
 import gangway.columnar.ValueDomain;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -20,9 +19,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param lower the least accepted integer; greater than {@code upper} if the domain is empty
  * @param members the accepted integers in ascending order, or null if all between the bounds are accepted
- * @param memberPositions finds a member by {@link KeyHash#hashLong}, which is exact because that function is a bijection
+ * @param memberSet {@code members}, built when first needed
  */
-record IntegerDomain(long lower, long upper, long @Nullable [] members, Supplier<HashPositions> memberPositions) {
+record IntegerDomain(long lower, long upper, long @Nullable [] members, Supplier<IntegerSet> memberSet) {
     private static final IntegerDomain EMPTY = new IntegerDomain(Long.MAX_VALUE, Long.MIN_VALUE, null);
     private static final BigInteger LEAST_KEY = BigInteger.valueOf(Long.MIN_VALUE);
     private static final BigInteger GREATEST_KEY = BigInteger.valueOf(Long.MAX_VALUE);
@@ -35,13 +34,7 @@ record IntegerDomain(long lower, long upper, long @Nullable [] members, Supplier
     }
 
     IntegerDomain(long lower, long upper, long @Nullable [] members) {
-        this(
-                lower,
-                upper,
-                members,
-                Suppliers.memoize(() -> new HashPositions(Arrays.stream(requireNonNull(members))
-                        .map(KeyHash::hashLong)
-                        .toArray())));
+        this(lower, upper, members, Suppliers.memoize(() -> IntegerSet.of(requireNonNull(members))));
     }
 
     /** Translates {@code domain} for the encodings of numbers. Numerics are stored at {@code scale}. */

@@ -1,6 +1,5 @@
 package gangway.storage;
 
-import gangway.columnar.KeyHash;
 import gangway.columnar.RowSelection;
 
 /** Evaluates an {@link IntegerDomain} on a block's stored distances, without decoding them. Not thread-safe. */
@@ -52,10 +51,13 @@ final class IntegerFilter {
             setFlags(block, members, start, end, (byte) 0);
             return;
         }
+        IntegerSet set = domain.memberSet().get();
+        int[] distances = reader.readDistances(range, block, selection);
+        set.superset().testDistances(distances, selection.getCount(), block.minimum(), block.step());
+        selection.retainAccepted(distances);
         long[] values = reader.readValues(range, block, selection);
-        HashPositions positions = domain.memberPositions().get();
-        selection.retainIf(index -> positions.findPosition(KeyHash.hashLong(values[index])) >= 0
-                && !(block.hasNulls() && values[index] == block.nullMarker()));
+        selection.retainIf(index ->
+                set.containsValue(values[index]) && !(block.hasNulls() && values[index] == block.nullMarker()));
     }
 
     void filterNulls(RowRange range, IntegerBlock block, RowSelection selection) {

@@ -1,0 +1,27 @@
+package gangway.storage;
+
+import gangway.columnar.KeyFilter;
+import gangway.columnar.KeyHash;
+import java.util.Arrays;
+
+/**
+ * The members of a long {@code IN} list.
+ *
+ * @param superset rejects most other values without a branch
+ */
+record IntegerSet(KeyFilter superset, HashPositions positions) {
+    static IntegerSet of(long[] sortedMembers) {
+        KeyFilter superset =
+                new KeyFilter(sortedMembers[0], sortedMembers[sortedMembers.length - 1], sortedMembers.length);
+        superset.addKeys(sortedMembers, sortedMembers.length);
+        return new IntegerSet(
+                superset,
+                new HashPositions(
+                        Arrays.stream(sortedMembers).map(KeyHash::hashLong).toArray()));
+    }
+
+    /** Equal hashes suffice, because {@link KeyHash#hashLong} is a bijection. */
+    boolean containsValue(long value) {
+        return positions.findPosition(KeyHash.hashLong(value)) >= 0;
+    }
+}
