@@ -155,6 +155,11 @@ public final class RpcEndpoint implements AutoCloseable {
         return transport.watchBacklog(peer, listener);
     }
 
+    /** Starts to connect to {@code peer}, unless there is a connection. */
+    public void openConnection(NodeAddress peer) {
+        transport.ensureConnection(peer);
+    }
+
     /** See {@link Transport#isSilent}. */
     public boolean isSilent(NodeAddress peer, Duration duration) {
         return transport.isSilent(peer, duration);

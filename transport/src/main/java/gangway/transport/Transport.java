@@ -84,6 +84,10 @@ public final class Transport implements AutoCloseable {
         return localAddress;
     }
 
+    public void ensureConnection(NodeAddress peer) {
+        connections.computeIfAbsent(peer, this::openConnection);
+    }
+
     /** Sends a frame without blocking, and connects first if necessary. A failure is reported to the listener. */
     public void sendFrame(NodeAddress peer, Frame frame) {
         Connection connection = connections.get(peer);

@@ -115,7 +115,9 @@ public final class WorkerNode implements AutoCloseable {
     public static WorkerNode start(NodeConfig config, WorkerOptions options, Consumer<String> onFatalError)
             throws IOException {
         WorkerNode node = new WorkerNode(config, options, onFatalError);
+        PeerConnector connector = new PeerConnector(node.endpoint);
         node.endpoint.start();
+        node.timer.schedulePeriodic(PeerConnector.CONNECT_INTERVAL, connector::openConnections);
         node.timer.schedulePeriodic(Duration.ofMillis(Timeouts.TICK_INTERVAL_MILLIS), node.queries::onControlTick);
         node.timer.schedulePeriodic(SilenceDetector.TICK_INTERVAL, node.queries::onKeepAliveTick);
         return node;

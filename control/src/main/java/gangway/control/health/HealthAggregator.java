@@ -53,6 +53,9 @@ public final class HealthAggregator {
     private final Map<Evidence, Period> periodsByEvidence = new HashMap<>();
     private final Map<String, Integer> reportersByAddress = new HashMap<>();
 
+    /** Reports about a worker that has just returned are based on probes from before. */
+    private final Map<Integer, Long> deadAtMillisByWorker = new HashMap<>();
+
     public void addReport(String sender, HealthReport report, List<Worker> workers, long nowMillis) {
         int reporter = report.workerIndex() != HealthReport.COORDINATOR
                 ? report.workerIndex()
@@ -68,12 +71,18 @@ public final class HealthAggregator {
     }
 
     public ClusterHealth computeHealth(List<Worker> workers, long nowMillis) {
-        IntPredicate isDead = index ->
-                index >= workers.size() || (index >= 0 && !workers.get(index).isAlive());
+        workers.stream()
+                .filter(worker -> !worker.isAlive())
+                .forEach(worker -> deadAtMillisByWorker.put(worker.index(), nowMillis));
+        deadAtMillisByWorker.values().removeIf(deadAtMillis -> nowMillis - deadAtMillis > RETENTION_MILLIS);
+        IntPredicate isDead = index -> index >= workers.size() || deadAtMillisByWorker.containsKey(index);
         periodsByEvidence.values().removeIf(period -> nowMillis - period.lastMillis() > RETENTION_MILLIS);
         periodsByEvidence
                 .keySet()
-                .removeIf(evidence -> isDead.test(evidence.reporter()) || isDead.test(evidence.workerIndex()));
+                .removeIf(evidence -> evidence.symptom() == Symptom.STOPPING
+                        ? evidence.workerIndex() >= workers.size()
+                                || !workers.get(evidence.workerIndex()).isAlive()
+                        : isDead.test(evidence.reporter()) || isDead.test(evidence.workerIndex()));
         if (periodsByEvidence.isEmpty()) {
             return ClusterHealth.HEALTHY;
         }

@@ -1,15 +1,19 @@
 package gangway.coordinator.cluster;
 
+import com.google.common.collect.Lists;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.Worker;
 import gangway.control.health.WorkerHealth;
 import gangway.control.query.FailureCause;
 import gangway.rpc.RpcEndpoint;
+import gangway.rpc.node.NodeConfig;
+import gangway.rpc.query.ConnectPeers;
 import gangway.rpc.query.LinkMonitor;
 import gangway.rpc.query.NodeTimer;
 import gangway.rpc.query.WorkerStatus;
 import gangway.transport.NodeAddress;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -19,17 +23,26 @@ import java.util.function.Supplier;
 /** The addresses of workers, and the I/O behind their {@link WorkerHealth}. Thread-safe. */
 public final class WorkerDirectory {
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
+    private static final int CONNECTIONS_PER_TICK = 10;
+
+    /** Beyond this size, most pairs of workers never exchange rows, and their buffers would waste memory. */
+    private static final int MAX_FULL_MESH_WORKER_COUNT = 512;
 
     private final RpcEndpoint endpoint;
     private final Supplier<Catalog> catalog;
     private final LinkMonitor links;
     private final Map<String, NodeAddress> parsedAddresses = new ConcurrentHashMap<>();
     private final WorkerHealth health = new WorkerHealth();
+    private final boolean usesTls;
 
-    public WorkerDirectory(RpcEndpoint endpoint, List<NodeAddress> managers, Supplier<Catalog> catalog) {
+    /** The workers that registered up to this index have been asked to connect. Confined to the timer. */
+    private long connectedRegistrationIndex;
+
+    public WorkerDirectory(RpcEndpoint endpoint, NodeConfig config, Supplier<Catalog> catalog) {
         this.endpoint = endpoint;
         this.catalog = catalog;
-        links = new LinkMonitor(endpoint, managers);
+        links = new LinkMonitor(endpoint, config.managers());
+        usesTls = config.credentials() != null;
     }
 
     public NodeAddress getAddress(Worker worker) {
@@ -57,7 +70,26 @@ public final class WorkerDirectory {
     }
 
     public void onTick() {
+        if (usesTls) {
+            connectNewWorkers();
+        }
         links.sendReport(health.updateEvidence(
                 links.findUnreachableWorkers(), catalog.get().workers(), NodeTimer.readClockMillis()));
+    }
+
+    /** Connects to the next workers that have registered, and has each connect to those that registered before it. */
+    private void connectNewWorkers() {
+        List<Worker> workers = catalog.get().workers().stream()
+                .filter(Worker::isAlive)
+                .sorted(Comparator.comparingLong(Worker::registrationIndex))
+                .toList();
+        int firstIndex = (int) workers.stream()
+                .filter(worker -> worker.registrationIndex() <= connectedRegistrationIndex)
+                .count();
+        for (int index = firstIndex; index < Math.min(workers.size(), firstIndex + CONNECTIONS_PER_TICK); index++) {
+            List<Worker> peers = workers.subList(0, workers.size() <= MAX_FULL_MESH_WORKER_COUNT ? index : 0);
+            endpoint.send(getAddress(workers.get(index)), new ConnectPeers(Lists.transform(peers, this::getAddress)));
+            connectedRegistrationIndex = workers.get(index).registrationIndex();
+        }
     }
 }

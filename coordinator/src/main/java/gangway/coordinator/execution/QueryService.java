@@ -65,7 +65,7 @@ public final class QueryService implements AutoCloseable {
         ControlPlane controlPlane = new ControlPlane(config, endpoint, this::routeEffect);
 
         RetainedResults retainedResults = new RetainedResults(spoolSpace);
-        WorkerDirectory workers = new WorkerDirectory(endpoint, config.managers(), controlPlane::getCatalog);
+        WorkerDirectory workers = new WorkerDirectory(endpoint, config, controlPlane::getCatalog);
         QueryProfiles profiles = new QueryProfiles(
                 endpoint,
                 () -> mailboxesByQueryId.values().stream().flatMap(mailbox -> Stream.ofNullable(mailbox.execution)));
