@@ -1,5 +1,6 @@
 package gangway.tests.faults.checker;
 
+import gangway.tests.faults.history.Event;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -14,7 +15,7 @@ import gangway.tests.faults.history.Event.Request;
 import java.util.List;
 import java.util.Set;
 
-/** P2 and P5: every request ends in time, with the right rows or with a documented error that has a cause. */
+/** P2, P5 and P7: every request ends in time, with the right rows or with a documented error that has a cause. */
 record OutcomeCheck(History history, CheckReport report) {
     private static final Set<String> FAULT_SQL_STATES = Set.of("40001", "53100", "57014", "57P01", "57P03", "58030");
     /** For how long after its end a fault explains errors. A silent connection is closed after 10 s. */
@@ -32,7 +33,7 @@ record OutcomeCheck(History history, CheckReport report) {
                 report.addViolation(Promise.P2, "wrong answer: " + query);
             }
             if (!call.hasSucceeded() && !isExpectedError(request)) {
-                if (!call.sqlState().startsWith("08") && !FAULT_SQL_STATES.contains(call.sqlState())) {
+                if (isShortage(call)) { report.addViolation(Promise.P7, "a team within its share lacked memory or space: " + request); } else if (!call.sqlState().startsWith("08") && !FAULT_SQL_STATES.contains(call.sqlState())) {
                     report.addViolation(Promise.P2, "no fault may cause this SQLSTATE: " + request);
                 } else if (history.listFaults(call.startMillis() - FAULT_EFFECT_MILLIS, call.endMillis())
                         .isEmpty()) {
@@ -52,16 +53,22 @@ record OutcomeCheck(History history, CheckReport report) {
         }
     }
 
-    /** Returns whether the workload itself causes the error, by a write conflict or by exceeding the run time. */
+    /** Returns whether the workload itself causes the error, by a write conflict or by exceeding a limit. */
     private static boolean isExpectedError(Request request) {
         boolean canConflict = request instanceof Increment
                 || (request instanceof Query query && query.name().equals("ROTATION"))
                 || (request instanceof BatchWrite write && write.state() != BatchState.INSERTED);
         String sqlState = request.call().sqlState();
-        return (canConflict && sqlState.equals("40001")) || (isHolder(request) && sqlState.equals("57014"));
+        boolean isNoisy = request.call().team().equals(Event.NOISY_TEAM);
+return (isNoisy && sqlState.startsWith("53")) || (canConflict && sqlState.equals("40001")) || (isHolder(request) && sqlState.equals("57014"));
     }
 
-    private static boolean isHolder(Request request) {
+    /** A full disk also causes SQLSTATE 53100, but with another message. */
+private static boolean isShortage(Call call) {
+return call.sqlState().equals("53200") || call.message().contains("above its share");
+}
+
+private static boolean isHolder(Request request) {
         return request instanceof Query query && query.name().equals("HOLD");
     }
 

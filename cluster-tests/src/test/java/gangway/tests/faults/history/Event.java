@@ -9,7 +9,10 @@ public sealed interface Event {
     /** The number of rows in each batch, and in the table {@code counters}. */
     int ROWS_PER_WRITE = 12;
 
-    /** An event that records a client's request. The other components are empty or zero if it failed. */
+    /** The team that exhausts shared resources on purpose. */
+String NOISY_TEAM = "noisy";
+
+/** An event that records a client's request. The other components are empty or zero if it failed. */
     sealed interface Request extends Event {
         Call call();
     }

@@ -1,5 +1,7 @@
 package gangway.tests.faults.workload;
 
+import java.time.Duration;
+import com.google.common.util.concurrent.Uninterruptibles;
 import gangway.benchmark.QueryResult;
 import gangway.benchmark.monthend.AnswerChecker;
 import gangway.benchmark.monthend.TraceQuery;
@@ -59,7 +61,28 @@ record ReadClients(HistoryFile history, TicketClient tickets, AnswerChecker answ
         history.appendEvent(Query.compareAnswers(call, "HOLD", "an error", "a result"));
     }
 
-    /** Submits more tickets than the team's limit admits, so that some are queued when a fault begins. */
+    /** Opens cursors until the coordinator refuses one, and holds them for a second. */
+void exhaustCoordinatorMemory(SqlSession session) {
+Call call = session.sendRequest(null, connection -> {
+try {
+for (int index = 0; index < 999; index++) {
+SqlSession.executeUpdate(connection, "DECLARE c%s CURSOR WITH HOLD FOR SELECT repeat('x', 1000) || g FROM generate_series(1, 20000) g".formatted(index));
+}
+return null;
+} finally {
+Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
+}
+}).call();
+history.appendEvent(new Query(call, "CURSORS", ""));
+}
+
+/** Runs an aggregate of 30 GB that cannot spill. */
+void exhaustWorkerMemory(SqlSession session) {
+Call call = session.queryRows("SELECT cardinality(array_agg(padding || g)) FROM numbers, generate_series(1, 10000) g", _ -> 0).call();
+history.appendEvent(new Query(call, "AGGREGATE", ""));
+}
+
+/** Submits more tickets than the team's limit admits, so that some are queued when a fault begins. */
     void runTicketBurst(String team) throws InterruptedException {
         List<Submission> submissions = new ArrayList<>();
         for (int index = 0; index < TICKETS_PER_BURST; index++) {
