@@ -90,7 +90,7 @@ final class AdmissionPolicyTest {
 
     @Test
     void prefersTeamWithSmallerWeightedShare() {
-        coordinator.commitChange(new CatalogChange.AlterTeam("b", new TeamOptions(null, 4.0, null, null, null)));
+        coordinator.commitChange(new CatalogChange.AlterTeam("b", new TeamOptions(null, 4.0, null, null, null, null)));
         coordinator.submitRead("a", 0, 1);
         coordinator.submitRead("b", 0, 3);
         long holder = coordinator.submitRead("c", 6, 0);
@@ -120,7 +120,7 @@ final class AdmissionPolicyTest {
     @Test
     void backfillsOnlyThreadsThatHeadDoesNotNeed() {
         coordinator.commitChange(new CatalogChange.AlterTeam(
-                "a", new TeamOptions(null, null, null, null, TeamSettings.QueueOrder.BACKFILL)));
+                "a", new TeamOptions(null, null, null, null, TeamSettings.QueueOrder.BACKFILL, null)));
         long holder = coordinator.submitRead("a", 3, 3);
         long head = coordinator.submitRead("a", 4, 4);
         long overtaker = coordinator.submitRead("a", 2, 0);
@@ -209,7 +209,7 @@ final class AdmissionPolicyTest {
 
     @Test
     void admitsByWeightWhenNoWaitingTeamHoldsThreads() {
-        coordinator.commitChange(new CatalogChange.AlterTeam("b", new TeamOptions(null, 3.0, null, null, null)));
+        coordinator.commitChange(new CatalogChange.AlterTeam("b", new TeamOptions(null, 3.0, null, null, null, null)));
         List<Long> tickets = new ArrayList<>();
         Stream.of("a", "b", "c", "a", "b", "c").forEach(team -> tickets.add(coordinator.submitRead(team, 6)));
         List<String> admittedTeams = new ArrayList<>();
@@ -249,7 +249,7 @@ final class AdmissionPolicyTest {
     @Test
     void keepsQuarterOfBackfillLimitForShortTickets() {
         coordinator.commitChange(new CatalogChange.AlterTeam(
-                "a", new TeamOptions(4, null, null, null, TeamSettings.QueueOrder.BACKFILL)));
+                "a", new TeamOptions(4, null, null, null, TeamSettings.QueueOrder.BACKFILL, null)));
 
         List<Long> longTickets = Stream.generate(
                         () -> submitDemand("a", new Demand(ResourceVector.of(1), 1, false, 9_000_000_000L)))

@@ -63,7 +63,7 @@ final class ControlFixture {
     }
 
     static TeamOptions createLimit(int threadLimit) {
-        return new TeamOptions(threadLimit, null, null, null, null);
+        return new TeamOptions(threadLimit, null, null, null, null, null);
     }
 
     Coordinator startCoordinator(String name) {

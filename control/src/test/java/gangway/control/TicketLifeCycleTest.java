@@ -131,7 +131,7 @@ final class TicketLifeCycleTest {
 
     @Test
     void refusesSubmissionToFullQueue() {
-        first.commitChange(new CatalogChange.AlterTeam("a", new TeamOptions(null, null, null, 1, null)));
+        first.commitChange(new CatalogChange.AlterTeam("a", new TeamOptions(null, null, null, 1, null, null)));
         first.submitRead("a", 4);
         first.submitRead("a", 4);
         first.submitQuery(createRequest("a", null, false, false), 4);
@@ -283,7 +283,7 @@ final class TicketLifeCycleTest {
 
     @Test
     void revokesGrantAtMaxRunTime() {
-        first.commitChange(new CatalogChange.AlterTeam("a", new TeamOptions(null, null, 2_000L, null, null)));
+        first.commitChange(new CatalogChange.AlterTeam("a", new TeamOptions(null, null, 2_000L, null, null, null)));
         long ticketId = first.submitRead("a", 4);
         cluster.advanceTime(1_900);
         assertThat(cluster.getState(ticketId)).isEqualTo(RUNNING);

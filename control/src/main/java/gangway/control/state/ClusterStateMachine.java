@@ -1,5 +1,7 @@
 package gangway.control.state;
 
+import com.google.common.collect.ImmutableList;
+import gangway.control.catalog.StorageLimits;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import gangway.columnar.SqlError;
@@ -330,7 +332,7 @@ public final class ClusterStateMachine {
         Catalog newCatalog;
         try {
             validateTransaction(commit);
-            newCatalog = catalog.applyChanges(changes);
+            newCatalog = StorageLimits.applyWithinLimits(catalog, changes);
         } catch (RuntimeException exception) {
             // Validation changes nothing. A malformed commit must fail alone, not stop every manager at each replay.
             SqlError error = SqlError.fromThrowable(exception);

@@ -1,5 +1,7 @@
 package gangway.coordinator.administration;
 
+import gangway.rpc.node.ByteSizeConverter;
+import picocli.CommandLine.TypeConversionException;
 import com.google.common.base.Ascii;
 import gangway.columnar.DataType;
 import gangway.columnar.Interval;
@@ -67,6 +69,7 @@ public final class TeamChanges {
         Double weight = null;
         Long maxRunTimeMillis = null;
         Integer maxQueuedCount = null;
+Long storageLimitBytes = null;
         TeamSettings.QueueOrder queueOrder = null;
         for (Option option : options) {
             SettingValue value = new SettingValue(option.name(), option.requireValue());
@@ -75,20 +78,29 @@ public final class TeamChanges {
                 case "weight" -> weight = value.parseDouble();
                 case "max_run_time" -> maxRunTimeMillis = parseIntervalMillis(value.text());
                 case "max_queued_count" -> maxQueuedCount = value.parseInteger(0, Integer.MAX_VALUE);
-                case "queue_order" ->
+                case "storage_limit" -> storageLimitBytes = parseStorageLimit(value.text());
+case "queue_order" ->
                     queueOrder =
                             TeamSettings.QueueOrder.valueOf(Ascii.toUpperCase(value.parseChoice("fifo", "backfill")));
                 default ->
                     throw new SqlException(
                             SqlState.INVALID_PARAMETER_VALUE,
                             "unrecognized parameter \"%s\"".formatted(option.name()),
-                            "A team has thread_limit, weight, max_run_time, max_queued_count and queue_order.");
+                            "A team has thread_limit, weight, max_run_time, max_queued_count, queue_order and storage_limit.");
             }
         }
-        return new TeamOptions(threadLimit, weight, maxRunTimeMillis, maxQueuedCount, queueOrder);
+        return new TeamOptions(threadLimit, weight, maxRunTimeMillis, maxQueuedCount, queueOrder, storageLimitBytes);
     }
 
-    private static long parseIntervalMillis(String text) {
+    private static long parseStorageLimit(String text) {
+try {
+return Ascii.equalsIgnoreCase(text, "unlimited") ? TeamOptions.UNLIMITED_BYTES : new ByteSizeConverter().convert(text);
+} catch (TypeConversionException | ArithmeticException exception) {
+throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "storage_limit must be a size such as '500GB', or 'unlimited', got \"%s\"".formatted(text), exception);
+}
+}
+
+private static long parseIntervalMillis(String text) {
         Interval interval = (Interval)
                 TextCodec.forType(DataType.INTERVAL, SessionValues.DEFAULT).parseValue(text);
         return Duration.ofDays((long) interval.months() * Interval.DAYS_PER_MONTH + interval.days())

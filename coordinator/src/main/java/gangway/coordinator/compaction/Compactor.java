@@ -48,7 +48,7 @@ public final class Compactor implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
     private static final String SHORT_JOB_TEAM = "gangway_compaction";
     private static final String LONG_JOB_TEAM = "gangway_rewrite";
-    private static final TeamOptions TEAM_OPTIONS = new TeamOptions(1, null, null, null, null);
+    private static final TeamOptions TEAM_OPTIONS = new TeamOptions(1, null, null, null, null, null);
     private static final long MAX_BACKOFF_MILLIS = 32_000;
 
     /** The delay of a table's next job after consecutive failures, and the time at which it ends. */

@@ -1,5 +1,6 @@
 package gangway.coordinator.ddl;
 
+import gangway.control.catalog.StorageLimits;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
@@ -205,7 +206,8 @@ public final class RelationCreator {
         if (!layout.clusterItems().isEmpty()) {
             table = table.applyLayout(columns, ClusterKeys.resolveKeys(table, layout.clusterItems()));
         }
-        transaction.addChange(transaction.getCatalog().planTableCreation(table, owner));
+        StorageLimits.checkCanOwnTables(transaction.getCatalog(), owner);
+transaction.addChange(transaction.getCatalog().planTableCreation(table, owner));
         grantDefaultPrivileges(name, table.id());
         if (layout.dropsOnCommit()) {
             if (!CatalogView.isTemporarySchema(name.schema())) {

@@ -1,5 +1,6 @@
 package gangway.coordinator.execution;
 
+import gangway.control.catalog.StorageLimits;
 import static java.util.Objects.requireNonNull;
 
 import gangway.columnar.Batch;
@@ -468,7 +469,7 @@ final class QueryExecution implements Attempt.Listener {
             return null; // Another attempt would read the same version.
         }
         try {
-            var _ = controlPlane.getCatalog().applyChanges(appendToTransaction(write));
+            var _ = StorageLimits.applyWithinLimits(controlPlane.getCatalog(), appendToTransaction(write));
             return null;
         } catch (SqlException exception) {
             return exception.getState() == SqlState.SERIALIZATION_FAILURE

@@ -1,5 +1,6 @@
 package gangway.coordinator.system;
 
+import gangway.control.catalog.StorageLimits;
 import com.google.common.base.Ascii;
 import gangway.columnar.DataType;
 import gangway.control.catalog.Catalog;
@@ -161,7 +162,9 @@ public final class SystemTables {
                         DataType.TEXT,
                         row -> Ascii.toLowerCase(
                                 row.team().settings().queueOrder().name()))
-                .withColumn("is_paused", DataType.BOOLEAN, row -> row.team().isPaused());
+                .withColumn("is_paused", DataType.BOOLEAN, row -> row.team().isPaused())
+.withColumn("storage_limit_bytes", DataType.BIGINT, row -> row.team().settings().storageLimitBytes())
+.withColumn("stored_bytes", DataType.BIGINT, row -> StorageLimits.sumStoredBytes(queries.getControlPlane().getCatalog(), row.team().name()));
     }
 
     private VirtualTable<ReadResult.TeamActivity> createTeamUsage() {

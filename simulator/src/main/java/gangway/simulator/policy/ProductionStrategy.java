@@ -33,7 +33,7 @@ final class ProductionStrategy implements AdmissionStrategy {
                 1,
                 TeamSettings.DEFAULT.maxRunTimeMillis(),
                 trace.clients().size(),
-                queueOrder);
+                queueOrder, null);
         scheduler.setTeams(Maps.toMap(
                 IntStream.range(0, trace.teamCount())
                         .mapToObj(Integer::toString)

@@ -1,0 +1,34 @@
+package gangway.tests.client;
+
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+class StorageLimitTest extends ClientTestBase {
+    private static final String INSERT_SQL = "INSERT INTO limited_notes SELECT i, md5(i::text) FROM generate_series(1, 20000) i";
+
+    @Test
+    void refusesRowsBeyondLimitButAllowsFreeingSpace() throws SQLException {
+        client.execute("CREATE TEAM limited WITH (storage_limit = '1MB')");
+        try (SqlClient member = new SqlClient(cluster.openConnection(0, "limited"))) {
+            member.execute("CREATE TABLE limited_notes (id int, note text)", INSERT_SQL);
+
+            member.assertError("53100", INSERT_SQL.replace("20000", "80000"));
+            member.assertRows("SELECT count(*) FROM limited_notes", "20000");
+            client.assertRows("SELECT storage_limit_bytes, stored_bytes BETWEEN 1 AND storage_limit_bytes FROM gangway.teams WHERE team = 'limited'", "1048576|t");
+
+            client.execute("ALTER TEAM limited SET (storage_limit = '1kB')");
+            member.execute("DELETE FROM limited_notes WHERE id = 1", "TRUNCATE limited_notes");
+            client.execute("ALTER TEAM limited SET (storage_limit = 'unlimited')");
+            member.execute(INSERT_SQL, "DROP TABLE limited_notes");
+        }
+    }
+
+    @Test
+    void forbidsTablesOfTeamWithLimitOfZero() throws SQLException {
+        client.assertError("22023", "CREATE TEAM readers WITH (storage_limit = '-1')");
+        client.execute("CREATE TEAM readers WITH (storage_limit = 0)");
+        try (SqlClient member = new SqlClient(cluster.openConnection(0, "readers"))) {
+            member.assertError("42501", "CREATE TABLE reader_notes (id int)");
+            member.assertError("42501", "CREATE TEMPORARY TABLE reader_notes AS SELECT 1 AS id");
+        }
+    }
+}

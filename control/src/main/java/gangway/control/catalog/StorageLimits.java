@@ -1,0 +1,69 @@
+package gangway.control.catalog;
+
+import java.util.List;
+import gangway.columnar.SqlState;
+import java.util.Objects;
+import gangway.columnar.SqlException;
+import java.util.TreeSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+/** Enforces each team's {@code storage_limit} on the tables that it owns. */
+public final class StorageLimits {
+    private StorageLimits() {}
+
+    /** Returns the bytes of one replica of the team's tables. */
+    public static long sumStoredBytes(Catalog catalog, String team) {
+        return catalog.tables().values().stream()
+                .filter(table -> table.attributes().owner().equals(team))
+                .mapToLong(table -> table.writes().getByteCount())
+                .sum();
+    }
+
+    /**
+     * Returns {@code base} with {@code changes} applied, or throws if they add a table or rows beyond a limit of
+     * {@code base}. Deletions and compactions are always allowed, so that a team can free space.
+     */
+    public static Catalog applyWithinLimits(Catalog base, List<CatalogChange> changes) {
+        Catalog result = base.applyChanges(changes);
+        Set<String> growingTeams = new TreeSet<>();
+        for (CatalogChange change : changes) {
+            Table table = findGrowingTable(change, result);
+            if (table != null) {
+                growingTeams.add(table.attributes().owner());
+            }
+        }
+        growingTeams.forEach(team -> checkTeam(team, base, result));
+        return result;
+    }
+
+    private static @Nullable Table findGrowingTable(CatalogChange change, Catalog catalog) {
+        return switch (change) {
+            case CatalogChange.CreateTable create -> catalog.tables().get(create.definition().id());
+            case CatalogChange.AlterRelationAttributes(long relationId, AttributeChange.SetOwner _) -> catalog.tables().get(relationId);
+            case CatalogChange.AppendWrite write when !write.isCompaction() && write.shards().stream().anyMatch(shard -> shard.rowCount() > 0) -> catalog.tables().get(write.tableId());
+            default -> null;
+        };
+    }
+
+    private static void checkTeam(String team, Catalog base, Catalog result) {
+        Long limitBytes = base.getTeamSettings(team).storageLimitBytes();
+        if (limitBytes == null) {
+            return;
+        }
+        checkCanOwnTables(base, team);
+        long storedBytes = sumStoredBytes(result, team);
+        if (storedBytes > limitBytes && storedBytes > sumStoredBytes(base, team)) {
+            throw new SqlException(
+                    SqlState.DISK_FULL,
+                    "the tables of team \"%s\" would take %s bytes, but its storage_limit is %s bytes".formatted(team, storedBytes, limitBytes),
+                    "Drop or truncate tables, or ask an administrator to raise storage_limit.");
+        }
+    }
+
+    /** Throws if the team may own no table, which is known before any rows are written. */
+    public static void checkCanOwnTables(Catalog catalog, String team) {
+        if (Objects.equals(catalog.getTeamSettings(team).storageLimitBytes(), 0L)) {
+            throw new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, "team \"%s\" may not create or fill tables, because its storage_limit is 0".formatted(team));
+        }
+    }
+}
