@@ -49,6 +49,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -104,7 +105,12 @@ final class WorkerQuery implements QueryContext, StreamLink {
         grant = start.grant();
         silenceDetector = new SilenceDetector(start.workerCount());
         plan = Suppliers.memoize(() -> SharedPlan.CODEC.decode(start.encodedPlan()));
-        cpuAccount = services.scheduler().openAccount(grant.team(), grant.teamWeight(), start.estimatedCpuNanos());
+        cpuAccount = services.scheduler()
+                .openAccount(
+                        grant.team(),
+                        grant.teamWeight(),
+                        start.estimatedCpuNanos(),
+                        TimeUnit.MILLISECONDS.toNanos(grant.waitMillis()));
         ResourceOwner owner = new ResourceOwner(
                 grant.team(), grant.hasSpacePriority(), error -> fail(new FailureCause.SpaceShortage(error)));
         memory = services.memoryPool().openQuery(owner, grant.threadCount());

@@ -43,10 +43,12 @@ public final class CpuScheduler {
         return coreCount;
     }
 
-    public CpuAccount openAccount(String team, double weight, long estimatedCpuNanos) {
+    /** Opens the account of a query that has waited {@code waitNanos} for its grant. */
+    public CpuAccount openAccount(String team, double weight, long estimatedCpuNanos, long waitNanos) {
         synchronized (lock) {
             return new CpuAccount(
-                    runQueue.configureTeam(team, weight), new QueryDeadline(estimatedCpuNanos, System.nanoTime()));
+                    runQueue.configureTeam(team, weight),
+                    new QueryDeadline(estimatedCpuNanos, waitNanos, System.nanoTime()));
         }
     }
 

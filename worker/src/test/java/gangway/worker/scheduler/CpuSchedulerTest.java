@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Timeout;
 class CpuSchedulerTest {
     @Test
     void neverRunsMoreThreadsThanCores() throws Exception {
-        CpuScheduler.CpuAccount account = new CpuScheduler(2).openAccount("finance", 1, 0);
+        CpuScheduler.CpuAccount account = new CpuScheduler(2).openAccount("finance", 1, 0, 0);
         AtomicInteger runningCount = new AtomicInteger();
         AtomicInteger peakCount = new AtomicInteger();
         CountDownLatch exits = new CountDownLatch(20);
@@ -44,7 +44,7 @@ class CpuSchedulerTest {
 
     @Test
     void givesCoreOfSuspendedAndBusyThreadsToOthers() throws Exception {
-        CpuScheduler.CpuAccount account = new CpuScheduler(1).openAccount("finance", 1, 0);
+        CpuScheduler.CpuAccount account = new CpuScheduler(1).openAccount("finance", 1, 0, 0);
         BlockingQueue<String> exits = new LinkedBlockingQueue<>();
         AtomicBoolean isResumed = new AtomicBoolean();
         CpuScheduler.ScheduledThread suspended = startThread(account, self -> {
@@ -78,7 +78,7 @@ class CpuSchedulerTest {
     void excludesTimeWithoutComputationFromCpuTime() {
         CompletableFuture<Long> cpuNanos = new CompletableFuture<>();
         AtomicReference<CpuScheduler.ScheduledThread> thread = new AtomicReference<>();
-        thread.set(new CpuScheduler(1).openAccount("finance", 1, 0).createThread(() -> {
+        thread.set(new CpuScheduler(1).openAccount("finance", 1, 0, 0).createThread(() -> {
             Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(400));
             cpuNanos.complete(requireNonNull(thread.get()).getCpuNanos());
         }));

@@ -33,7 +33,7 @@ class QueryDeadlineTest {
 
     @Test
     void startsOverestimatedQueryBeforeRunningOnes() {
-        assertThat(new QueryDeadline(Long.MAX_VALUE, MILLISECOND).getNanos())
+        assertThat(new QueryDeadline(Long.MAX_VALUE, 0, MILLISECOND).getNanos())
                 .isLessThan(startQuery(5 * MILLISECOND, 0).getNanos());
     }
 
@@ -43,13 +43,23 @@ class QueryDeadlineTest {
         longQuery.chargeService(MAX_BUDGET_NANOS, 0);
 
         assertThat(longQuery.getNanos())
-                .isGreaterThan(new QueryDeadline(0, 2 * MAX_DELAY_NANOS - 1).getNanos())
-                .isLessThan(new QueryDeadline(0, 2 * MAX_DELAY_NANOS + 1).getNanos());
+                .isGreaterThan(new QueryDeadline(0, 0, 3 * MAX_DELAY_NANOS - 1).getNanos())
+                .isLessThan(new QueryDeadline(0, 0, 3 * MAX_DELAY_NANOS + 1).getNanos());
+    }
+
+    @Test
+    void prefersQueryThatWaitedForAdmissionButNotOverNewLookup() {
+        QueryDeadline waited = new QueryDeadline(50 * MILLISECOND, Long.MAX_VALUE, 0);
+        waited.chargeService(INITIAL_BUDGET_NANOS, 0);
+
+        assertThat(waited.getNanos())
+                .isLessThan(startQuery(5 * MILLISECOND, 0).getNanos())
+                .isGreaterThan(new QueryDeadline(0, 0, 0).getNanos());
     }
 
     /** Returns a query that has used its initial budget. */
     private static QueryDeadline startQuery(long estimatedNanos, long nowNanos) {
-        QueryDeadline deadline = new QueryDeadline(estimatedNanos, nowNanos);
+        QueryDeadline deadline = new QueryDeadline(estimatedNanos, 0, nowNanos);
         deadline.chargeService(INITIAL_BUDGET_NANOS, nowNanos);
         return deadline;
     }
