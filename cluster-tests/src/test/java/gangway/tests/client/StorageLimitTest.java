@@ -2,8 +2,10 @@ package gangway.tests.client;
 
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
+
 class StorageLimitTest extends ClientTestBase {
-    private static final String INSERT_SQL = "INSERT INTO limited_notes SELECT i, md5(i::text) FROM generate_series(1, 20000) i";
+    private static final String INSERT_SQL =
+            "INSERT INTO limited_notes SELECT i, md5(i::text) FROM generate_series(1, 20000) i";
 
     @Test
     void refusesRowsBeyondLimitButAllowsFreeingSpace() throws SQLException {
@@ -13,7 +15,9 @@ class StorageLimitTest extends ClientTestBase {
 
             member.assertError("53100", INSERT_SQL.replace("20000", "80000"));
             member.assertRows("SELECT count(*) FROM limited_notes", "20000");
-            client.assertRows("SELECT storage_limit_bytes, stored_bytes BETWEEN 1 AND storage_limit_bytes FROM gangway.teams WHERE team = 'limited'", "1048576|t");
+            client.assertRows(
+                    "SELECT storage_limit_bytes, stored_bytes BETWEEN 1 AND storage_limit_bytes FROM gangway.teams WHERE team = 'limited'",
+                    "1048576|t");
 
             client.execute("ALTER TEAM limited SET (storage_limit = '1kB')");
             member.execute("DELETE FROM limited_notes WHERE id = 1", "TRUNCATE limited_notes");

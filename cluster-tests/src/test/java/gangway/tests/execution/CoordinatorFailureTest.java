@@ -69,8 +69,7 @@ class CoordinatorFailureTest extends ExecutionTestBase {
                 "SELECT pg_backend_pid(), current_setting('application_name'), current_setting('lock_timeout'), count(*), now() FROM shipments";
         String pendingSql =
                 "SELECT coordinator FROM gangway.tickets WHERE team = 'valued' AND state IN ('queued', 'running')";
-        try (Connection connection =
-                openSession("valued", "SET application_name = 'close'; SET lock_timeout = 7")) {
+        try (Connection connection = openSession("valued", "SET application_name = 'close'; SET lock_timeout = 7")) {
             String expectedPrefix = queryRows(connection, sql).getFirst().replaceFirst("[^|]*$", "");
             connection.createStatement().execute("SET gangway.request_id = 'valued'");
             nodes.executeSql("ALTER TEAM valued PAUSE");
@@ -87,8 +86,11 @@ class CoordinatorFailureTest extends ExecutionTestBase {
             }
 
             String row = answer.get().getFirst();
-assertThat(row).startsWith(expectedPrefix);
-assertThat(nodes.queryRows("SELECT date_trunc('second', timestamptz '%s') <= max(submitted_at) FROM gangway.tickets WHERE team = 'valued'".formatted(row.substring(expectedPrefix.length())))).containsExactly("t");
+            assertThat(row).startsWith(expectedPrefix);
+            assertThat(nodes.queryRows(
+                            "SELECT date_trunc('second', timestamptz '%s') <= max(submitted_at) FROM gangway.tickets WHERE team = 'valued'"
+                                    .formatted(row.substring(expectedPrefix.length()))))
+                    .containsExactly("t");
         }
     }
 

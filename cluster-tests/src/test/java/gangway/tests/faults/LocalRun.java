@@ -35,8 +35,10 @@ final class LocalRun {
             try (Workload workload =
                     new Workload(cluster.getEndpoints(), history, options.seed, options.analystCount)) {
                 addClients.accept(workload);
-                if (options.hasNoisyTeam) { workload.addNoisyTeam(); }
-workload.startClients(options.analystDelayMillis);
+                if (options.hasNoisyTeam) {
+                    workload.addNoisyTeam();
+                }
+                workload.startClients(options.analystDelayMillis);
                 System.out.printf("Recording in %s with seed %s.%n", options.directory, options.seed);
                 scenario.runScenario(cluster, new FaultSchedule(cluster, history, options.seed));
                 workload.finishRun();

@@ -45,8 +45,10 @@ final class RecordCommand implements Callable<Integer> {
         try (HistoryFile history = new HistoryFile(options.directory);
                 Workload workload = new Workload(endpoints, history, options.seed, options.analystCount)) {
             workload.addTransactionClients();
-            if (options.hasNoisyTeam) { workload.addNoisyTeam(); }
-workload.startClients(options.analystDelayMillis);
+            if (options.hasNoisyTeam) {
+                workload.addNoisyTeam();
+            }
+            workload.startClients(options.analystDelayMillis);
             System.out.printf("Recording for %s s with seed %s.%n", durationSeconds, options.seed);
             Thread.sleep(Duration.ofSeconds(durationSeconds));
             workload.finishRun();

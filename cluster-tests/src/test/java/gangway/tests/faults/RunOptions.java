@@ -17,6 +17,6 @@ final class RunOptions {
     @Option(names = "--analyst-delay-ms", description = "The time between an analyst's queries.")
     int analystDelayMillis = 400;
 
-@Option(names = "--noisy-team", description = "Adds a team that exhausts the memory of coordinators and workers.")
-boolean hasNoisyTeam;
+    @Option(names = "--noisy-team", description = "Adds a team that exhausts the memory of coordinators and workers.")
+    boolean hasNoisyTeam;
 }

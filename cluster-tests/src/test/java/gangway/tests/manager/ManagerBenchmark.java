@@ -157,8 +157,8 @@ final class ManagerBenchmark {
     private void fillQueues() throws IOException {
         startNodes(WORKER_COUNT);
         changeTeams(team -> new CatalogChange.SetTeamPaused(team, true));
-        changeTeams(team ->
-                new CatalogChange.AlterTeam(team, new TeamOptions(null, null, null, QUEUED_COUNT / TEAM_COUNT, null, null)));
+        changeTeams(team -> new CatalogChange.AlterTeam(
+                team, new TeamOptions(null, null, null, QUEUED_COUNT / TEAM_COUNT, null, null)));
         IntStream.range(0, QUEUED_COUNT)
                 .mapToObj(index -> getCoordinator(index).submitQuery(getTeam(index), generateVector()))
                 .toList()

@@ -82,7 +82,8 @@ final class MembershipEditor {
             int defaultLimit = Math.min(
                     TeamSettings.DEFAULT.threadLimit(),
                     smallest == null ? Integer.MAX_VALUE : smallest.identity().threadCapacity());
-            TeamSettings defaults = new TeamOptions(defaultLimit, null, null, null, null, null).applyTo(TeamSettings.DEFAULT);
+            TeamSettings defaults =
+                    new TeamOptions(defaultLimit, null, null, null, null, null).applyTo(TeamSettings.DEFAULT);
             putTeam(new Team(create.name(), create.options().applyTo(defaults), false));
         } else if (!create.ifNotExists()) {
             throw new SqlException(SqlState.DUPLICATE_OBJECT, "team \"%s\" already exists".formatted(create.name()));

@@ -1,12 +1,13 @@
 package gangway.control.catalog;
 
-import java.util.List;
-import gangway.columnar.SqlState;
-import java.util.Objects;
 import gangway.columnar.SqlException;
-import java.util.TreeSet;
+import gangway.columnar.SqlState;
+import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+
 /** Enforces each team's {@code storage_limit} on the tables that it owns. */
 public final class StorageLimits {
     private StorageLimits() {}
@@ -38,9 +39,13 @@ public final class StorageLimits {
 
     private static @Nullable Table findGrowingTable(CatalogChange change, Catalog catalog) {
         return switch (change) {
-            case CatalogChange.CreateTable create -> catalog.tables().get(create.definition().id());
-            case CatalogChange.AlterRelationAttributes(long relationId, AttributeChange.SetOwner _) -> catalog.tables().get(relationId);
-            case CatalogChange.AppendWrite write when !write.isCompaction() && write.shards().stream().anyMatch(shard -> shard.rowCount() > 0) -> catalog.tables().get(write.tableId());
+            case CatalogChange.CreateTable create ->
+                catalog.tables().get(create.definition().id());
+            case CatalogChange.AlterRelationAttributes(long relationId, AttributeChange.SetOwner _) ->
+                catalog.tables().get(relationId);
+            case CatalogChange.AppendWrite write
+            when !write.isCompaction() && write.shards().stream().anyMatch(shard -> shard.rowCount() > 0) ->
+                catalog.tables().get(write.tableId());
             default -> null;
         };
     }
@@ -55,7 +60,8 @@ public final class StorageLimits {
         if (storedBytes > limitBytes && storedBytes > sumStoredBytes(base, team)) {
             throw new SqlException(
                     SqlState.DISK_FULL,
-                    "the tables of team \"%s\" would take %s bytes, but its storage_limit is %s bytes".formatted(team, storedBytes, limitBytes),
+                    "the tables of team \"%s\" would take %s bytes, but its storage_limit is %s bytes"
+                            .formatted(team, storedBytes, limitBytes),
                     "Drop or truncate tables, or ask an administrator to raise storage_limit.");
         }
     }
@@ -63,7 +69,9 @@ public final class StorageLimits {
     /** Throws if the team may own no table, which is known before any rows are written. */
     public static void checkCanOwnTables(Catalog catalog, String team) {
         if (Objects.equals(catalog.getTeamSettings(team).storageLimitBytes(), 0L)) {
-            throw new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, "team \"%s\" may not create or fill tables, because its storage_limit is 0".formatted(team));
+            throw new SqlException(
+                    SqlState.INSUFFICIENT_PRIVILEGE,
+                    "team \"%s\" may not create or fill tables, because its storage_limit is 0".formatted(team));
         }
     }
 }

@@ -1,8 +1,8 @@
 package gangway.control.catalog;
 
-import org.jspecify.annotations.Nullable;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The settings of a team. A value out of range throws a {@code SqlException} with SQLSTATE 22023.
@@ -10,7 +10,12 @@ import gangway.columnar.SqlState;
  * @param storageLimitBytes the most bytes in one replica of the team's tables; null if there is no limit
  */
 public record TeamSettings(
-        int threadLimit, double weight, long maxRunTimeMillis, int maxQueuedCount, QueueOrder queueOrder, @Nullable Long storageLimitBytes) {
+        int threadLimit,
+        double weight,
+        long maxRunTimeMillis,
+        int maxQueuedCount,
+        QueueOrder queueOrder,
+        @Nullable Long storageLimitBytes) {
     public static final TeamSettings DEFAULT = new TeamSettings(48, 1, 3_600_000, 10_000, QueueOrder.FIFO, null);
 
     private static final long MAX_RUN_TIME_LIMIT_MILLIS = 366L * 24 * 3_600_000;

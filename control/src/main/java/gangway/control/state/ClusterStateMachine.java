@@ -1,7 +1,5 @@
 package gangway.control.state;
 
-import com.google.common.collect.ImmutableList;
-import gangway.control.catalog.StorageLimits;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import gangway.columnar.SqlError;
@@ -10,6 +8,7 @@ import gangway.columnar.SqlState;
 import gangway.control.admission.AdmissionScheduler;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.StorageLimits;
 import gangway.control.catalog.Worker;
 import gangway.control.catalog.WorkerIdentity;
 import gangway.control.catalog.WriteValidator;

@@ -1,7 +1,5 @@
 package gangway.coordinator.administration;
 
-import gangway.rpc.node.ByteSizeConverter;
-import picocli.CommandLine.TypeConversionException;
 import com.google.common.base.Ascii;
 import gangway.columnar.DataType;
 import gangway.columnar.Interval;
@@ -19,11 +17,13 @@ import gangway.expression.SessionValues;
 import gangway.expression.text.TextCodec;
 import gangway.planner.syntax.AdministrationStatement;
 import gangway.planner.syntax.Option;
+import gangway.rpc.node.ByteSizeConverter;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import picocli.CommandLine.TypeConversionException;
 
 /** Translates the statements about teams. The catalog checks the ranges of their settings. */
 public final class TeamChanges {
@@ -69,7 +69,7 @@ public final class TeamChanges {
         Double weight = null;
         Long maxRunTimeMillis = null;
         Integer maxQueuedCount = null;
-Long storageLimitBytes = null;
+        Long storageLimitBytes = null;
         TeamSettings.QueueOrder queueOrder = null;
         for (Option option : options) {
             SettingValue value = new SettingValue(option.name(), option.requireValue());
@@ -79,7 +79,7 @@ Long storageLimitBytes = null;
                 case "max_run_time" -> maxRunTimeMillis = parseIntervalMillis(value.text());
                 case "max_queued_count" -> maxQueuedCount = value.parseInteger(0, Integer.MAX_VALUE);
                 case "storage_limit" -> storageLimitBytes = parseStorageLimit(value.text());
-case "queue_order" ->
+                case "queue_order" ->
                     queueOrder =
                             TeamSettings.QueueOrder.valueOf(Ascii.toUpperCase(value.parseChoice("fifo", "backfill")));
                 default ->
@@ -93,14 +93,19 @@ case "queue_order" ->
     }
 
     private static long parseStorageLimit(String text) {
-try {
-return Ascii.equalsIgnoreCase(text, "unlimited") ? TeamOptions.UNLIMITED_BYTES : new ByteSizeConverter().convert(text);
-} catch (TypeConversionException | ArithmeticException exception) {
-throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "storage_limit must be a size such as '500GB', or 'unlimited', got \"%s\"".formatted(text), exception);
-}
-}
+        try {
+            return Ascii.equalsIgnoreCase(text, "unlimited")
+                    ? TeamOptions.UNLIMITED_BYTES
+                    : new ByteSizeConverter().convert(text);
+        } catch (TypeConversionException | ArithmeticException exception) {
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "storage_limit must be a size such as '500GB', or 'unlimited', got \"%s\"".formatted(text),
+                    exception);
+        }
+    }
 
-private static long parseIntervalMillis(String text) {
+    private static long parseIntervalMillis(String text) {
         Interval interval = (Interval)
                 TextCodec.forType(DataType.INTERVAL, SessionValues.DEFAULT).parseValue(text);
         return Duration.ofDays((long) interval.months() * Interval.DAYS_PER_MONTH + interval.days())

@@ -69,7 +69,8 @@ final class ManifestImporter {
                 settings.weight(),
                 settings.maxRunTimeMillis(),
                 settings.maxQueuedCount(),
-                settings.queueOrder(), settings.storageLimitBytes());
+                settings.queueOrder(),
+                settings.storageLimitBytes());
         transaction.addChange(new CatalogChange.CreateTeam(team.name(), TeamOptions.NONE, true));
         transaction.addChange(new CatalogChange.AlterTeam(team.name(), options));
         transaction.addChange(new CatalogChange.SetTeamPaused(team.name(), team.isPaused()));

@@ -1,6 +1,5 @@
 package gangway.coordinator.ddl;
 
-import gangway.control.catalog.StorageLimits;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
@@ -10,6 +9,7 @@ import gangway.columnar.SqlState;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.ObjectAttributes;
 import gangway.control.catalog.Privilege;
+import gangway.control.catalog.StorageLimits;
 import gangway.coordinator.pgcatalog.Identifiers;
 import gangway.coordinator.pgcatalog.Oids;
 import gangway.coordinator.query.AnalyzedQuery;
@@ -207,7 +207,7 @@ public final class RelationCreator {
             table = table.applyLayout(columns, ClusterKeys.resolveKeys(table, layout.clusterItems()));
         }
         StorageLimits.checkCanOwnTables(transaction.getCatalog(), owner);
-transaction.addChange(transaction.getCatalog().planTableCreation(table, owner));
+        transaction.addChange(transaction.getCatalog().planTableCreation(table, owner));
         grantDefaultPrivileges(name, table.id());
         if (layout.dropsOnCommit()) {
             if (!CatalogView.isTemporarySchema(name.schema())) {

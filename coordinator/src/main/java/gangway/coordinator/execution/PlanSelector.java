@@ -93,10 +93,6 @@ final class PlanSelector {
                 && current.stages().stream().noneMatch(Stage::isSleeping);
         boolean canSerialize =
                 !hasRunSerialized && PlanResizer.estimateSerializedBytes(current) <= MAX_SERIALIZED_BYTES;
-        if (isShort && canSerialize) {
-            // The managers then serialize the plan whenever its team has a backlog.
-            return new Demand(current.vector(), 1, /* allowsMinimalVector= */ true, cpuNanos);
-        }
         return new Demand(current.vector(), minThreadCount, isShort && (minThreadCount == 1 || canSerialize), cpuNanos);
     }
 

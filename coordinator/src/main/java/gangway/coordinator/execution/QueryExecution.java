@@ -1,6 +1,5 @@
 package gangway.coordinator.execution;
 
-import gangway.control.catalog.StorageLimits;
 import static java.util.Objects.requireNonNull;
 
 import gangway.columnar.Batch;
@@ -10,6 +9,7 @@ import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.StorageLimits;
 import gangway.control.protocol.Command;
 import gangway.control.protocol.Outcome;
 import gangway.control.query.FailureCause;

@@ -1,14 +1,12 @@
 package gangway.coordinator.execution;
 
-import gangway.columnar.SqlException;
-import gangway.rpc.quota.ResourceOwner;
-import gangway.rpc.quota.SharedResource;
-import gangway.columnar.SqlState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.util.concurrent.MoreExecutors;
 import gangway.columnar.SqlError;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.Worker;
 import gangway.control.coordinator.CoordinatorEffect;
@@ -34,6 +32,8 @@ import gangway.rpc.query.QueryReport;
 import gangway.rpc.query.SpoolSpace;
 import gangway.rpc.query.StreamMessage;
 import gangway.rpc.query.WorkerStatus;
+import gangway.rpc.quota.ResourceOwner;
+import gangway.rpc.quota.SharedResource;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -52,16 +52,21 @@ public final class QueryService implements AutoCloseable {
     private static final class Mailbox {
         final Executor events = MoreExecutors.newSequentialExecutor(Thread::startVirtualThread);
         volatile @Nullable QueryExecution execution;
-volatile SharedResource.@Nullable Account memory;
+        volatile SharedResource.@Nullable Account memory;
     }
 
     /** The heap of an analysis and its plan. Shorter statements share theirs through the plan cache. */
-private static final int HEAP_BYTES_PER_SQL_CHARACTER = 40;
+    private static final int HEAP_BYTES_PER_SQL_CHARACTER = 40;
 
-private static final int MAX_UNCOUNTED_SQL_LENGTH = 4096;
+    private static final int MAX_UNCOUNTED_SQL_LENGTH = 4096;
 
-private final SharedResource detachedMemory = new SharedResource(new SharedResource.Limits("memory for HTTP statements", SqlState.OUT_OF_MEMORY, Runtime.getRuntime().maxMemory() / 8, Runtime.getRuntime().maxMemory() / 10, "An administrator can increase the coordinator's heap."));
-private final ExecutionServices services;
+    private final SharedResource detachedMemory = new SharedResource(new SharedResource.Limits(
+            "memory for HTTP statements",
+            SqlState.OUT_OF_MEMORY,
+            Runtime.getRuntime().maxMemory() / 8,
+            Runtime.getRuntime().maxMemory() / 10,
+            "An administrator can increase the coordinator's heap."));
+    private final ExecutionServices services;
     private final CompletableFuture<@Nullable Void> drainStart = new CompletableFuture<>();
     private final Map<Long, Mailbox> mailboxesByQueryId = new ConcurrentHashMap<>();
     private final Map<Long, Attempt> attempts = new ConcurrentHashMap<>();
@@ -143,7 +148,7 @@ private final ExecutionServices services;
         Mailbox mailbox = new Mailbox();
         QueryExecution execution = createExecution(queryId, specification, mailbox);
         Demand demand = execution.planDemand();
-mailbox.memory = reserveDetachedMemory(specification.request(), execution.getHandle());
+        mailbox.memory = reserveDetachedMemory(specification.request(), execution.getHandle());
 
         mailboxesByQueryId.put(queryId, mailbox);
         services.statementsByTeam().add(specification.request().team());
@@ -210,19 +215,24 @@ mailbox.memory = reserveDetachedMemory(specification.request(), execution.getHan
     }
 
     /** Charges a long statement that no session holds, until it ends. Returns null for any other statement. */
-private SharedResource.@Nullable Account reserveDetachedMemory(QueryRequest request, QueryHandle handle) {
-if (!request.isDetached() || request.sql().length() <= MAX_UNCOUNTED_SQL_LENGTH) { return null; }
-SharedResource.Account account = detachedMemory.openAccount(new ResourceOwner(request.team(), handle::cancel));
-if (!account.tryReserveRequired((long) HEAP_BYTES_PER_SQL_CHARACTER * request.sql().length())) {
-throw new SqlException(account.createShortageError());
-}
-return account;
-}
+    private SharedResource.@Nullable Account reserveDetachedMemory(QueryRequest request, QueryHandle handle) {
+        if (!request.isDetached() || request.sql().length() <= MAX_UNCOUNTED_SQL_LENGTH) {
+            return null;
+        }
+        SharedResource.Account account = detachedMemory.openAccount(new ResourceOwner(request.team(), handle::cancel));
+        if (!account.tryReserveRequired(
+                (long) HEAP_BYTES_PER_SQL_CHARACTER * request.sql().length())) {
+            throw new SqlException(account.createShortageError());
+        }
+        return account;
+    }
 
-private QueryExecution createExecution(long queryId, QuerySpecification specification, Mailbox mailbox) {
+    private QueryExecution createExecution(long queryId, QuerySpecification specification, Mailbox mailbox) {
         QueryExecution execution = new QueryExecution(services, queryId, specification, mailbox.events, () -> {
-            if (mailbox.memory instanceof SharedResource.Account memory) { memory.close(); }
-if (mailboxesByQueryId.remove(queryId) != null) {
+            if (mailbox.memory instanceof SharedResource.Account memory) {
+                memory.close();
+            }
+            if (mailboxesByQueryId.remove(queryId) != null) {
                 services.statementsByTeam().remove(specification.request().team());
             }
         });

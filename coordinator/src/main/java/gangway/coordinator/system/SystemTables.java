@@ -1,6 +1,5 @@
 package gangway.coordinator.system;
 
-import gangway.control.catalog.StorageLimits;
 import com.google.common.base.Ascii;
 import gangway.columnar.DataType;
 import gangway.control.catalog.Catalog;
@@ -8,6 +7,7 @@ import gangway.control.catalog.Privilege;
 import gangway.control.catalog.Replica;
 import gangway.control.catalog.Segment;
 import gangway.control.catalog.Shard;
+import gangway.control.catalog.StorageLimits;
 import gangway.control.catalog.Table;
 import gangway.control.catalog.Worker;
 import gangway.control.protocol.ReadRequest;
@@ -163,8 +163,16 @@ public final class SystemTables {
                         row -> Ascii.toLowerCase(
                                 row.team().settings().queueOrder().name()))
                 .withColumn("is_paused", DataType.BOOLEAN, row -> row.team().isPaused())
-.withColumn("storage_limit_bytes", DataType.BIGINT, row -> row.team().settings().storageLimitBytes())
-.withColumn("stored_bytes", DataType.BIGINT, row -> StorageLimits.sumStoredBytes(queries.getControlPlane().getCatalog(), row.team().name()));
+                .withColumn(
+                        "storage_limit_bytes",
+                        DataType.BIGINT,
+                        row -> row.team().settings().storageLimitBytes())
+                .withColumn(
+                        "stored_bytes",
+                        DataType.BIGINT,
+                        row -> StorageLimits.sumStoredBytes(
+                                queries.getControlPlane().getCatalog(),
+                                row.team().name()));
     }
 
     private VirtualTable<ReadResult.TeamActivity> createTeamUsage() {

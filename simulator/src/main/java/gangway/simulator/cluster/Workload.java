@@ -124,6 +124,7 @@ final class Workload {
                 loop.random.nextDouble(0.5, 3),
                 loop.random.nextLong(2_000, 30_000),
                 loop.random.nextInt(4, 24),
-                loop.drawBoolean(0.25) ? TeamSettings.QueueOrder.BACKFILL : TeamSettings.QueueOrder.FIFO, null);
+                loop.drawBoolean(0.25) ? TeamSettings.QueueOrder.BACKFILL : TeamSettings.QueueOrder.FIFO,
+                null);
     }
 }

@@ -33,7 +33,8 @@ final class ProductionStrategy implements AdmissionStrategy {
                 1,
                 TeamSettings.DEFAULT.maxRunTimeMillis(),
                 trace.clients().size(),
-                queueOrder, null);
+                queueOrder,
+                null);
         scheduler.setTeams(Maps.toMap(
                 IntStream.range(0, trace.teamCount())
                         .mapToObj(Integer::toString)

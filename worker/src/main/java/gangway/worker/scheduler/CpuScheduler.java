@@ -18,8 +18,6 @@ public final class CpuScheduler {
     /** How long a team that was idle may use all cores before it shares them. See journal/flood-fairness.md. */
     private static final long BURST_NANOS = 8_000_000;
 
-    private static final long LEAD_NANOS_PER_TEAM = 25_000_000;
-
     private enum State {
         RUNNABLE,
         RUNNING,
@@ -38,7 +36,7 @@ public final class CpuScheduler {
         checkArgument(coreCount > 0, "coreCount must be positive, got %s", coreCount);
         this.coreCount = coreCount;
         idleCoreCount = coreCount;
-        runQueue = new RunQueue<>(BURST_NANOS * coreCount, LEAD_NANOS_PER_TEAM * coreCount);
+        runQueue = new RunQueue<>(BURST_NANOS * coreCount);
     }
 
     public int getCoreCount() {

@@ -14,7 +14,7 @@ class RunQueueTest {
     private static final long SLICE_NANOS = 1_000_000;
     private static final int CREDIT_SLICE_COUNT = 10;
 
-    private final RunQueue<String> queue = new RunQueue<>(CREDIT_SLICE_COUNT * SLICE_NANOS, 0);
+    private final RunQueue<String> queue = new RunQueue<>(CREDIT_SLICE_COUNT * SLICE_NANOS);
     private final Map<String, RunQueue.Team<String>> teams = new HashMap<>();
 
     @Test

@@ -77,8 +77,11 @@ class CheckReportTest {
                 plantEvents("no threads for a grant", Promise.P2, new WorkerRead(call, 2, 1)),
                 plantEvents("internal error", Promise.P2, new Query(createCall(5000, "XX000"), "REVENUE", "")),
                 plantEvents("error without a fault", Promise.P2, new Query(createCall(50_000, "40001"), "HOLD", "")),
-                plantEvents("memory taken by another team", Promise.P7, new Query(createCall(5000, "53200"), "REVENUE", "")),
-plantEvents("lost ticket", Promise.P3, new TicketOutcome(call, 10, 5, "missing", -1)),
+                plantEvents(
+                        "memory taken by another team",
+                        Promise.P7,
+                        new Query(createCall(5000, "53200"), "REVENUE", "")),
+                plantEvents("lost ticket", Promise.P3, new TicketOutcome(call, 10, 5, "missing", -1)),
                 plantEvents("changed sequence", Promise.P3, new TicketOutcome(call, 10, 6, "failed", -1)),
                 plantEvents("second ticket of a request", Promise.P3, new Submission(call, "a", 11, 6)),
                 plantEvents("reused ticket id", Promise.P3, new Submission(call, "b", 10, 5)),

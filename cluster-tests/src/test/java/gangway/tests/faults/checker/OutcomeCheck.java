@@ -1,11 +1,11 @@
 package gangway.tests.faults.checker;
 
-import gangway.tests.faults.history.Event;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import gangway.tests.faults.checker.Violation.Promise;
 import gangway.tests.faults.history.Call;
+import gangway.tests.faults.history.Event;
 import gangway.tests.faults.history.Event.BatchState;
 import gangway.tests.faults.history.Event.BatchWrite;
 import gangway.tests.faults.history.Event.Fault;
@@ -33,7 +33,9 @@ record OutcomeCheck(History history, CheckReport report) {
                 report.addViolation(Promise.P2, "wrong answer: " + query);
             }
             if (!call.hasSucceeded() && !isExpectedError(request)) {
-                if (isShortage(call)) { report.addViolation(Promise.P7, "a team within its share lacked memory or space: " + request); } else if (!call.sqlState().startsWith("08") && !FAULT_SQL_STATES.contains(call.sqlState())) {
+                if (isShortage(call)) {
+                    report.addViolation(Promise.P7, "a team within its share lacked memory or space: " + request);
+                } else if (!call.sqlState().startsWith("08") && !FAULT_SQL_STATES.contains(call.sqlState())) {
                     report.addViolation(Promise.P2, "no fault may cause this SQLSTATE: " + request);
                 } else if (history.listFaults(call.startMillis() - FAULT_EFFECT_MILLIS, call.endMillis())
                         .isEmpty()) {
@@ -60,15 +62,17 @@ record OutcomeCheck(History history, CheckReport report) {
                 || (request instanceof BatchWrite write && write.state() != BatchState.INSERTED);
         String sqlState = request.call().sqlState();
         boolean isNoisy = request.call().team().equals(Event.NOISY_TEAM);
-return (isNoisy && sqlState.startsWith("53")) || (canConflict && sqlState.equals("40001")) || (isHolder(request) && sqlState.equals("57014"));
+        return (isNoisy && sqlState.startsWith("53"))
+                || (canConflict && sqlState.equals("40001"))
+                || (isHolder(request) && sqlState.equals("57014"));
     }
 
     /** A full disk also causes SQLSTATE 53100, but with another message. */
-private static boolean isShortage(Call call) {
-return call.sqlState().equals("53200") || call.message().contains("above its share");
-}
+    private static boolean isShortage(Call call) {
+        return call.sqlState().equals("53200") || call.message().contains("above its share");
+    }
 
-private static boolean isHolder(Request request) {
+    private static boolean isHolder(Request request) {
         return request instanceof Query query && query.name().equals("HOLD");
     }
 

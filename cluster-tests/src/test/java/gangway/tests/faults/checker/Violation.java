@@ -9,6 +9,8 @@ public record Violation(Promise promise, String evidence) {
         P3,
         P4,
         P5,
-        P6, P7, RECOVERY
+        P6,
+        P7,
+        RECOVERY
     }
 }

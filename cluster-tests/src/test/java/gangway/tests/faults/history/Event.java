@@ -10,9 +10,9 @@ public sealed interface Event {
     int ROWS_PER_WRITE = 12;
 
     /** The team that exhausts shared resources on purpose. */
-String NOISY_TEAM = "noisy";
+    String NOISY_TEAM = "noisy";
 
-/** An event that records a client's request. The other components are empty or zero if it failed. */
+    /** An event that records a client's request. The other components are empty or zero if it failed. */
     sealed interface Request extends Event {
         Call call();
     }

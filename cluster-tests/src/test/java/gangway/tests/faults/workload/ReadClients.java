@@ -1,6 +1,5 @@
 package gangway.tests.faults.workload;
 
-import java.time.Duration;
 import com.google.common.util.concurrent.Uninterruptibles;
 import gangway.benchmark.QueryResult;
 import gangway.benchmark.monthend.AnswerChecker;
@@ -13,6 +12,7 @@ import gangway.tests.faults.history.Event.Submission;
 import gangway.tests.faults.history.Event.WorkerRead;
 import gangway.tests.faults.history.HistoryFile;
 import gangway.tests.faults.workload.SqlSession.Reply;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -62,27 +62,33 @@ record ReadClients(HistoryFile history, TicketClient tickets, AnswerChecker answ
     }
 
     /** Opens cursors until the coordinator refuses one, and holds them for a second. */
-void exhaustCoordinatorMemory(SqlSession session) {
-Call call = session.sendRequest(null, connection -> {
-try {
-for (int index = 0; index < 999; index++) {
-SqlSession.executeUpdate(connection, "DECLARE c%s CURSOR WITH HOLD FOR SELECT repeat('x', 1000) || g FROM generate_series(1, 20000) g".formatted(index));
-}
-return null;
-} finally {
-Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
-}
-}).call();
-history.appendEvent(new Query(call, "CURSORS", ""));
-}
+    void exhaustCoordinatorMemory(SqlSession session) {
+        Call call = session.sendRequest(null, connection -> {
+                    try {
+                        for (int index = 0; index < 999; index++) {
+                            SqlSession.executeUpdate(
+                                    connection,
+                                    "DECLARE c%s CURSOR WITH HOLD FOR SELECT repeat('x', 1000) || g FROM generate_series(1, 20000) g"
+                                            .formatted(index));
+                        }
+                        return null;
+                    } finally {
+                        Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
+                    }
+                })
+                .call();
+        history.appendEvent(new Query(call, "CURSORS", ""));
+    }
 
-/** Runs an aggregate of 30 GB that cannot spill. */
-void exhaustWorkerMemory(SqlSession session) {
-Call call = session.queryRows("SELECT cardinality(array_agg(padding || g)) FROM numbers, generate_series(1, 10000) g", _ -> 0).call();
-history.appendEvent(new Query(call, "AGGREGATE", ""));
-}
+    /** Runs an aggregate of 30 GB that cannot spill. */
+    void exhaustWorkerMemory(SqlSession session) {
+        Call call = session.queryRows(
+                        "SELECT cardinality(array_agg(padding || g)) FROM numbers, generate_series(1, 10000) g", _ -> 0)
+                .call();
+        history.appendEvent(new Query(call, "AGGREGATE", ""));
+    }
 
-/** Submits more tickets than the team's limit admits, so that some are queued when a fault begins. */
+    /** Submits more tickets than the team's limit admits, so that some are queued when a fault begins. */
     void runTicketBurst(String team) throws InterruptedException {
         List<Submission> submissions = new ArrayList<>();
         for (int index = 0; index < TICKETS_PER_BURST; index++) {

@@ -93,14 +93,15 @@ public final class Workload implements AutoCloseable {
     }
 
     /** Adds a team that exhausts the memory of coordinators and workers. It precedes {@link #startClients}. */
-public void addNoisyTeam() {
-for (int index = 0; index < 2; index++) {
-extraClients.add(new Client(Event.NOISY_TEAM, () -> 0, 1000, reads::exhaustCoordinatorMemory));
-extraClients.add(new Client(Event.NOISY_TEAM, endpoints::drawCoordinatorIndex, 1000, reads::exhaustWorkerMemory));
-}
-}
+    public void addNoisyTeam() {
+        for (int index = 0; index < 2; index++) {
+            extraClients.add(new Client(Event.NOISY_TEAM, () -> 0, 1000, reads::exhaustCoordinatorMemory));
+            extraClients.add(
+                    new Client(Event.NOISY_TEAM, endpoints::drawCoordinatorIndex, 1000, reads::exhaustWorkerMemory));
+        }
+    }
 
-/** Creates the teams and starts the clients. An analyst waits {@code analystDelayMillis} between queries. */
+    /** Creates the teams and starts the clients. An analyst waits {@code analystDelayMillis} between queries. */
     public void startClients(int analystDelayMillis) throws SQLException {
         List<Client> clients = defineClients(analystDelayMillis);
         clients.addAll(extraClients);
