@@ -229,7 +229,8 @@ public final class QueryService implements AutoCloseable {
 
     private QueryExecution createExecution(long queryId, QuerySpecification specification, Mailbox mailbox) {
         QueryExecution execution = new QueryExecution(services, queryId, specification, mailbox.events, () -> {
-            if (mailbox.memory instanceof SharedResource.Account memory) {
+            SharedResource.Account memory = mailbox.memory;
+            if (memory != null) {
                 memory.close();
             }
             if (mailboxesByQueryId.remove(queryId) != null) {
