@@ -1,5 +1,7 @@
 package gangway.tests.client;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import gangway.tests.client.ModelDatabase.Row;
 import gangway.tests.client.ModelDatabase.TableState;
 import java.util.ArrayList;
@@ -7,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -30,6 +33,8 @@ final class ModelTransaction {
     private final List<Step> steps = new ArrayList<>();
     private final Map<Object, TableState> statesAtFirstRead = new HashMap<>();
     private final Map<Object, TableState> statesAtFirstUse = new HashMap<>();
+    private final SetMultimap<String, Object> readIdsByName = HashMultimap.create();
+    private final SetMultimap<String, Object> usedIdsByName = HashMultimap.create();
     private ModelDatabase snapshot;
     private int savepointStepCount;
 
@@ -63,6 +68,7 @@ final class ModelTransaction {
     ModelDatabase readTable(String name) {
         Object id = useTable(name);
         statesAtFirstRead.putIfAbsent(id, getBase().findTable(id));
+        readIdsByName.put(name, id);
         return createView();
     }
 
@@ -105,7 +111,13 @@ final class ModelTransaction {
     void changeExclusively(String name, Consumer<ModelDatabase> effect) {
         Object id = useTable(name);
         TableState readState = statesAtFirstRead.getOrDefault(id, getBase().findTable(id));
-        steps.add(new Step(effect, () -> isUnchanged(id, readState), () -> isUnchanged(id, statesAtFirstUse.get(id))));
+        Set<Object> readIds = Set.copyOf(readIdsByName.get(name));
+        Set<Object> usedIds = Set.copyOf(usedIdsByName.get(name));
+        steps.add(new Step(
+                effect,
+                () -> isUnchanged(id, readState)
+                        && readIds.stream().allMatch(readId -> isUnchanged(readId, statesAtFirstRead.get(readId))),
+                () -> usedIds.stream().allMatch(usedId -> isUnchanged(usedId, statesAtFirstUse.get(usedId)))));
     }
 
     private void writeRows(String name, List<Row> oldRows, List<Row> newRows) {
@@ -128,6 +140,7 @@ final class ModelTransaction {
     private Object useTable(String name) {
         Object id = createView().getId(name);
         statesAtFirstUse.putIfAbsent(id, getBase().findTable(id));
+        usedIdsByName.put(name, id);
         return id;
     }
 

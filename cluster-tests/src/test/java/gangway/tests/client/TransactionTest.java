@@ -101,6 +101,17 @@ class TransactionTest extends ClientTestBase {
         client.assertError("40001", "TABLE abandoned");
     }
 
+    @Test
+    void keepsATableThatReplacedTheCopiedOne() throws SQLException {
+        createInbox();
+        client.execute("BEGIN", "CREATE TABLE archive AS TABLE inbox");
+        otherClient.execute("DROP TABLE mail.inbox; CREATE TABLE mail.inbox AS SELECT 2 AS id");
+
+        client.execute("TRUNCATE inbox");
+        client.assertError("40001", "COMMIT");
+        client.assertRows("TABLE inbox", "2");
+    }
+
     private void createInbox() throws SQLException {
         client.execute(
                 "DROP SCHEMA IF EXISTS mail CASCADE",

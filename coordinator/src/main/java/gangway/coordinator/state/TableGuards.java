@@ -1,16 +1,23 @@
 package gangway.coordinator.state;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
 import gangway.coordinator.execution.ReadSet;
+import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.TableDefinition;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 
 /**
  * The preconditions that stand in for the exclusive lock of {@code ALTER TABLE}, {@code TRUNCATE} and {@code DROP}. A
@@ -18,23 +25,40 @@ import java.util.SequencedMap;
  * table. It therefore never removes a confirmed write that it has not seen.
  */
 final class TableGuards {
+    /** A table as the transaction first read it. */
+    private record Read(TableDefinition table, long catalogVersion) {}
+
     /** A rollback to a savepoint keeps these, because the client may have kept the rows. */
-    private final Map<Long, Long> readVersionsByTableId = new HashMap<>();
+    private final Map<Long, Read> readsByTableId = new HashMap<>();
+
+    private final SetMultimap<QualifiedName, Long> readTableIdsByName = LinkedHashMultimap.create();
+    private final Set<Long> createdTableIds = new HashSet<>();
 
     private final SequencedMap<Long, CatalogChange.RequireUnchanged> guardsByTableId = new LinkedHashMap<>();
 
     void recordRead(ReadSet reads) {
-        reads.tables().forEach(table -> readVersionsByTableId.putIfAbsent(table.id(), reads.catalogVersion()));
+        for (TableDefinition table : reads.tables()) {
+            if (!createdTableIds.contains(table.id())) {
+                readsByTableId.putIfAbsent(table.id(), new Read(table, reads.catalogVersion()));
+                readTableIdsByName.put(table.name(), table.id());
+            }
+        }
     }
 
     /** Guards the tables of {@code committed} that {@code change} alters or removes when applied to {@code overlay}. */
     void recordChange(CatalogChange change, Catalog committed, Catalog overlay) {
+        if (change instanceof CatalogChange.CreateTable creation) {
+            createdTableIds.add(creation.definition().id());
+        }
         for (long tableId : listAffectedIds(change, overlay)) {
             TableDefinition table = committed.findTable(tableId);
             if (table != null) {
-                guardsByTableId.putIfAbsent(
-                        tableId,
-                        new CatalogChange.RequireUnchanged(tableId, table.schemaVersion(), committed.version()));
+                addGuard(table, committed.version());
+                // If the name meant another table when the transaction copied it, a concurrent swap is a conflict too.
+                for (long readTableId : readTableIdsByName.get(
+                        overlay.getTable(tableId).definition().name())) {
+                    addGuard(requireNonNull(readsByTableId.get(readTableId)).table(), committed.version());
+                }
             }
         }
     }
@@ -48,10 +72,13 @@ final class TableGuards {
     List<CatalogChange> listPreconditions(boolean isSingleStatement) {
         List<CatalogChange> preconditions = new ArrayList<>();
         guardsByTableId.forEach((tableId, guard) -> {
-            long readVersion = readVersionsByTableId.getOrDefault(tableId, Long.MAX_VALUE);
+            Read read = readsByTableId.get(tableId);
+            long readVersion = read == null ? Long.MAX_VALUE : read.catalogVersion();
             preconditions.add(new CatalogChange.RequireUnchanged(
                     tableId,
-                    guard.schemaVersion(),
+                    read == null
+                            ? guard.schemaVersion()
+                            : Math.min(guard.schemaVersion(), read.table().schemaVersion()),
                     isSingleStatement ? readVersion : Math.min(readVersion, guard.catalogVersion())));
         });
         return preconditions;
@@ -68,8 +95,15 @@ final class TableGuards {
     }
 
     void clear() {
-        readVersionsByTableId.clear();
+        readsByTableId.clear();
+        readTableIdsByName.clear();
+        createdTableIds.clear();
         guardsByTableId.clear();
+    }
+
+    private void addGuard(TableDefinition table, long catalogVersion) {
+        guardsByTableId.putIfAbsent(
+                table.id(), new CatalogChange.RequireUnchanged(table.id(), table.schemaVersion(), catalogVersion));
     }
 
     private static Collection<Long> listAffectedIds(CatalogChange change, Catalog catalog) {
