@@ -2,6 +2,7 @@ package gangway.tests.client;
 
 import gangway.tests.fixture.TestCluster;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -71,12 +72,15 @@ class RepeatableReadTest extends ClientTestBase {
     void losesARevokedPrivilege() throws SQLException {
         try (SqlClient reader = connect(0, "auditor")) {
             client.execute(
-                    "CREATE SCHEMA vault; CREATE TABLE vault.pay AS SELECT 1; GRANT SELECT ON vault.pay TO auditor");
-            reader.execute(BEGIN, "TABLE vault.pay");
+                    "CREATE SCHEMA vault; CREATE TABLE vault.pay AS SELECT 1; GRANT ALL ON vault.pay TO auditor");
+            reader.execute(BEGIN, "TABLE vault.pay", "SAVEPOINT s");
 
-            otherClient.execute("REVOKE SELECT ON vault.pay FROM auditor");
+            otherClient.execute("REVOKE ALL ON vault.pay FROM auditor");
 
-            reader.assertError("42501", "TABLE vault.pay");
+            for (String sql : List.of("TABLE vault.pay", "INSERT INTO vault.pay VALUES (2)", "TRUNCATE vault.pay")) {
+                reader.assertError("42501", sql);
+                reader.execute("ROLLBACK TO s");
+            }
         }
     }
 }

@@ -1,13 +1,9 @@
 package gangway.coordinator.query;
 
-import gangway.control.catalog.Catalog;
 import gangway.control.catalog.Privilege;
 import gangway.coordinator.state.CatalogView;
-import gangway.plan.catalog.Relation;
 import gangway.planner.PreparedQuery;
 import java.util.List;
-import java.util.Objects;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,22 +32,10 @@ public record AnalyzedQuery(
     }
 
     public void checkPrivileges(CatalogView view) {
-        checkPrivileges(view, _ -> true);
-    }
 
-    /** Checks the privileges on those relations of {@code snapshot} that {@code view} still has under the same name. */
-    void checkRemainingPrivileges(CatalogView view, Catalog snapshot) {
-        checkPrivileges(
-                view,
-                relation -> Objects.equals(
-                        snapshot.relationIds().get(relation.name()),
-                        view.getCatalog().relationIds().get(relation.name())));
-    }
-
-    private void checkPrivileges(CatalogView view, Predicate<Relation> isChecked) {
-        prepared.getReadRelations().stream().filter(isChecked).forEach(view.getAccess()::requireReadable);
+        prepared.getReadRelations().forEach(view.getAccess()::requireReadable);
         PreparedQuery.WriteTarget target = prepared.findWriteTarget();
-        if (target != null && isChecked.test(target.table())) {
+        if (target != null) {
             target.actions()
                     .forEach(action ->
                             view.getAccess().requirePrivilege(target.table(), Privilege.valueOf(action.name())));

@@ -103,18 +103,7 @@ final class TicketClient {
                         return false;
                     }
                     invocation.query().checkPrivileges(view);
-                    if (transaction.snapshot() != null) {
-                        // A snapshot preserves rows, but not privileges.
-                        invocation
-                                .query()
-                                .checkRemainingPrivileges(
-                                        session.createCatalogView(
-                                                session.getServices()
-                                                        .getControlPlane()
-                                                        .getCatalog(),
-                                                settings),
-                                        catalog);
-                    }
+
                     return true;
                 },
                 keepsAnalysis

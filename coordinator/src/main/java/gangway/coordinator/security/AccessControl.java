@@ -12,13 +12,20 @@ import gangway.plan.catalog.ViewDefinition;
 import gangway.plan.catalog.VirtualTableDefinition;
 import java.util.HashSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one identity may do in one version of the catalog. Teams own objects and receive privileges.
  *
  * @param isLocalCluster whether every team may read and create tables in schema {@code public}
+ *
+ * @param latestCatalog decides for the objects that it still has, so that a snapshot preserves no revoked privilege
  */
-public record AccessControl(Identity identity, Catalog catalog, boolean isLocalCluster) {
+public record AccessControl(Identity identity, Catalog catalog, Catalog latestCatalog, boolean isLocalCluster) {
+    public AccessControl(Identity identity, Catalog catalog, boolean isLocalCluster) {
+        this(identity, catalog, catalog, isLocalCluster);
+    }
+
     private static final String PUBLIC_SCHEMA = "public";
 
     public boolean hasPrivilege(Relation relation, Privilege privilege) {
@@ -32,7 +39,7 @@ public record AccessControl(Identity identity, Catalog catalog, boolean isLocalC
     }
 
     public boolean hasSchemaPrivilege(String schema, Privilege privilege) {
-        ObjectAttributes attributes = catalog.schemas().get(schema);
+        ObjectAttributes attributes = findSchemaAttributes(schema);
         if (attributes == null) {
             // The schemas of virtual tables are not stored.
             return privilege == Privilege.USAGE;
@@ -70,7 +77,7 @@ public record AccessControl(Identity identity, Catalog catalog, boolean isLocalC
     }
 
     public boolean isSchemaOwner(String schema) {
-        ObjectAttributes attributes = catalog.schemas().get(schema);
+        ObjectAttributes attributes = findSchemaAttributes(schema);
         return attributes != null && identity.canActFor(attributes.owner());
     }
 
@@ -116,7 +123,8 @@ public record AccessControl(Identity identity, Catalog catalog, boolean isLocalC
         if (!checkedViewIds.add(view.id()) || owner.equals(Authenticator.ADMINISTRATOR_NAME)) {
             return;
         }
-        AccessControl ownerAccess = new AccessControl(new Identity(owner, 0, owner, false), catalog, isLocalCluster);
+        AccessControl ownerAccess =
+                new AccessControl(new Identity(owner, 0, owner, false), catalog, latestCatalog, isLocalCluster);
         for (var name : view.dependencies()) {
             Relation dependency = catalog.findRelation(name);
             if (dependency != null) {
@@ -137,8 +145,16 @@ public record AccessControl(Identity identity, Catalog catalog, boolean isLocalC
     }
 
     private ObjectAttributes getAttributes(Relation relation) {
-        return catalog.getRelationAttributes(
-                requireNonNull(catalog.relationIds().get(relation.name())));
+        long relationId = requireNonNull(catalog.relationIds().get(relation.name()));
+        boolean stillExists = latestCatalog.tables().containsKey(relationId)
+                || latestCatalog.views().containsKey(relationId);
+        return (stillExists ? latestCatalog : catalog).getRelationAttributes(relationId);
+    }
+
+    private @Nullable ObjectAttributes findSchemaAttributes(String schema) {
+        return (latestCatalog.hasSchema(schema) ? latestCatalog : catalog)
+                .schemas()
+                .get(schema);
     }
 
     private static String describeRelation(Relation relation) {

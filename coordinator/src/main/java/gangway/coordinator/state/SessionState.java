@@ -117,7 +117,11 @@ public final class SessionState {
         Authenticator authenticator = services.authenticator();
         Identity identity = authenticator.getIdentity(catalog, login, settings.findRole());
         return new CatalogView(
-                new AccessControl(identity, catalog, !authenticator.isPasswordRequired()),
+                new AccessControl(
+                        identity,
+                        catalog,
+                        transaction.hasSnapshot() ? services.getControlPlane().getCatalog() : catalog,
+                        !authenticator.isPasswordRequired()),
                 services.virtualTables(),
                 temporarySchema,
                 settings);

@@ -65,7 +65,7 @@ public final class Transaction {
     private int statementCount;
     private boolean isInScript;
     private boolean hasAccessedData;
-    private @Nullable TransactionSnapshot snapshot;
+    private volatile @Nullable TransactionSnapshot snapshot;
     private long overlayReplicaVersion;
 
     Transaction(ControlPlane controlPlane, Cancellation cancellation, Settings settings) {
