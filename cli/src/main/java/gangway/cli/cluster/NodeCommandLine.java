@@ -14,6 +14,7 @@ import java.util.List;
 /** Builds the {@code java} command that runs one node of a local cluster. */
 final class NodeCommandLine {
     private static final long MAX_INITIAL_HEAP_BYTES = 1L << 30;
+    private static final long INITIAL_WORKER_HEAP_BYTES = 3L << 30;
 
     /** Huge pages would add too much to the resident memory of hundreds of small nodes. */
     private static final long MIN_HUGE_PAGE_HEAP_BYTES = 1L << 30;
@@ -74,13 +75,20 @@ final class NodeCommandLine {
         boolean isParallel = resources.coreCount() > 2;
         addWords(
                 "-XX:ActiveProcessorCount=" + Math.max(2, resources.coreCount()),
-                isParallel ? "-XX:+UseParallelGC" : "-XX:+UseSerialGC",
-                "-Xms" + formatSize(Math.min(resources.heapBytes() / 4, MAX_INITIAL_HEAP_BYTES)),
+                "-Xms"
+                        + formatSize(
+                                isParallel && node.role() == NodeRole.WORKER
+                                        ? Math.min(resources.heapBytes(), INITIAL_WORKER_HEAP_BYTES)
+                                        : Math.min(resources.heapBytes() / 4, MAX_INITIAL_HEAP_BYTES)),
                 "-Xmx" + formatSize(resources.heapBytes()));
-        // A huge page can take milliseconds to allocate, which would lengthen the serial collector's pauses most.
-        if (isParallel && resources.heapBytes() >= MIN_HUGE_PAGE_HEAP_BYTES) {
-            addWords("-XX:+UseTransparentHugePages");
+        if (isParallel) {
+            addWords("-XX:+UseParallelGC");
+        } else {
+            addWords("-XX:-UseParallelGC", "-XX:+UseSerialGC", "-XX:-AlwaysTenure", "-XX:MaxTenuringThreshold=15");
         }
+        // A huge page can take milliseconds to allocate, which would lengthen the serial collector's pauses most.
+        boolean usesHugePages = isParallel && resources.heapBytes() >= MIN_HUGE_PAGE_HEAP_BYTES;
+        addWords(usesHugePages ? "-XX:+UseTransparentHugePages" : "-XX:-UseTransparentHugePages");
         addRoleOptions(configDirectory);
         int timeoutFactor = cluster.settings().workerCount() / (WORKERS_PER_CORE * machine.coreCount());
         addWords("-D%s=%s".formatted(Timeouts.WORKER_TIMEOUT_FACTOR_PROPERTY, Math.max(1, timeoutFactor)));

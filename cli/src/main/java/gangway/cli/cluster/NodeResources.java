@@ -41,7 +41,7 @@ record NodeResources(int coreCount, long heapBytes) {
                 new NodeResources(
                         coreCount,
                         settings.workerMemoryBytes() == null
-                                ? Math.clamp(35 * memoryPercent - WORKER_NATIVE_BYTES, 96 * MIB, 16 * GIB)
+                                ? Math.clamp(35 * memoryPercent - WORKER_NATIVE_BYTES, 96 * MIB, 7 * GIB)
                                 : WORKER_BASE_HEAP_BYTES + 2 * Math.max(settings.workerMemoryBytes(), 32 * MIB));
         };
     }
