@@ -1,5 +1,20 @@
 package gangway.engine;
 
+import gangway.engine.accumulator.Accumulator;
+import gangway.engine.accumulator.Accumulators;
+import gangway.expression.AggregateFunction;
+import gangway.engine.accumulator.ArgumentBinding;
+import java.util.concurrent.atomic.AtomicInteger;
+import gangway.engine.context.BatchReader;
+import gangway.columnar.Codes;
+import gangway.engine.vector.Columns;
+import java.util.EnumSet;
+import gangway.columnar.LongVector;
+import gangway.engine.memory.MemoryReservation;
+import gangway.engine.pipeline.Pipeline;
+import java.util.Set;
+import gangway.engine.pipeline.Step;
+import gangway.columnar.VectorBuilder;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ObjectArrays;
 import com.google.common.primitives.Ints;
@@ -31,29 +46,39 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An aggregation of an inner join whose groups are the join's build rows, as in orders joined with their lines and grouped by
- * order. If the build keys turn out to be unique, the join emits each row's position in place of the group columns. The groups
- * then have one dense integer key, and their columns are read once per group. Otherwise the aggregation is an ordinary one.
+ * order. If the build keys turn out to be unique, the join emits each row's position in place of the group columns. The position
+ * indexes the accumulators, so no row is hashed or partitioned again, and the group columns are read once for each group.
+ * Otherwise an ordinary aggregation gets the rows.
  *
  * <p>Thread-safe. See journal/join-kernels.md.
  */
 final class GroupJoin {
-    private final PlanNode.Join joinNode;
-    private final HashJoin join;
-    private final int[] buildColumns;
-    private final Supplier<SharedAggregation> aggregation;
+    /** Fewer groups fit in each driver's own table, which needs no lock. */
+private static final int MIN_GROUP_COUNT = 1 << 14;
 
-    private GroupJoin(
-            PlanNode.Aggregate aggregate,
-            PlanNode.Join joinNode,
-            int[] outputIndexes,
-            int[] buildColumns,
-            TaskResources resources) {
-        this.joinNode = joinNode;
-        this.buildColumns = buildColumns;
-        join = new HashJoin(joinNode, outputIndexes, buildColumns, resources);
-        aggregation = Suppliers.memoize(() -> new SharedAggregation(
-                new AggregationLayout(join.emitsPositions() ? groupByPosition(aggregate) : aggregate), resources));
-    }
+/** Covers the largest state, a 128-bit sum with its scale and count. */
+private static final int BYTES_PER_STATE = 32;
+
+private static final Set<AggregateFunction> FUNCTIONS = EnumSet.of(AggregateFunction.COUNT, AggregateFunction.SUM, AggregateFunction.AVG, AggregateFunction.MIN, AggregateFunction.MAX);
+
+private final PlanNode.Aggregate aggregate;
+private final PlanNode.Join joinNode;
+private final HashJoin join;
+private final int[] buildColumns;
+private final MemoryReservation memory;
+
+/** One for each call. All drivers update them, each under its own monitor. */
+private final List<Accumulator> accumulators = new ArrayList<>();
+
+/** Whether the build row at each position has a match. It changes only from false to true, so its races are harmless. */
+private boolean[] isMatched = {};
+
+private GroupJoin(PlanNode.Aggregate aggregate, PlanNode.Join joinNode, int[] outputIndexes, int[] buildColumns, TaskResources resources) {
+this.aggregate = aggregate;
+this.joinNode = joinNode;
+this.buildColumns = buildColumns;
+memory = resources.createReservation();
+join = new HashJoin(joinNode, outputIndexes, buildColumns, this::tryCreateGroups, resources); }
 
     /** Returns null unless the group columns include all join keys, are all determined by a build row, and feed no call. */
     static @Nullable GroupJoin tryCreate(PlanNode.Aggregate aggregate, TaskResources resources) {
@@ -61,7 +86,7 @@ final class GroupJoin {
         if (aggregate.step() != PlanNode.Aggregate.Step.SINGLE
                 || !(input instanceof PlanNode.Join join)
                 || join.type() != JoinType.INNER
-                || join.keys().isEmpty()) {
+                || join.keys().isEmpty() || !aggregate.calls().stream().allMatch(GroupJoin::hasFixedState)) {
             return null;
         }
         List<DataType> types = join.getOutputTypes();
@@ -100,40 +125,62 @@ final class GroupJoin {
         return join;
     }
 
-    /** Valid once the join's table is built. */
-    SharedAggregation getAggregation() {
-        return aggregation.get();
-    }
+    /** Returns the consumer of the aggregation's input, which is that of {@code fallback} unless the join emits positions. */
+Operator createCollector(OperatorFactory fallback, Driver driver) { return join.emitsPositions() ? new Collector() : fallback.createOperator(driver); }
 
-    Operator createCollector(Driver driver) {
-        return getAggregation().createCollector(driver);
-    }
+/** Starts the {@link Step} that pushes the groups to {@code consumer}. */
+Step.@Nullable SharedWork startOutput(OperatorFactory consumer) {
+AtomicInteger nextPosition = new AtomicInteger();
+return join.emitsPositions() ? driver -> Pipeline.runPipeline(openReader(nextPosition), consumer, driver) : null; }
 
-    /** Returns the consumer of the aggregation's results, which passes them to {@code consumer} with the group columns. */
-    OperatorFactory restoreGroupColumns(OperatorFactory consumer) {
-        return !join.emitsPositions()
-                ? consumer
-                : driver -> new StreamingOperator(consumer.createOperator(driver)) {
-                    private final Function<Batch, Vector[]> reader = join.createPositionReader(buildColumns);
+void releaseGroups() { accumulators.clear(); isMatched = new boolean[0]; memory.release(); join.releaseTable(); }
 
-                    @Override
-                    public void processBatch(Batch batch) {
-                        Vector[] results = Arrays.copyOfRange(batch.columns(), 1, batch.columns().length);
-                        downstream.processBatch(new Batch(
-                                batch.rowCount(), ObjectArrays.concat(reader.apply(batch), results, Vector.class)));
-                    }
-                };
-    }
+private boolean tryCreateGroups(int groupCount) {
+if (groupCount < MIN_GROUP_COUNT || !memory.tryResize((1L + (long) BYTES_PER_STATE * aggregate.calls().size()) * groupCount)) { return false; }
+isMatched = new boolean[groupCount];
+aggregate.calls().forEach(call -> accumulators.add(Accumulators.create(call)));
+accumulators.forEach(accumulator -> accumulator.growGroups(groupCount));
+return true; }
 
-    private static PlanNode.Aggregate groupByPosition(PlanNode.Aggregate aggregate) {
-        List<DataType> types = new ArrayList<>(aggregate.input().getOutputTypes());
-        aggregate.groupColumns().forEach(column -> types.set(column, DataType.BIGINT));
-        return new PlanNode.Aggregate(
-                new PlanNode.ValuesList(types, List.of()),
-                aggregate.step(),
-                aggregate.groupColumns().subList(0, 1),
-                aggregate.calls());
-    }
+private BatchReader openReader(AtomicInteger nextPosition) {
+HashJoin.PositionReader groupColumns = join.createPositionReader(buildColumns);
+int[] selection = new int[Batch.MAX_ROW_COUNT];
+int[] positions = new int[Batch.MAX_ROW_COUNT];
+List<VectorBuilder> results = aggregate.calls().stream().map(call -> new VectorBuilder(call.resultType())).toList();
+return () -> {
+int start = nextPosition.getAndAdd(Batch.MAX_ROW_COUNT);
+int groupCount = Math.min(Batch.MAX_ROW_COUNT, isMatched.length - start);
+int count = 0;
+for (int index = 0; index < groupCount; index++) { selection[count] = index; positions[count] = start + index; count += isMatched[start + index] ? 1 : 0; }
+if (count == 0) { return groupCount <= 0 ? null : new Batch(0); }
+Vector[] columns = Arrays.copyOf(groupColumns.readRows(positions, count), buildColumns.length + results.size());
+for (int index = 0; index < results.size(); index++) {
+VectorBuilder result = results.get(index);
+result.clear();
+synchronized (accumulators.get(index)) { result.appendSelected(accumulators.get(index).getResults(start, groupCount), selection, 0, count); }
+columns[buildColumns.length + index] = result.build(); }
+return new Batch(count, columns); }; }
+
+private final class Collector implements Operator {
+private final List<ArgumentBinding> bindings = aggregate.calls().stream().map(call -> new ArgumentBinding(call, aggregate.input().getOutputTypes())).toList();
+private final int[] positions = new int[Batch.MAX_ROW_COUNT];
+
+@Override
+public void processBatch(Batch batch) {
+Codes.narrowCodes(((LongVector) batch.getColumn(aggregate.groupColumns().getFirst())).values(), batch.rowCount(), positions);
+for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) { isMatched[positions[rowIndex]] = true; }
+for (int index = 0; index < bindings.size(); index++) {
+synchronized (accumulators.get(index)) { bindings.get(index).addRows(accumulators.get(index), positions, batch); } } }
+
+@Override
+public boolean needsInput() { return true; }
+
+@Override
+public void finish() {}
+}
+
+private static boolean hasFixedState(AggregateCall call) {
+return call.isDecomposable() && !call.isDistinct() && FUNCTIONS.contains(call.function()) && Columns.haveFixedSize(call.getStateTypes()); }
 
     private static boolean readsColumn(AggregateCall call, int column) {
         return call.argumentColumns().contains(column)

@@ -299,28 +299,19 @@ final class StepPlanner {
             return;
         }
         GroupJoin groupJoin = recursion == null ? GroupJoin.tryCreate(node, resources) : null;
-        if (groupJoin != null) {
-            addGroupJoin(groupJoin, node.input(), inputFilters, consumer);
-            return;
-        }
+        
         SharedAggregation aggregation = new SharedAggregation(layout, resources);
-        addNode(node.input(), inputFilters, aggregation::createCollector);
+        if (groupJoin == null) { addNode(node.input(), inputFilters, aggregation::createCollector); } else {
+groupedJoins.put(groupJoin.getJoinNode(), groupJoin.getJoin());
+addNode(node.input(), inputFilters, driver -> groupJoin.createCollector(aggregation::createCollector, driver));
+addStep(_ -> groupJoin.startOutput(consumer));
+addStep(Step.createSerial(_ -> groupJoin.releaseGroups())); }
         addStep(_ -> aggregation.finishInput());
         addStep(driver -> aggregation.startOutput(consumer, driver));
         addStep(Step.createSerial(_ -> aggregation.releaseInput()));
     }
 
-    private void addGroupJoin(
-            GroupJoin groupJoin, PlanNode input, List<RuntimeFilter> filters, OperatorFactory consumer) {
-        groupedJoins.put(groupJoin.getJoinNode(), groupJoin.getJoin());
-        addNode(input, filters, groupJoin::createCollector);
-        addStep(_ -> groupJoin.getAggregation().finishInput());
-        addStep(driver -> groupJoin.getAggregation().startOutput(groupJoin.restoreGroupColumns(consumer), driver));
-        addStep(Step.createSerial(_ -> {
-            groupJoin.getAggregation().releaseInput();
-            groupJoin.getJoin().releaseTable();
-        }));
-    }
+    
 
     private void addRecursion(PlanNode.Recursion node, OperatorFactory consumer) {
         RecursiveUnion union = new RecursiveUnion(node, resources);

@@ -1,5 +1,6 @@
 package gangway.engine.join;
 
+import java.util.function.IntPredicate;
 import gangway.columnar.Batch;
 import gangway.columnar.Codes;
 import gangway.columnar.DataType;
@@ -47,7 +48,8 @@ public final class HashJoin {
 
     private final boolean buildsWholeTable;
 
-    private final TaskResources resources;
+    private final IntPredicate acceptsPositions;
+private final TaskResources resources;
     private final MemoryReservation tableMemory;
     private final Queue<BuildBuffer> finishedBuffers = new ConcurrentLinkedQueue<>();
     private volatile @Nullable SpilledSides spilled;
@@ -64,7 +66,7 @@ public final class HashJoin {
     private List<JoinTable> tables = List.of();
 
     public HashJoin(PlanNode.Join node, TaskResources resources) {
-        this(node, new int[0], new int[0], resources);
+        this(node, new int[0], new int[0], _ -> false, resources);
     }
 
     /**
@@ -72,8 +74,10 @@ public final class HashJoin {
      *
      * @param replacedOutputs indexes of output columns; the first then holds the position of the build row, and the others 0
      * @param retainedColumns the build columns that can be read by position
+ * @param acceptsPositions decides, from the row count of a table with unique keys, whether to emit its positions
      */
-    public HashJoin(PlanNode.Join node, int[] replacedOutputs, int[] retainedColumns, TaskResources resources) {
+    public HashJoin(PlanNode.Join node, int[] replacedOutputs, int[] retainedColumns, IntPredicate acceptsPositions, TaskResources resources) {
+this.acceptsPositions = acceptsPositions;
         layout = new JoinLayout(node, replacedOutputs, retainedColumns);
         buildsWholeTable = node.build() instanceof PlanNode.TableScan scan
                 && scan.domains().isEmpty();
@@ -222,13 +226,13 @@ public final class HashJoin {
         return emitsPositions;
     }
 
-    /** Returns a function that reads {@code buildColumns} at the positions in a batch's first column. Confined to one driver. */
-    public Function<Batch, Vector[]> createPositionReader(int[] buildColumns) {
-        BuildPayload.Reader reader = tables.getFirst().payload.createReader();
-        int[] positions = new int[Math.min(Batch.MAX_ROW_COUNT, tables.getFirst().rowCount)];
-        return batch -> {
-            Codes.narrowCodes(((LongVector) batch.getColumn(0)).values(), batch.rowCount(), positions);
-            reader.loadRows(positions, batch.rowCount());
+    /** Reads some build columns. Confined to one driver. */
+@FunctionalInterface
+public interface PositionReader { Vector[] readRows(int[] positions, int count); }
+
+public PositionReader createPositionReader(int[] buildColumns) {
+BuildPayload.Reader reader = tables.getFirst().payload.createReader();
+return (positions, count) -> { reader.loadRows(positions, count);
             return Arrays.stream(buildColumns).mapToObj(reader::getColumn).toArray(Vector[]::new);
         };
     }
@@ -242,7 +246,7 @@ public final class HashJoin {
 
     private void adoptTable(JoinTable table) {
         tables = List.of(table);
-        emitsPositions = layout.replacedOutputs.length > 0 && table.keyOffsets == null;
+        emitsPositions = table.keyOffsets == null && acceptsPositions.test(table.rowCount);
     }
 
     private void summarizeKeys(BuildRows rows, @Nullable BitmapKeyIndex bitmap) {

@@ -27,9 +27,9 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
-/** Turns a long list of rows, as in {@code (a, b) IN ((1, 2), (3, 4))}, into a semi join, whose time does not grow with the list. */
+/** Turns a long list of rows, as in {@code (a, b) IN ((1, 2), (3, 4))}, into a semi join, whose time does not grow with the list. Any list of rows also gets one list for each column. */
 final class RowLists {
-    /** A shorter list costs less as comparisons. */
+    /** A shorter list costs less as comparisons than as a join. */
     private static final int MIN_ROW_COUNT = 8;
 
     private RowLists() {}
@@ -43,7 +43,7 @@ final class RowLists {
         List<Expression> conjuncts = new ArrayList<>();
         List<Function<QueryNode, QueryNode>> joins = new ArrayList<>();
         for (Expression conjunct : Expressions.splitConjuncts(filter.condition())) {
-            List<Map<ColumnReference, Expression>> rows = parseRows(conjunct);
+            List<Map<Expression, Expression>> rows = parseRows(conjunct);
             if (rows.isEmpty()) {
                 conjuncts.add(conjunct);
                 continue;
@@ -52,7 +52,7 @@ final class RowLists {
             List<Expression> equalities = new ArrayList<>();
             List<List<Expression>> values =
                     rows.stream().<List<Expression>>map(_ -> new ArrayList<>()).toList();
-            for (ColumnReference key : rows.getFirst().keySet()) {
+            for (Expression key : rows.getFirst().keySet()) {
                 List<Expression> members =
                         rows.stream().map(row -> requireNonNull(row.get(key))).toList();
                 DataType type = members.stream()
@@ -69,7 +69,7 @@ final class RowLists {
                 // The list of each column selects shards and blocks.
                 conjuncts.add(new InList(key, members));
             }
-            joins.add(input -> new Join(Join.Kind.SEMI, input, new Rows(columns, values), new And(equalities)));
+            if (rows.size() < MIN_ROW_COUNT) { conjuncts.add(conjunct); } else { joins.add(input -> new Join(Join.Kind.SEMI, input, new Rows(columns, values), new And(equalities))); }
         }
         return joins.stream()
                 .reduce(Function.identity(), Function::andThen)
@@ -77,16 +77,16 @@ final class RowLists {
     }
 
     /** Returns the values that each disjunct requires, or no rows unless all only equate the same columns with invariant values. */
-    private static List<Map<ColumnReference, Expression>> parseRows(Expression conjunct) {
-        if (!(conjunct instanceof Or(List<Expression> disjuncts)) || disjuncts.size() < MIN_ROW_COUNT) {
+    private static List<Map<Expression, Expression>> parseRows(Expression conjunct) {
+        if (!(conjunct instanceof Or(List<Expression> disjuncts)) || disjuncts.size() < 2) {
             return List.of();
         }
-        List<Map<ColumnReference, Expression>> rows = new ArrayList<>();
+        List<Map<Expression, Expression>> rows = new ArrayList<>();
         for (Expression disjunct : disjuncts) {
-            Map<ColumnReference, Expression> row = new LinkedHashMap<>();
+            Map<Expression, Expression> row = new LinkedHashMap<>();
             rows.add(row);
             for (Expression term : Expressions.splitConjuncts(disjunct)) {
-                if (!(term instanceof Comparison(ComparisonOperator operator, ColumnReference key, Expression value))
+                if (!(term instanceof Comparison(ComparisonOperator operator, Expression key, Expression value)) || Predicates.findComparedColumn(term) == null
                         || operator != ComparisonOperator.EQUAL
                         || !Predicates.isInvariant(value)
                         || row.put(key, value) != null) {
