@@ -299,19 +299,23 @@ final class StepPlanner {
             return;
         }
         GroupJoin groupJoin = recursion == null ? GroupJoin.tryCreate(node, resources) : null;
-        
+
         SharedAggregation aggregation = new SharedAggregation(layout, resources);
-        if (groupJoin == null) { addNode(node.input(), inputFilters, aggregation::createCollector); } else {
-groupedJoins.put(groupJoin.getJoinNode(), groupJoin.getJoin());
-addNode(node.input(), inputFilters, driver -> groupJoin.createCollector(aggregation::createCollector, driver));
-addStep(_ -> groupJoin.startOutput(consumer));
-addStep(Step.createSerial(_ -> groupJoin.releaseGroups())); }
+        if (groupJoin == null) {
+            addNode(node.input(), inputFilters, aggregation::createCollector);
+        } else {
+            groupedJoins.put(groupJoin.getJoinNode(), groupJoin.getJoin());
+            addNode(
+                    node.input(),
+                    inputFilters,
+                    driver -> groupJoin.createCollector(aggregation::createCollector, driver));
+            addStep(_ -> groupJoin.startOutput(consumer));
+            addStep(Step.createSerial(_ -> groupJoin.releaseGroups()));
+        }
         addStep(_ -> aggregation.finishInput());
         addStep(driver -> aggregation.startOutput(consumer, driver));
         addStep(Step.createSerial(_ -> aggregation.releaseInput()));
     }
-
-    
 
     private void addRecursion(PlanNode.Recursion node, OperatorFactory consumer) {
         RecursiveUnion union = new RecursiveUnion(node, resources);

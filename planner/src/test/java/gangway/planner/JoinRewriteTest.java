@@ -55,7 +55,7 @@ class JoinRewriteTest {
     @ValueSource(
             strings = {
                 "SELECT count(*) FROM shipments WHERE (lane_id, ship_day) IN ((1, 2), (3, 4))",
-"WITH p AS (SELECT 100 AS first_day) SELECT count(*) FROM shipments, p WHERE ship_day >= first_day",
+                "WITH p AS (SELECT 100 AS first_day) SELECT count(*) FROM shipments, p WHERE ship_day >= first_day",
                 "SELECT count(*) FROM shipments a JOIN shipments b ON b.lane_id = a.lane_id AND b.ship_day = a.ship_day - 7 WHERE a.ship_day = 100",
                 "WITH t AS (SELECT lane_id, ship_day, count(*) FROM shipments GROUP BY 1, 2) SELECT * FROM t a JOIN t b USING (lane_id) WHERE a.ship_day = 3 AND b.ship_day = 4"
             })

@@ -1,10 +1,7 @@
 package gangway.engine.join;
 
-import java.util.function.IntPredicate;
 import gangway.columnar.Batch;
-import gangway.columnar.Codes;
 import gangway.columnar.DataType;
-import gangway.columnar.LongVector;
 import gangway.columnar.RowSelection;
 import gangway.columnar.ValueDomain;
 import gangway.columnar.Vector;
@@ -28,7 +25,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.Function;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +46,7 @@ public final class HashJoin {
     private final boolean buildsWholeTable;
 
     private final IntPredicate acceptsPositions;
-private final TaskResources resources;
+    private final TaskResources resources;
     private final MemoryReservation tableMemory;
     private final Queue<BuildBuffer> finishedBuffers = new ConcurrentLinkedQueue<>();
     private volatile @Nullable SpilledSides spilled;
@@ -74,10 +71,15 @@ private final TaskResources resources;
      *
      * @param replacedOutputs indexes of output columns; the first then holds the position of the build row, and the others 0
      * @param retainedColumns the build columns that can be read by position
- * @param acceptsPositions decides, from the row count of a table with unique keys, whether to emit its positions
+     * @param acceptsPositions decides, from the row count of a table with unique keys, whether to emit its positions
      */
-    public HashJoin(PlanNode.Join node, int[] replacedOutputs, int[] retainedColumns, IntPredicate acceptsPositions, TaskResources resources) {
-this.acceptsPositions = acceptsPositions;
+    public HashJoin(
+            PlanNode.Join node,
+            int[] replacedOutputs,
+            int[] retainedColumns,
+            IntPredicate acceptsPositions,
+            TaskResources resources) {
+        this.acceptsPositions = acceptsPositions;
         layout = new JoinLayout(node, replacedOutputs, retainedColumns);
         buildsWholeTable = node.build() instanceof PlanNode.TableScan scan
                 && scan.domains().isEmpty();
@@ -227,12 +229,15 @@ this.acceptsPositions = acceptsPositions;
     }
 
     /** Reads some build columns. Confined to one driver. */
-@FunctionalInterface
-public interface PositionReader { Vector[] readRows(int[] positions, int count); }
+    @FunctionalInterface
+    public interface PositionReader {
+        Vector[] readRows(int[] positions, int count);
+    }
 
-public PositionReader createPositionReader(int[] buildColumns) {
-BuildPayload.Reader reader = tables.getFirst().payload.createReader();
-return (positions, count) -> { reader.loadRows(positions, count);
+    public PositionReader createPositionReader(int[] buildColumns) {
+        BuildPayload.Reader reader = tables.getFirst().payload.createReader();
+        return (positions, count) -> {
+            reader.loadRows(positions, count);
             return Arrays.stream(buildColumns).mapToObj(reader::getColumn).toArray(Vector[]::new);
         };
     }

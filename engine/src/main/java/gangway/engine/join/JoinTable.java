@@ -42,6 +42,7 @@ final class JoinTable {
 
     final List<JoinKey> keys;
     final int rowCount;
+    final boolean hasDenseKey;
     final BuildPayload payload;
 
     /** The first position of each key, and the row count; null if the keys are unique or pairs are not needed. */
@@ -77,6 +78,7 @@ final class JoinTable {
         rowCount = rows.getRowCount();
         nullAwareRows = layout.type == JoinType.NULL_AWARE_MARK ? rows : null;
         finders = index.finders();
+        hasDenseKey = index.bitmap() != null;
         int[] idByRow = index.idByRow();
         int keyCount = index.keyCount();
         if (idByRow == null && keyCount < rowCount && (layout.needsPairs() || layout.tracksBuildRows())) {

@@ -48,7 +48,9 @@ final class RowMatcher {
         this.driver = driver;
         this.consumer = consumer;
         probeKeyColumns = JoinLayout.getColumns(table.keys, JoinKey::probeColumn);
-        finder = table.createFinder();
+        finder = probeKeyColumns.length == 1 && !table.hasDenseKey
+                ? new RunFinder(table.createFinder(), layout.probeTypes.get(probeKeyColumns[0]))
+                : table.createFinder();
         rangeFinder = table.createRangeFinder();
         periodFinder = table.createPeriodFinder();
         Expression condition = periodFinder != null && layout.residualConjunctCount == 2 ? null : layout.residual;

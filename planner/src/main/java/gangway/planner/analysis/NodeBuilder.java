@@ -1,13 +1,11 @@
 package gangway.planner.analysis;
 
-import java.util.ArrayList;
-import gangway.expression.Expression.Constant;
-import java.util.Set;
-import com.google.common.collect.Sets;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import gangway.expression.Expression;
 import gangway.expression.Expression.ColumnReference;
+import gangway.expression.Expression.Constant;
 import gangway.expression.Expression.Not;
 import gangway.expression.Expressions;
 import gangway.planner.algebra.Definition;
@@ -15,20 +13,22 @@ import gangway.planner.algebra.QueryNode;
 import gangway.planner.algebra.QueryNodes;
 import gangway.planner.algebra.Subquery;
 import gangway.planner.algebra.SubqueryJoins;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the operators of one query bottom-up, and joins each subquery where an expression first needs it. */
 final class NodeBuilder {
     /** Each join of a chain passes on the results of all earlier ones, so a longer chain takes quadratic time. */
-private static final int MAX_CHAINED_SUBQUERY_COUNT = 64;
+    private static final int MAX_CHAINED_SUBQUERY_COUNT = 64;
 
-private final AnalysisContext context;
+    private final AnalysisContext context;
     private final SubqueryJoins subqueryJoins;
     private QueryNode node;
     private @Nullable GroupedColumns groupedColumns;
@@ -61,9 +61,11 @@ private final AnalysisContext context;
     }
 
     List<Expression> prepareExpressions(List<Expression> expressions) {
-        List<Expression> rewritten = expressions.stream().map(this::rewriteExpression).toList();
-attachSubqueries(QueryNodes.getColumnIds(rewritten));
-return rewritten; }
+        List<Expression> rewritten =
+                expressions.stream().map(this::rewriteExpression).toList();
+        attachSubqueries(QueryNodes.getColumnIds(rewritten));
+        return rewritten;
+    }
 
     /** Computes each distinct expression once, and returns the function from an expression to its column. */
     UnaryOperator<Expression> computeColumns(List<Expression> expressions) {
@@ -113,7 +115,7 @@ return rewritten; }
 
     /** Joins the subqueries whose results are among {@code columnIds}, unless the tree has them already. */
     void attachSubqueries(BitSet columnIds) {
-attachUncorrelatedSubqueries(columnIds).stream().forEach(id -> {
+        attachUncorrelatedSubqueries(columnIds).stream().forEach(id -> {
             Subquery subquery = context.subqueries.get(id);
             if (subquery != null && !QueryNodes.getOutputIds(node).get(id)) {
                 Subquery prepared = prepareSubquery(subquery);
@@ -123,25 +125,43 @@ attachUncorrelatedSubqueries(columnIds).stream().forEach(id -> {
     }
 
     /** Joins many uncorrelated scalar subqueries with each other first, and returns the other {@code columnIds}. */
-private BitSet attachUncorrelatedSubqueries(BitSet columnIds) {
-if (context.subqueries.size() <= MAX_CHAINED_SUBQUERY_COUNT || columnIds.cardinality() <= MAX_CHAINED_SUBQUERY_COUNT) { return columnIds; }
-BitSet remainingIds = (BitSet) columnIds.clone();
-remainingIds.andNot(QueryNodes.getOutputIds(node));
-Set<QueryNode> seenQueries = Sets.newIdentityHashSet();
-List<QueryNode> queries = new ArrayList<>();
-for (int id : remainingIds.stream().toArray()) {
-if (context.subqueries.get(id) instanceof Subquery.SingleRow row && row.getFreeIds().isEmpty()) {
-remainingIds.clear(id);
-if (seenQueries.add(row.query())) { queries.add(row.query()); } } }
-if (queries.size() <= MAX_CHAINED_SUBQUERY_COUNT) { return columnIds; }
-node = joinAsBalancedTree(List.of(node, joinAsBalancedTree(queries)));
-return remainingIds; }
+    private BitSet attachUncorrelatedSubqueries(BitSet columnIds) {
+        if (context.subqueries.size() <= MAX_CHAINED_SUBQUERY_COUNT
+                || columnIds.cardinality() <= MAX_CHAINED_SUBQUERY_COUNT) {
+            return columnIds;
+        }
+        BitSet remainingIds = (BitSet) columnIds.clone();
+        remainingIds.andNot(QueryNodes.getOutputIds(node));
+        Set<QueryNode> seenQueries = Sets.newIdentityHashSet();
+        List<QueryNode> queries = new ArrayList<>();
+        for (int id : remainingIds.stream().toArray()) {
+            if (context.subqueries.get(id) instanceof Subquery.SingleRow row
+                    && row.getFreeIds().isEmpty()) {
+                remainingIds.clear(id);
+                if (seenQueries.add(row.query())) {
+                    queries.add(row.query());
+                }
+            }
+        }
+        if (queries.size() <= MAX_CHAINED_SUBQUERY_COUNT) {
+            return columnIds;
+        }
+        node = joinAsBalancedTree(List.of(node, joinAsBalancedTree(queries)));
+        return remainingIds;
+    }
 
-private static QueryNode joinAsBalancedTree(List<QueryNode> inputs) {
-int middle = inputs.size() / 2;
-return middle == 0 ? inputs.getFirst() : new QueryNode.Join(QueryNode.Join.Kind.INNER, joinAsBalancedTree(inputs.subList(0, middle)), joinAsBalancedTree(inputs.subList(middle, inputs.size())), Constant.TRUE); }
+    private static QueryNode joinAsBalancedTree(List<QueryNode> inputs) {
+        int middle = inputs.size() / 2;
+        return middle == 0
+                ? inputs.getFirst()
+                : new QueryNode.Join(
+                        QueryNode.Join.Kind.INNER,
+                        joinAsBalancedTree(inputs.subList(0, middle)),
+                        joinAsBalancedTree(inputs.subList(middle, inputs.size())),
+                        Constant.TRUE);
+    }
 
-private Subquery prepareSubquery(Subquery subquery) {
+    private Subquery prepareSubquery(Subquery subquery) {
         Subquery rewritten =
                 groupedColumns == null ? subquery : subquery.mapExpressions(groupedColumns::rewriteOuterReferences);
         attachSubqueries(rewritten.getFreeIds());

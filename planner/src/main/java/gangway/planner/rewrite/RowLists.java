@@ -69,7 +69,11 @@ final class RowLists {
                 // The list of each column selects shards and blocks.
                 conjuncts.add(new InList(key, members));
             }
-            if (rows.size() < MIN_ROW_COUNT) { conjuncts.add(conjunct); } else { joins.add(input -> new Join(Join.Kind.SEMI, input, new Rows(columns, values), new And(equalities))); }
+            if (rows.size() < MIN_ROW_COUNT) {
+                conjuncts.add(conjunct);
+            } else {
+                joins.add(input -> new Join(Join.Kind.SEMI, input, new Rows(columns, values), new And(equalities)));
+            }
         }
         return joins.stream()
                 .reduce(Function.identity(), Function::andThen)
@@ -86,7 +90,8 @@ final class RowLists {
             Map<Expression, Expression> row = new LinkedHashMap<>();
             rows.add(row);
             for (Expression term : Expressions.splitConjuncts(disjunct)) {
-                if (!(term instanceof Comparison(ComparisonOperator operator, Expression key, Expression value)) || Predicates.findComparedColumn(term) == null
+                if (!(term instanceof Comparison(ComparisonOperator operator, Expression key, Expression value))
+                        || Predicates.findComparedColumn(term) == null
                         || operator != ComparisonOperator.EQUAL
                         || !Predicates.isInvariant(value)
                         || row.put(key, value) != null) {
