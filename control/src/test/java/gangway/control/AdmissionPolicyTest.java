@@ -14,10 +14,12 @@ import gangway.control.catalog.TeamOptions;
 import gangway.control.catalog.TeamSettings;
 import gangway.control.catalog.WorkerIdentity;
 import gangway.control.coordinator.CoordinatorEffect;
+import gangway.control.protocol.LogEntry;
 import gangway.control.protocol.Outcome;
 import gangway.control.protocol.ReadRequest;
 import gangway.control.protocol.ReadResult;
 import gangway.control.protocol.WorkerMessage;
+import gangway.control.state.ClusterStateMachine;
 import gangway.control.ticket.Demand;
 import gangway.control.ticket.QueueStatus;
 import gangway.control.ticket.Ticket;
@@ -259,6 +261,44 @@ final class AdmissionPolicyTest {
         assertThat(longTickets).map(cluster::getState).containsExactly(RUNNING, RUNNING, RUNNING, QUEUED);
         assertThat(cluster.getState(submitDemand("a", new Demand(ResourceVector.of(1), 1, true, 1))))
                 .isEqualTo(RUNNING);
+    }
+
+    @Test
+    void replaysLogOfAnotherPolicyFromItsDecisions() {
+        List<Long> tickets = new ArrayList<>();
+        for (int index = 0; index < 60; index++) {
+            tickets.add(submitDemand(
+                    List.of("a", "b", "c").get(index % 3),
+                    new Demand(ResourceVector.of(6, 1 + index % 5), 3, index % 2 == 0, 1)));
+            if (index % 3 == 2) {
+                coordinator.releaseTicket(Iterables.find(tickets, ticketId -> cluster.getState(ticketId) == RUNNING));
+            }
+            cluster.advanceTime(100);
+        }
+        cluster.advanceTime(1_000);
+
+        ClusterStateMachine replica = new ClusterStateMachine();
+        for (LogEntry entry : cluster.log) {
+            var _ = replica.applyEntry(new LogEntry(
+                    entry.clusterTimeMillis(),
+                    entry.wallTimeMillis(),
+                    entry.records(),
+                    entry.policyVersion() - 1,
+                    entry.previousAdmissions()));
+            replica = new ClusterStateMachine(replica.createSnapshot());
+        }
+
+        ClusterStateMachine original = cluster.manager.getState();
+        assertThat(replica.readState(new ReadRequest.ListReservations()))
+                .isEqualTo(original.readState(new ReadRequest.ListReservations()));
+        assertThat(replica.createSnapshot().tickets().usageByTeam())
+                .isEqualTo(original.createSnapshot().tickets().usageByTeam());
+        assertThat(replica.getStateIndex()).isEqualTo(original.getStateIndex());
+
+        var _ = replica.applyEntry(
+                new LogEntry(0, 0, List.of(), LogEntry.CURRENT_POLICY_VERSION, replica.getLastAdmissions()));
+        assertThat(replica.getStateIndex()).isGreaterThan(original.getStateIndex() + tickets.size());
+        assertThat(replica.getLastAdmissions()).isNotNull();
     }
 
     private long submitDemand(String team, Demand demand) {

@@ -44,6 +44,7 @@ final class ControlFixture {
     final List<WorkerMessage> workerMessages = new ArrayList<>();
     final Map<String, StorageWorker> storageWorkers = new LinkedHashMap<>();
     int entryCount;
+    final List<LogEntry> log = new ArrayList<>();
     Predicate<CoordinatorMessage> isDropped = _ -> false;
 
     private final Map<String, Coordinator> coordinators = new LinkedHashMap<>();
@@ -112,6 +113,7 @@ final class ControlFixture {
                 entry != null;
                 entry = manager.pollEntry(nowMillis, nowMillis)) {
             entryCount++;
+            log.add(entry);
             deliverMessages(manager.applyEntry(entry, nowMillis));
         }
     }

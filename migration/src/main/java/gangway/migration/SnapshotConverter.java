@@ -1,5 +1,6 @@
 package gangway.migration;
 
+import gangway.control.state.AdmissionPass;
 import gangway.control.state.ClusterSnapshot;
 import gangway.control.state.CoordinatorRegistry;
 import java.util.List;
@@ -20,6 +21,7 @@ final class SnapshotConverter {
                 TicketConverter.convertTickets(released),
                 List.of(),
                 List.of(),
-                List.of());
+                List.of(),
+                AdmissionPass.Snapshot.EMPTY);
     }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.IntMath;
 import gangway.control.catalog.TeamSettings;
+import gangway.control.protocol.Admission;
 import gangway.control.ticket.Demand;
 import gangway.plan.ResourceVector;
 import java.util.Comparator;
@@ -181,6 +182,11 @@ public final class AdmissionRequest {
     public void requireSpacePriority() {
         checkState(isQueued, "ticket %s is not queued", ticketId);
         needsSpacePriority = true;
+    }
+
+    /** Describes a request that the latest pass has admitted. */
+    public Admission describeAdmission() {
+        return new Admission(ticketId, requireVector().getMaxThreads(), usesFloor);
     }
 
     public Snapshot createSnapshot() {

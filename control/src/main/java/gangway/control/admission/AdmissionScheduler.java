@@ -8,6 +8,7 @@ import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Maps;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.Team;
+import gangway.control.protocol.Admission;
 import gangway.control.protocol.ReadResult;
 import gangway.plan.ResourceVector;
 import java.util.ArrayList;
@@ -212,6 +213,14 @@ public final class AdmissionScheduler {
             return fitsCapacity;
         });
         return admitted.size() > admittedCount;
+    }
+
+    /** Repeats a logged decision about a queued request, whose grant index follows {@code lastIndex}. */
+    public void replayAdmission(AdmissionRequest request, Admission admission, long lastIndex) {
+        admitted = new ArrayList<>();
+        lastGrantIndex = lastIndex;
+        request.setVector(requireNonNull(request.demand).vector().limitThreads(admission.maxThreadCount()));
+        grantRequest(request, admission.usesFloor());
     }
 
     /** Returns the time at which aging alone can change the result of a pass, or {@code Long.MAX_VALUE}. */

@@ -142,7 +142,12 @@ public final class ManagerController {
             records.add(context.proposals.remove());
             byteCount += RECORD_BYTES + estimateCostBytes(records.getLast());
         }
-        return new LogEntry(nowMillis + clusterTimeOffsetMillis, wallTimeMillis, records);
+        return new LogEntry(
+                nowMillis + clusterTimeOffsetMillis,
+                wallTimeMillis,
+                records,
+                LogEntry.CURRENT_POLICY_VERSION,
+                context.state.getLastAdmissions());
     }
 
     /** Applies a committed entry. Every manager applies every entry, in log order. */

@@ -18,7 +18,8 @@ public record ClusterSnapshot(
         TicketRegistry.Snapshot tickets,
         List<DeferredReply> deferredReplies,
         List<LostWrites> lostWrites,
-        List<SnapshotPins.Pin> pins) {
+        List<SnapshotPins.Pin> pins,
+        AdmissionPass.Snapshot admissionPass) {
     private static final long SKIPPED_INDEX_COUNT = 1_000_000_000_000L;
     private static final int SKIPPED_COORDINATOR_COUNT = 1_000_000;
 
@@ -43,6 +44,7 @@ public record ClusterSnapshot(
                         tickets.requests()),
                 deferredReplies,
                 Stream.concat(lostWrites.stream(), Stream.of(lost)).toList(),
-                pins);
+                pins,
+                admissionPass);
     }
 }

@@ -12,6 +12,7 @@ import gangway.control.catalog.StorageLimits;
 import gangway.control.catalog.Worker;
 import gangway.control.catalog.WorkerIdentity;
 import gangway.control.catalog.WriteValidator;
+import gangway.control.protocol.Admission;
 import gangway.control.protocol.Command;
 import gangway.control.protocol.CommandBatch;
 import gangway.control.protocol.CoordinatorIdentity;
@@ -53,7 +54,8 @@ public final class ClusterStateMachine {
                     RequestRegistry.Snapshot.EMPTY),
             List.of(),
             List.of(),
-            List.of());
+            List.of(),
+            AdmissionPass.Snapshot.EMPTY);
 
     /** While a deadline is pending, cluster time is logged this often, so that a restart loses little of it. */
     private static final long TIME_CHECKPOINT_INTERVAL_MILLIS = 10_000;
@@ -63,6 +65,7 @@ public final class ClusterStateMachine {
     private final Map<String, Worker> workersByName = new HashMap<>();
     private final CoordinatorRegistry coordinators;
     private final TicketRegistry tickets;
+    private final AdmissionPass admissionPass;
     private final SnapshotPins pins;
     private final List<DeferredReply> deferredReplies;
 
@@ -88,6 +91,7 @@ public final class ClusterStateMachine {
                 .forEach(worker -> addToLedger(worker, snapshot.fences().get(worker.index())));
         tickets = new TicketRegistry(context, scheduler, coordinators, snapshot);
         tickets.revalidatePlans(catalog.workers());
+        admissionPass = new AdmissionPass(context, scheduler, tickets, snapshot.admissionPass());
     }
 
     /** Applies a committed entry, and returns the coordinators that got events. */
@@ -95,6 +99,7 @@ public final class ClusterStateMachine {
         if (clusterId == 0) {
             clusterId = entry.wallTimeMillis();
         }
+        admissionPass.completePreviousPass(entry, catalog);
         context.clusterTimeMillis = Math.max(context.clusterTimeMillis, entry.clusterTimeMillis());
         context.wallTimeMillis = entry.wallTimeMillis();
         coordinators.removeObsoleteCoordinators(context.clusterTimeMillis);
@@ -105,13 +110,18 @@ public final class ClusterStateMachine {
         context.stateIndex++;
         tickets.enforceDeadlines(catalog);
         sendDeferredReplies();
-        tickets.admitTickets(catalog);
+        admissionPass.runPass(entry, catalog);
         return coordinators.drainNotifiedCoordinators();
     }
 
     /** Returns the wall time of the first entry, which distinguishes clusters; 0 before it. */
     public long getClusterId() {
         return clusterId;
+    }
+
+    /** Returns the {@link LogEntry#previousAdmissions} of the next entry. */
+    public @Nullable List<Admission> getLastAdmissions() {
+        return admissionPass.getLastAdmissions();
     }
 
     public long getStateIndex() {
@@ -192,7 +202,8 @@ public final class ClusterStateMachine {
                 tickets.createSnapshot(),
                 List.copyOf(deferredReplies),
                 lostWrites,
-                pins.listPins());
+                pins.listPins(),
+                admissionPass.createSnapshot());
     }
 
     /**

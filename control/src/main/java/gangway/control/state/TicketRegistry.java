@@ -57,6 +57,9 @@ public final class TicketRegistry {
             Map<String, TeamUsage> usageByTeam,
             RequestRegistry.Snapshot requests) {}
 
+    /** The tickets of connections that the current entry has created. */
+    final List<Long> newTicketIds = new ArrayList<>();
+
     final TicketHistory history;
     final UsageLedger usage;
     final AbortedWrites abortedWrites = new AbortedWrites();
@@ -74,7 +77,6 @@ public final class TicketRegistry {
     private final NavigableSet<LiveTicket> ticketsByDeadline =
             new TreeSet<>(Comparator.<LiveTicket>comparingLong(ticket -> ticket.deadlineMillis)
                     .thenComparingLong(LiveTicket::getTicketId));
-    private final List<LiveTicket> ticketsOfCurrentEntry = new ArrayList<>();
 
     private final BitSet liveWorkers = new BitSet();
     private int maxVectorThreads;
@@ -126,7 +128,7 @@ public final class TicketRegistry {
         addTicket(ticket);
         if (!request.isDetached()) {
             ticket.clientCoordinatorId = coordinatorId;
-            ticketsOfCurrentEntry.add(ticket);
+            newTicketIds.add(ticket.getTicketId());
         }
         coordinators.sendEvent(coordinatorId, new Event.TicketAccepted(submit.queryId(), ticket.getTicketId()));
         setPlan(ticket, submit.demand());
@@ -311,27 +313,29 @@ public final class TicketRegistry {
         return ticketsByDeadline.isEmpty() ? Long.MAX_VALUE : ticketsByDeadline.first().deadlineMillis;
     }
 
-    /** Runs the admission pass that ends a log entry. */
-    void admitTickets(Catalog catalog) {
-        for (AdmissionRequest request : scheduler.admitRequests(context.clusterTimeMillis, context.stateIndex)) {
+    /** Carries out a decision of the {@link AdmissionPass}. */
+    void admitTicket(AdmissionRequest request, Catalog catalog) {
 
-            if (request.isUnattended()) {
-                finishTicket(getTicket(request), TicketState.FAILED, TicketErrors.LEASE_EXPIRED);
-            } else {
-                context.stateIndex = request.getGrantIndex();
-                getTicket(request).grantCatalogVersion = catalog.version();
-                issueGrant(getTicket(request));
-            }
+        if (request.isUnattended()) {
+            finishTicket(getTicket(request), TicketState.FAILED, TicketErrors.LEASE_EXPIRED);
+        } else {
+            context.stateIndex = request.getGrantIndex();
+            getTicket(request).grantCatalogVersion = catalog.version();
+            issueGrant(getTicket(request));
         }
+    }
+
+    void sendQueueNotices(Catalog catalog) {
         QueueExplainer explainer = scheduler.createExplainer(catalog);
-        for (LiveTicket ticket : ticketsOfCurrentEntry) {
-            if (ticket.admission.isQueued()) {
+        for (long ticketId : newTicketIds) {
+            LiveTicket ticket = ticketsById.get(ticketId);
+            if (ticket != null && ticket.admission.isQueued()) {
                 coordinators.sendEvent(
                         ticket.ownerId,
                         new Event.TicketQueued(ticket.getTicketId(), explainer.explainRequest(ticket.admission)));
             }
         }
-        ticketsOfCurrentEntry.clear();
+        newTicketIds.clear();
     }
 
     boolean hasTickets(String teamName) {
