@@ -5,7 +5,7 @@
 On the full close, the p99 of 0.2.0 was about three quarters of its time to finish, and narrow queries' p99 was nearly the
 same. One FIFO queue in front of DuckDB has a p99 of half its time to finish, because each client sends two queries in turn.
 
-In one replay at scale 0.1, 139 or more of the 150 slowest queries were first queries of the three teams with most work.
+In one replay at scale 0.1, 147 of the 150 slowest queries were first queries of the three teams with most work.
 Such a query waits in its team's queue until the team has done half of its work, and with equal shares that happens only
 after most other teams have finished.
 

@@ -27,6 +27,9 @@ public final class Planner implements AutoCloseable {
     /** A statement with more literals is nearly always a bulk {@code INSERT}, whose key will not recur. */
     private static final int MAX_CACHED_LITERAL_COUNT = 2000;
 
+    /** An analysis may retain its literals, which the weight of a cache entry omits. */
+    private static final int MAX_CACHED_LITERAL_CHARACTERS = 16 << 10;
+
     /** The size that is assumed for a stream of unknown length. */
     private static final double COPY_ROW_COUNT = 1e12;
 
@@ -54,7 +57,8 @@ public final class Planner implements AutoCloseable {
             EvaluationContext context) {
         NormalizedStatement normalized = SqlText.normalizeStatement(sql);
         CacheKey key = new CacheKey(normalized.key(), List.copyOf(parameterTypes), List.copyOf(searchPath));
-        if (normalized.occurrences().size() > MAX_CACHED_LITERAL_COUNT) {
+        if (normalized.occurrences().size() > MAX_CACHED_LITERAL_COUNT
+                || sql.length() - normalized.key().length() > MAX_CACHED_LITERAL_CHARACTERS) {
             return new PreparedQuery(
                     analyzeStatement(sql, null, key, relations, context),
                     normalized,

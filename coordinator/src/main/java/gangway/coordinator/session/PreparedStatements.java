@@ -14,6 +14,9 @@ public final class PreparedStatements {
 
     private static final int STATEMENT_OVERHEAD_BYTES = 1024;
 
+    /** A shorter unnamed statement is not counted, so that a team without memory can still free some. */
+    private static final int MAX_UNCOUNTED_SQL_LENGTH = 4096;
+
     private record Entry(PreparedStatement statement, SessionMemory.Allocation allocation) {}
 
     private final Map<String, Entry> statementsByName = new HashMap<>();
@@ -33,7 +36,7 @@ public final class PreparedStatements {
         SessionMemory.Allocation allocation = memory.openAllocation();
         try {
             PreparedStatement statement = preparer.apply(allocation);
-            if (!name.isEmpty()) {
+            if (!name.isEmpty() || statement.sql().length() > MAX_UNCOUNTED_SQL_LENGTH) {
                 allocation.resize(estimateRetainedBytes(statement));
             }
             statementsByName.put(name, new Entry(statement, allocation));
