@@ -218,6 +218,21 @@ class JoinTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void findsProbeKeysThatComeInRuns(boolean isText) {
+        LongFunction<Object> keys = number -> isText ? "account" + number : (Object) KeyHash.hashLong(number);
+        List<DataType> types = List.of(isText ? DataType.TEXT : DataType.BIGINT, DataType.BIGINT);
+        TestHost host = new TestHost(TestHost.Mode.THREE_DRIVERS);
+        PlanNode probe =
+                host.addTable(types, TestRows.createRows(70_000, index -> List.of(keys.apply(index / 7), index)));
+        PlanNode build = host.addTable(types, TestRows.createRows(9000, index -> List.of(keys.apply(index), index)));
+
+        TestRows.assertSameRowsInAnyOrder(
+                host.runPlan(new PlanNode.Join(JoinType.INNER, probe, build, FIRST_COLUMNS, null, List.of(1, 3))),
+                TestRows.createRows(63_000, index -> List.of(index, index / 7)));
+    }
+
     /** Most build rows have one key, so that their partition is joined in several chunks. */
     @ParameterizedTest
     @EnumSource

@@ -49,7 +49,7 @@ final class RowMatcher {
         this.consumer = consumer;
         probeKeyColumns = JoinLayout.getColumns(table.keys, JoinKey::probeColumn);
         finder = probeKeyColumns.length == 1 && !table.hasDenseKey
-                ? new RunFinder(table.createFinder(), layout.probeTypes.get(probeKeyColumns[0]))
+                ? new DictionaryFinder(new RunFinder(table.createFinder(), layout.probeTypes.get(probeKeyColumns[0])))
                 : table.createFinder();
         rangeFinder = table.createRangeFinder();
         periodFinder = table.createPeriodFinder();
