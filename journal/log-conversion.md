@@ -18,7 +18,7 @@ Only the last was built.
 
 ## Decision
 
-The last option is `LogApplier`, under 100 lines, and the frozen copy, about 4,000. The copy has no reads, caches, repair planning or explanations.
+The last option is `LogApplier`, about 100 lines, and the frozen copy, about 4,000. The copy has no reads, caches, repair planning or explanations.
 Admission had to stay, because write ids are grant indexes. It replays the 101 recorded logs to the same states.
 
 The new log still holds commands, so the next changed rule again needs old rules. Logging decisions was not built: the leader
