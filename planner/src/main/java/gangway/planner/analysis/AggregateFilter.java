@@ -17,12 +17,12 @@ record AggregateFilter(AnalysisContext context, Expression condition) {
 
     /** Returns a form of {@code operand} that cannot fail for a row that the filter rejects. */
     Expression guardOperand(Expression operand) {
-        return condition.equals(Constant.TRUE) || !(RowFailures.canFail(operand) || context.containsSubquery(operand))
-                ? operand
-                : new Case(
-                        List.of(new Case.Branch(condition, operand)),
-                        new Constant(null, operand.type()),
-                        operand.type());
+        if (condition.equals(Constant.TRUE) || !(RowFailures.canFail(operand) || context.containsSubquery(operand))) {
+            return operand;
+        }
+        Expression guarded = new Case(List.of(new Case.Branch(condition, operand)), new Constant(null, operand.type()), operand.type());
+        SubqueryGuards.guardSubqueries(context, guarded);
+        return guarded;
     }
 
     List<Expression> guardOperands(List<Expression> operands) {

@@ -1,5 +1,6 @@
 package gangway.planner.physical;
 
+import gangway.expression.kernel.CastKernels;
 import com.google.common.collect.Streams;
 import gangway.columnar.DataType;
 import gangway.columnar.TypeKind;
@@ -29,6 +30,12 @@ record Measure(
     record Ordering(Expression expression, boolean isDescending, boolean isNullsFirst) {}
 
     static Measure fromCall(AggregateComputation call) {
+        // A filter only selects rows, whereas CASE also builds a vector with a NULL for each other row.
+        if (call.filter().equals(Constant.TRUE) && call.arguments().size() == 1 && call.orderBy().isEmpty() && call.function().ignoresNulls()
+                && call.arguments().getFirst() instanceof Expression.Case(List<Expression.Case.Branch> branches, Constant otherwise, DataType _)
+                && otherwise.value() == null && branches.size() == 1 && isColumn(branches.getFirst().result())) {
+            return fromCall(new AggregateComputation(call.function(), List.of(branches.getFirst().result()), call.isDistinct(), branches.getFirst().condition(), List.of(), call.type()));
+        }
         boolean ignoresDuplicates = EnumSet.of(
                         AggregateFunction.MIN,
                         AggregateFunction.MAX,
@@ -129,6 +136,12 @@ record Measure(
 
     Measure withoutDistinct() {
         return new Measure(function, arguments, false, filter, orderBy, type);
+    }
+
+    private static boolean isColumn(Expression value) {
+        return value instanceof Expression.Cast(Expression operand, DataType type, boolean _) && CastKernels.isIdentity(operand.type(), type)
+                ? isColumn(operand)
+                : value instanceof Expression.ColumnReference;
     }
 
     private List<DataType> getArgumentTypes() {
