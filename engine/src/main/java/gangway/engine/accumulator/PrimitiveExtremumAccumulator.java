@@ -94,6 +94,14 @@ final class PrimitiveExtremumAccumulator extends PrimitiveAccumulator {
         long[] maxima = states.getValues();
         presence.markGroups(groups, nulls, rowCount);
         long[] values = replaceNulls(images, nulls, rowCount, Long.MIN_VALUE ^ inversion);
+        if (states.getGroupCount() == 1) {
+            long maximum = maxima[0];
+            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                maximum = Math.max(maximum, values[rowIndex] ^ inversion);
+            }
+            maxima[0] = maximum;
+            return;
+        }
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             maxima[groups[rowIndex]] = Math.max(maxima[groups[rowIndex]], values[rowIndex] ^ inversion);
         }

@@ -3,7 +3,9 @@ package gangway.engine.holistic;
 import com.google.common.primitives.Longs;
 import gangway.columnar.Batch;
 import gangway.columnar.Buffers;
+import gangway.columnar.Codes;
 import gangway.columnar.DataType;
+import gangway.columnar.LongVector;
 import gangway.columnar.Vector;
 import gangway.columnar.simd.ReductionLoops;
 import gangway.engine.accumulator.GroupedRowConsumer;
@@ -14,14 +16,20 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Numbers the values of all groups together, and records the groups in which each occurs. With few groups or few values
- * that is a bitmap, so a row costs one lookup in a table that is no larger than for one group.
+ * that is a bitmap, so a row costs at most one lookup, in a table that is no larger than for one group.
  */
 final class DistinctValues implements GroupedValues {
     private static final long MIN_BITMAP_BITS = 1 << 21;
     private static final long MAX_BITMAP_BITS = 1L << 31;
     private static final int MAX_BITS_PER_ENTRY = 128;
+    private static final int MAX_NUMBERED_GROUP_COUNT = 512;
+    private static final int SPARE_GROUP_BIT_COUNT = 3;
 
     private final KeyTable values;
+    /** Whether the values are small integers that number themselves, so that {@link #values} is unused. */
+    private boolean areValuesIds;
+
+    private int idCount;
     /** Has the bit {@code valueId << groupBitCount | group} of each entry. */
     private long[] bitmap = {};
 
@@ -31,17 +39,35 @@ final class DistinctValues implements GroupedValues {
 
     private long entryCount;
     private int[] valueIds = {};
+    private long[] wideIds = {};
     private long[] pairs = {};
 
     DistinctValues(List<DataType> types) {
         values = new KeyTable(types);
+        areValuesIds = types.size() == 1;
     }
 
     @Override
     public void addValues(int[] groups, Vector[] columns, int rowCount) {
         valueIds = Buffers.ensureCapacity(valueIds, rowCount);
-        values.insertKeys(columns, rowCount, valueIds);
-        growEntries(ReductionLoops.findBounds(groups, rowCount).maximum());
+        int newGroupBitCount = Math.max(
+                groupBitCount,
+                Integer.SIZE
+                        - Integer.numberOfLeadingZeros(
+                                ReductionLoops.findBounds(groups, rowCount).maximum()));
+        if (areValuesIds && !tryUseValuesAsIds(columns[0], rowCount, newGroupBitCount)) {
+            areValuesIds = false;
+            rebuildEntries(
+                    groupBitCount,
+                    false,
+                    0,
+                    (entryGroups, ids, count) -> addValues(entryGroups, widenIds(ids, count), count));
+        }
+        if (!areValuesIds) {
+            values.insertKeys(columns, rowCount, valueIds);
+            idCount = values.getKeyCount();
+        }
+        growEntries(Math.max(groupBitCount, newGroupBitCount));
         addEntries(groups, valueIds, rowCount);
     }
 
@@ -57,7 +83,7 @@ final class DistinctValues implements GroupedValues {
     @Override
     public void readEntries(boolean needsValues, GroupedRowConsumer consumer) {
         EntryConsumer decoder = (groups, ids, count) ->
-                consumer.addValues(groups, needsValues ? values.gatherKeys(ids, count) : new Vector[0], count);
+                consumer.addValues(groups, needsValues ? decodeIds(ids, count) : new Vector[0], count);
         readPairs(bitmap, sparseEntries, groupBitCount, entryCount, decoder);
     }
 
@@ -95,29 +121,65 @@ final class DistinctValues implements GroupedValues {
         void acceptEntries(int[] groups, int[] valueIds, int count);
     }
 
-    /** Makes room for all values and for the groups up to {@code maxGroup}, or gives up the bitmap. */
-    private void growEntries(int maxGroup) {
-        int previousBitCount = groupBitCount;
-        groupBitCount = Math.max(groupBitCount, Integer.SIZE - Integer.numberOfLeadingZeros(maxGroup));
-        long bitCount = (long) values.getKeyCount() << groupBitCount;
-        boolean isSparse = sparseEntries != null
-                || bitCount
-                        > Math.clamp(
-                                MAX_BITS_PER_ENTRY * (entryCount + Batch.MAX_ROW_COUNT),
-                                MIN_BITMAP_BITS,
-                                MAX_BITMAP_BITS);
-        int wordCount = isSparse ? 0 : (int) Math.ceilDiv(bitCount, Long.SIZE);
-        if (isSparse == (sparseEntries != null) && groupBitCount == previousBitCount) {
-            bitmap = Longs.ensureCapacity(bitmap, wordCount, wordCount);
-            return;
+    private boolean tryUseValuesAsIds(Vector column, int rowCount, int newGroupBitCount) {
+        if (!(column instanceof LongVector(long[] integers, boolean[] _))) {
+            return false;
         }
+        long allBits = 0;
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            allBits |= integers[rowIndex];
+        }
+        if (allBits < 0 || allBits >= Integer.MAX_VALUE) {
+            return false;
+        }
+        Codes.narrowCodes(integers, rowCount, valueIds);
+        idCount = Math.max(idCount, (int) allBits + 1);
+        // With this many groups, numbering the values would not make the bitmap dense either.
+        return !isTooSparse(newGroupBitCount) || 1L << newGroupBitCount > MAX_NUMBERED_GROUP_COUNT;
+    }
+
+    private Vector[] decodeIds(int[] ids, int count) {
+        return areValuesIds ? widenIds(ids, count) : values.gatherKeys(ids, count);
+    }
+
+    private Vector[] widenIds(int[] ids, int count) {
+        wideIds = Buffers.ensureCapacity(wideIds, count);
+        Codes.widenCodes(ids, 0, count, wideIds);
+        return new Vector[] {new LongVector(wideIds, null)};
+    }
+
+    private boolean isTooSparse(int newGroupBitCount) {
+        return (long) idCount << newGroupBitCount
+                > Math.clamp(MAX_BITS_PER_ENTRY * (entryCount + Batch.MAX_ROW_COUNT), MIN_BITMAP_BITS, MAX_BITMAP_BITS);
+    }
+
+    /** Makes room for all values and groups, or gives up the bitmap. */
+    private void growEntries(int newGroupBitCount) {
+        boolean isSparse = sparseEntries != null || isTooSparse(newGroupBitCount);
+        int wordCount = isSparse ? 0 : (int) Math.ceilDiv((long) idCount << newGroupBitCount, Long.SIZE);
+        if (isSparse == (sparseEntries != null) && newGroupBitCount <= groupBitCount) {
+            bitmap = Longs.ensureCapacity(bitmap, wordCount, bitmap.length);
+        } else {
+            // Spare bits cost a sparse set no memory, and save it from being rebuilt as groups arrive.
+            rebuildEntries(
+                    Math.min(Integer.SIZE - 1, newGroupBitCount + (isSparse ? SPARE_GROUP_BIT_COUNT : 0)),
+                    isSparse,
+                    wordCount,
+                    this::addEntries);
+        }
+    }
+
+    /** Empties the set, gives it a new form, and passes its previous entries to {@code consumer}. */
+    private void rebuildEntries(int newGroupBitCount, boolean isSparse, int wordCount, EntryConsumer consumer) {
         long[] previousBitmap = bitmap;
         SortedLongSet previousEntries = sparseEntries;
+        int previousBitCount = groupBitCount;
         long previousEntryCount = entryCount;
         bitmap = new long[wordCount];
         sparseEntries = isSparse ? new SortedLongSet() : null;
+        groupBitCount = newGroupBitCount;
         entryCount = 0;
-        readPairs(previousBitmap, previousEntries, previousBitCount, previousEntryCount, this::addEntries);
+        readPairs(previousBitmap, previousEntries, previousBitCount, previousEntryCount, consumer);
     }
 
     private void addEntries(int[] groups, int[] ids, int count) {

@@ -6,6 +6,7 @@ import gangway.columnar.Buffers;
 import gangway.columnar.DataType;
 import gangway.columnar.TypeKind;
 import gangway.columnar.Vector;
+import gangway.engine.vector.Selections;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -99,10 +100,7 @@ final class DependentKeyTable implements KeyNumbering {
         table.insertKeys(new Vector[] {keys[0]}, rowCount, ids);
         int newKeyCount = getKeyCount() - firstNewId;
         newRows = Buffers.ensureCapacity(newRows, rowCount);
-        for (int rowIndex = 0, count = 0; count < newKeyCount; rowIndex++) {
-            newRows[count] = rowIndex;
-            count += (firstNewId + count - 1 - ids[rowIndex]) >>> 31;
-        }
+        Selections.selectFirstRows(ids, firstNewId, newKeyCount, newRows);
         for (int index = 0; index < dependents.size(); index++) {
             dependents.get(index).appendValues(keys[index + 1], newRows, newKeyCount);
             if (!dependents.get(index).matchesRows(keys[index + 1], ids, rowCount)) {

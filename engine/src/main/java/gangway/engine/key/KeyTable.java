@@ -10,6 +10,7 @@ import gangway.columnar.Gatherer;
 import gangway.columnar.LongVector;
 import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
+import gangway.engine.vector.Selections;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -93,13 +94,13 @@ public final class KeyTable implements KeyNumbering {
         }
         int firstNewId = getKeyCount();
         index.insertKeys(workspace, rowCount, ids);
-        for (int columnIndex = 0; columnIndex < keys.length; columnIndex++) {
+        int newKeyCount = getKeyCount() - firstNewId;
+        for (int columnIndex = 0; columnIndex < keys.length && newKeyCount > 0; columnIndex++) {
             VectorBuilder values = firstValues[columnIndex];
-            for (int rowIndex = 0, nextId = firstNewId; values != null && nextId < getKeyCount(); rowIndex++) {
-                if (ids[rowIndex] == nextId) {
-                    values.appendRow(keys[columnIndex], rowIndex);
-                    nextId++;
-                }
+            if (values != null) {
+                workspace.selection = Buffers.ensureCapacity(workspace.selection, rowCount);
+                Selections.selectFirstRows(ids, firstNewId, newKeyCount, workspace.selection);
+                values.appendSelected(keys[columnIndex], workspace.selection, 0, newKeyCount);
             }
         }
     }

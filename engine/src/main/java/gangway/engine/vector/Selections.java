@@ -4,7 +4,7 @@ import gangway.columnar.Batch;
 import gangway.columnar.simd.SelectionLoops;
 import java.util.stream.IntStream;
 
-/** Builds selections without a branch on the data. Each method returns the number of selected rows. */
+/** Builds selections without a branch on the data.  A result is the number of selected rows. */
 public final class Selections {
     private static final int[] IDENTITY =
             IntStream.range(0, Batch.MAX_ROW_COUNT).toArray();
@@ -23,6 +23,14 @@ public final class Selections {
 
     public static int selectNonNegative(int[] values, int rowCount, int[] selection) {
         return SelectionLoops.selectBetween(values, IDENTITY, rowCount, 0, Integer.MAX_VALUE, selection, 0);
+    }
+
+    /** Selects the first row of each of {@code idCount} ids from {@code firstId}, which first occur in ascending order. */
+    public static void selectFirstRows(int[] ids, int firstId, int idCount, int[] selection) {
+        for (int rowIndex = 0, count = 0; count < idCount; rowIndex++) {
+            selection[count] = rowIndex;
+            count += (firstId + count - 1 - ids[rowIndex]) >>> 31;
+        }
     }
 
     public static int selectNegative(int[] values, int rowCount, int[] selection) {

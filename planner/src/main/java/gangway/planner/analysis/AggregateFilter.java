@@ -20,7 +20,8 @@ record AggregateFilter(AnalysisContext context, Expression condition) {
         if (condition.equals(Constant.TRUE) || !(RowFailures.canFail(operand) || context.containsSubquery(operand))) {
             return operand;
         }
-        Expression guarded = new Case(List.of(new Case.Branch(condition, operand)), new Constant(null, operand.type()), operand.type());
+        Expression guarded = new Case(
+                List.of(new Case.Branch(condition, operand)), new Constant(null, operand.type()), operand.type());
         SubqueryGuards.guardSubqueries(context, guarded);
         return guarded;
     }

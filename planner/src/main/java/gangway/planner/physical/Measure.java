@@ -1,12 +1,12 @@
 package gangway.planner.physical;
 
-import gangway.expression.kernel.CastKernels;
 import com.google.common.collect.Streams;
 import gangway.columnar.DataType;
 import gangway.columnar.TypeKind;
 import gangway.expression.AggregateFunction;
 import gangway.expression.Expression;
 import gangway.expression.Expression.Constant;
+import gangway.expression.kernel.CastKernels;
 import gangway.plan.node.AggregateCall;
 import gangway.plan.node.SortKey;
 import gangway.planner.algebra.AggregateComputation;
@@ -31,10 +31,23 @@ record Measure(
 
     static Measure fromCall(AggregateComputation call) {
         // A filter only selects rows, whereas CASE also builds a vector with a NULL for each other row.
-        if (call.filter().equals(Constant.TRUE) && call.arguments().size() == 1 && call.orderBy().isEmpty() && call.function().ignoresNulls()
-                && call.arguments().getFirst() instanceof Expression.Case(List<Expression.Case.Branch> branches, Constant otherwise, DataType _)
-                && otherwise.value() == null && branches.size() == 1 && isColumn(branches.getFirst().result())) {
-            return fromCall(new AggregateComputation(call.function(), List.of(branches.getFirst().result()), call.isDistinct(), branches.getFirst().condition(), List.of(), call.type()));
+        if (call.filter().equals(Constant.TRUE)
+                && call.arguments().size() == 1
+                && call.orderBy().isEmpty()
+                && call.function().ignoresNulls()
+                && call.arguments().getFirst()
+                        instanceof
+                        Expression.Case(List<Expression.Case.Branch> branches, Constant otherwise, DataType _)
+                && otherwise.value() == null
+                && branches.size() == 1
+                && isColumn(branches.getFirst().result())) {
+            return fromCall(new AggregateComputation(
+                    call.function(),
+                    List.of(branches.getFirst().result()),
+                    call.isDistinct(),
+                    branches.getFirst().condition(),
+                    List.of(),
+                    call.type()));
         }
         boolean ignoresDuplicates = EnumSet.of(
                         AggregateFunction.MIN,
@@ -139,9 +152,10 @@ record Measure(
     }
 
     private static boolean isColumn(Expression value) {
-        return value instanceof Expression.Cast(Expression operand, DataType type, boolean _) && CastKernels.isIdentity(operand.type(), type)
-                ? isColumn(operand)
-                : value instanceof Expression.ColumnReference;
+        if (value instanceof Expression.Cast(Expression operand, DataType type, boolean _)) {
+            return CastKernels.isIdentity(operand.type(), type) && isColumn(operand);
+        }
+        return value instanceof Expression.ColumnReference;
     }
 
     private List<DataType> getArgumentTypes() {
