@@ -57,7 +57,8 @@ final class StepPlanner {
     private final TaskResources resources;
     private final MaterializedResults materializedResults;
     private final TaskMeters meters;
-    private final List<Step> steps = new ArrayList<>();
+    private final IdentityHashMap<PlanNode, BitSet> usedColumnsByWindow = new IdentityHashMap<>();
+ private final List<Step> steps = new ArrayList<>();
 
     /** The join of each {@link GroupJoin} that is being planned. Its aggregation releases it. */
     private final IdentityHashMap<PlanNode.Join, HashJoin> groupedJoins = new IdentityHashMap<>(1);
@@ -152,7 +153,7 @@ final class StepPlanner {
             case PlanNode.Recursion union -> addRecursion(union, consumer);
             case PlanNode.WorkTable _ -> addStoredRows(requireNonNull(recursion).getWorkTable(), consumer);
             case PlanNode.Window window -> {
-                SharedWindow sharedWindow = new SharedWindow(window, resources);
+                SharedWindow sharedWindow = new SharedWindow(window, usedColumnsByWindow.get(window), resources);
                 addNode(sharedWindow.getInput(), List.of(), _ -> sharedWindow.createCollector());
                 addStep(_ -> sharedWindow.startOutput(consumer));
             }
@@ -204,6 +205,7 @@ final class StepPlanner {
     private void addFilter(
             PlanNode.Filter filter, int[] outputColumns, List<RuntimeFilter> inputFilters, OperatorFactory consumer) {
         List<DataType> types = filter.getOutputTypes();
+ recordUsedColumns(filter.input(), List.of(filter.condition()), outputColumns);
         addNode(
                 filter.input(),
                 inputFilters,
@@ -214,8 +216,19 @@ final class StepPlanner {
                                 filter.condition(), types, outputColumns, driver, consumer.createOperator(driver))));
     }
 
+    /** Lets a window skip the reordering of the columns that its parent does not read, such as its keys. */
+    private void recordUsedColumns(PlanNode input, List<Expression> expressions, int... otherColumns) {
+        if (input instanceof PlanNode.Window) {
+            BitSet usedColumns = new BitSet();
+            expressions.forEach(expression -> usedColumns.or(Expressions.getColumnIndexes(expression)));
+            Arrays.stream(otherColumns).forEach(usedColumns::set);
+            usedColumnsByWindow.put(input, usedColumns);
+        }
+    }
+
     private void addProject(PlanNode.Project project, List<RuntimeFilter> filters, OperatorFactory consumer) {
         List<Expression> expressions = new ArrayList<>(project.expressions());
+ recordUsedColumns(project.input(), expressions);
         List<RuntimeFilter> inputFilters = RuntimeFilter.mapColumns(
                 filters,
                 column -> expressions.get(column) instanceof Expression.ColumnReference reference

@@ -1,5 +1,9 @@
 package gangway.engine.window;
 
+import java.util.Arrays;
+import gangway.engine.vector.ConstantVectors;
+import com.google.common.primitives.Ints;
+import gangway.columnar.Vector;
 import gangway.columnar.Batch;
 import gangway.columnar.BatchBuilder;
 import gangway.columnar.DataType;
@@ -23,6 +27,9 @@ final class PartitionEvaluator {
     private final List<PlanNode.Window> windows;
     private final List<DataType> types;
     private final int inputColumnCount;
+ /** The input columns that the output needs. */
+ private final int[] emittedColumns;
+
     private final Driver driver;
     private final MemoryReservation memory;
     private SortBuffers sortBuffers = new SortBuffers();
@@ -30,7 +37,8 @@ final class PartitionEvaluator {
     private long bufferBytes;
 
     /** {@code types} has the input columns, followed by the results of each of {@code windows} from the lowest on. */
-    PartitionEvaluator(List<PlanNode.Window> windows, List<DataType> types, int inputColumnCount, Driver driver) {
+    PartitionEvaluator(List<PlanNode.Window> windows, List<DataType> types, int inputColumnCount, int[] emittedColumns, Driver driver) {
+ this.emittedColumns = emittedColumns;
         this.windows = windows;
         this.types = types;
         this.inputColumnCount = inputColumnCount;
@@ -82,10 +90,29 @@ final class PartitionEvaluator {
                         order.length,
                         Columns.concatenateColumns(rows.columns(), results.computeColumns(order, driver)));
             } else {
-                Pipeline.transferBatches(results.readRows(), output);
+                Pipeline.transferBatches(results.appendResults(readEmittedColumns(rows, order)), output);
             }
             results.release();
         }
+    }
+
+    /** Returns {@code rows} in {@code order}, with NULL in the input columns that are not emitted. */
+    private BatchReader readEmittedColumns(Batch rows, int[] order) {
+        int columnCount = rows.columns().length;
+        int[] columns = Ints.concat(emittedColumns, Columns.createRange(inputColumnCount, columnCount - inputColumnCount));
+        BatchReader reader = new ResidentRows(Columns.selectTypes(types, columns), new Batch(order.length, Columns.selectColumns(rows, columns)), order).openReader();
+        return () -> {
+            Batch batch = reader.readBatch();
+            if (batch == null) {
+                return null;
+            }
+            Vector[] vectors = new Vector[columnCount];
+            Arrays.setAll(vectors, column -> ConstantVectors.getNulls(types.get(column)));
+            for (int index = 0; index < columns.length; index++) {
+                vectors[columns[index]] = batch.getColumn(index);
+            }
+            return new Batch(batch.rowCount(), vectors);
+        };
     }
 
     private void evaluateExternally(BatchReader input, Operator output) {
@@ -96,7 +123,7 @@ final class PartitionEvaluator {
             WindowRows sorted = WindowRows.sortExternally(window, types.subList(0, columnCount), rows, driver);
             releaseRows.run();
             WindowResults results = new WindowResults(window, sorted, driver);
-            rows = results.readRows();
+            rows = results.appendResults(sorted.pages().openReader());
             releaseRows = results::release;
             columnCount += window.calls().size();
         }

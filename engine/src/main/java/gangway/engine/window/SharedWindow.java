@@ -1,5 +1,8 @@
 package gangway.engine.window;
 
+import java.util.BitSet;
+import gangway.engine.vector.Columns;
+import org.jspecify.annotations.Nullable;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import gangway.columnar.DataType;
@@ -31,9 +34,11 @@ public final class SharedWindow {
     private final List<DataType> types;
 
     private final int inputColumnCount;
+ private final int[] emittedColumns;
     private final PartitionedRows input;
 
-    public SharedWindow(PlanNode.Window top, TaskResources resources) {
+    /** Unless {@code usedColumns} is null, the output may have NULL in the other columns. */
+ public SharedWindow(PlanNode.Window top, @Nullable BitSet usedColumns, TaskResources resources) {
         List<PlanNode.Window> stack = new ArrayList<>(List.of(top));
         // Results of variable size cannot be reserved in advance.
         while (stack.getLast().input() instanceof PlanNode.Window window
@@ -54,6 +59,7 @@ public final class SharedWindow {
         }
         types = new ArrayList<>(getInput().getOutputTypes());
         inputColumnCount = types.size();
+ emittedColumns = usedColumns == null ? Columns.createRange(0, inputColumnCount) : usedColumns.get(0, inputColumnCount).stream().toArray();
         input = new PartitionedRows(List.copyOf(types), Ints.toArray(commonColumns), 0, resources);
         windows.forEach(window -> types.addAll(Lists.transform(window.calls(), WindowCall::resultType)));
     }
@@ -72,7 +78,7 @@ public final class SharedWindow {
         input.finishWriting();
         return driver -> {
             Pipeline output = new Pipeline(consumer, driver);
-            PartitionEvaluator evaluator = new PartitionEvaluator(windows, types, inputColumnCount, driver);
+            PartitionEvaluator evaluator = new PartitionEvaluator(windows, types, inputColumnCount, emittedColumns, driver);
             input.consumePartitions(partitionIndex -> {
                 Partition partition = input.getPartition(partitionIndex);
                 if (partition.getRowCount() > 0 && output.needsInput()) {

@@ -27,9 +27,8 @@ final class WindowResults {
         Arrays.setAll(evaluators, index -> createEvaluator(node.calls().get(index), driver));
     }
 
-    /** Returns the sorted rows, each followed by its results. */
-    BatchReader readRows() {
-        BatchReader rows = cursor.rows.pages().openReader();
+    /** Returns the sorted {@code rows}, each followed by its results. */
+ BatchReader appendResults(BatchReader rows) {
         return () -> {
             Batch batch = rows.readBatch();
             return batch == null
