@@ -58,7 +58,7 @@ final class StepPlanner {
     private final MaterializedResults materializedResults;
     private final TaskMeters meters;
     private final IdentityHashMap<PlanNode, BitSet> usedColumnsByWindow = new IdentityHashMap<>();
- private final List<Step> steps = new ArrayList<>();
+    private final List<Step> steps = new ArrayList<>();
 
     /** The join of each {@link GroupJoin} that is being planned. Its aggregation releases it. */
     private final IdentityHashMap<PlanNode.Join, HashJoin> groupedJoins = new IdentityHashMap<>(1);
@@ -205,7 +205,7 @@ final class StepPlanner {
     private void addFilter(
             PlanNode.Filter filter, int[] outputColumns, List<RuntimeFilter> inputFilters, OperatorFactory consumer) {
         List<DataType> types = filter.getOutputTypes();
- recordUsedColumns(filter.input(), List.of(filter.condition()), outputColumns);
+        recordUsedColumns(filter.input(), List.of(filter.condition()), outputColumns);
         addNode(
                 filter.input(),
                 inputFilters,
@@ -228,7 +228,7 @@ final class StepPlanner {
 
     private void addProject(PlanNode.Project project, List<RuntimeFilter> filters, OperatorFactory consumer) {
         List<Expression> expressions = new ArrayList<>(project.expressions());
- recordUsedColumns(project.input(), expressions);
+        recordUsedColumns(project.input(), expressions);
         List<RuntimeFilter> inputFilters = RuntimeFilter.mapColumns(
                 filters,
                 column -> expressions.get(column) instanceof Expression.ColumnReference reference

@@ -1,12 +1,10 @@
 package gangway.engine.window;
 
-import java.util.Arrays;
-import gangway.engine.vector.ConstantVectors;
 import com.google.common.primitives.Ints;
-import gangway.columnar.Vector;
 import gangway.columnar.Batch;
 import gangway.columnar.BatchBuilder;
 import gangway.columnar.DataType;
+import gangway.columnar.Vector;
 import gangway.engine.context.BatchReader;
 import gangway.engine.memory.MemoryReservation;
 import gangway.engine.partition.Partition;
@@ -16,7 +14,9 @@ import gangway.engine.pipeline.Pipeline;
 import gangway.engine.sort.BatchSorter;
 import gangway.engine.sort.SortBuffers;
 import gangway.engine.vector.Columns;
+import gangway.engine.vector.ConstantVectors;
 import gangway.plan.node.PlanNode;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,8 +27,8 @@ final class PartitionEvaluator {
     private final List<PlanNode.Window> windows;
     private final List<DataType> types;
     private final int inputColumnCount;
- /** The input columns that the output needs. */
- private final int[] emittedColumns;
+    /** The input columns that the output needs. */
+    private final int[] emittedColumns;
 
     private final Driver driver;
     private final MemoryReservation memory;
@@ -37,8 +37,13 @@ final class PartitionEvaluator {
     private long bufferBytes;
 
     /** {@code types} has the input columns, followed by the results of each of {@code windows} from the lowest on. */
-    PartitionEvaluator(List<PlanNode.Window> windows, List<DataType> types, int inputColumnCount, int[] emittedColumns, Driver driver) {
- this.emittedColumns = emittedColumns;
+    PartitionEvaluator(
+            List<PlanNode.Window> windows,
+            List<DataType> types,
+            int inputColumnCount,
+            int[] emittedColumns,
+            Driver driver) {
+        this.emittedColumns = emittedColumns;
         this.windows = windows;
         this.types = types;
         this.inputColumnCount = inputColumnCount;
@@ -99,8 +104,13 @@ final class PartitionEvaluator {
     /** Returns {@code rows} in {@code order}, with NULL in the input columns that are not emitted. */
     private BatchReader readEmittedColumns(Batch rows, int[] order) {
         int columnCount = rows.columns().length;
-        int[] columns = Ints.concat(emittedColumns, Columns.createRange(inputColumnCount, columnCount - inputColumnCount));
-        BatchReader reader = new ResidentRows(Columns.selectTypes(types, columns), new Batch(order.length, Columns.selectColumns(rows, columns)), order).openReader();
+        int[] columns =
+                Ints.concat(emittedColumns, Columns.createRange(inputColumnCount, columnCount - inputColumnCount));
+        BatchReader reader = new ResidentRows(
+                        Columns.selectTypes(types, columns),
+                        new Batch(order.length, Columns.selectColumns(rows, columns)),
+                        order)
+                .openReader();
         return () -> {
             Batch batch = reader.readBatch();
             if (batch == null) {

@@ -1,8 +1,5 @@
 package gangway.engine.window;
 
-import java.util.BitSet;
-import gangway.engine.vector.Columns;
-import org.jspecify.annotations.Nullable;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import gangway.columnar.DataType;
@@ -13,11 +10,14 @@ import gangway.engine.pipeline.Operator;
 import gangway.engine.pipeline.OperatorFactory;
 import gangway.engine.pipeline.Pipeline;
 import gangway.engine.pipeline.Step;
+import gangway.engine.vector.Columns;
 import gangway.plan.node.PlanNode;
 import gangway.plan.node.WindowCall;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Evaluates a window together with those directly below it. It collects the rows of all drivers by the hash of the partition
@@ -34,11 +34,11 @@ public final class SharedWindow {
     private final List<DataType> types;
 
     private final int inputColumnCount;
- private final int[] emittedColumns;
+    private final int[] emittedColumns;
     private final PartitionedRows input;
 
     /** Unless {@code usedColumns} is null, the output may have NULL in the other columns. */
- public SharedWindow(PlanNode.Window top, @Nullable BitSet usedColumns, TaskResources resources) {
+    public SharedWindow(PlanNode.Window top, @Nullable BitSet usedColumns, TaskResources resources) {
         List<PlanNode.Window> stack = new ArrayList<>(List.of(top));
         // Results of variable size cannot be reserved in advance.
         while (stack.getLast().input() instanceof PlanNode.Window window
@@ -59,7 +59,9 @@ public final class SharedWindow {
         }
         types = new ArrayList<>(getInput().getOutputTypes());
         inputColumnCount = types.size();
- emittedColumns = usedColumns == null ? Columns.createRange(0, inputColumnCount) : usedColumns.get(0, inputColumnCount).stream().toArray();
+        emittedColumns = usedColumns == null
+                ? Columns.createRange(0, inputColumnCount)
+                : usedColumns.get(0, inputColumnCount).stream().toArray();
         input = new PartitionedRows(List.copyOf(types), Ints.toArray(commonColumns), 0, resources);
         windows.forEach(window -> types.addAll(Lists.transform(window.calls(), WindowCall::resultType)));
     }
@@ -78,7 +80,8 @@ public final class SharedWindow {
         input.finishWriting();
         return driver -> {
             Pipeline output = new Pipeline(consumer, driver);
-            PartitionEvaluator evaluator = new PartitionEvaluator(windows, types, inputColumnCount, emittedColumns, driver);
+            PartitionEvaluator evaluator =
+                    new PartitionEvaluator(windows, types, inputColumnCount, emittedColumns, driver);
             input.consumePartitions(partitionIndex -> {
                 Partition partition = input.getPartition(partitionIndex);
                 if (partition.getRowCount() > 0 && output.needsInput()) {

@@ -28,7 +28,7 @@ final class WindowResults {
     }
 
     /** Returns the sorted {@code rows}, each followed by its results. */
- BatchReader appendResults(BatchReader rows) {
+    BatchReader appendResults(BatchReader rows) {
         return () -> {
             Batch batch = rows.readBatch();
             return batch == null
