@@ -1,5 +1,6 @@
 package gangway.expression.library;
 
+import gangway.expression.text.JsonFields;
 import static gangway.expression.text.JsonText.getTypeName;
 
 import com.google.common.primitives.Ints;
@@ -48,20 +49,20 @@ final class JsonFunctions {
     private static void defineAccessors(FunctionLibrary library, TypeKind kind) {
         UnaryOperator<String> declare = template -> ArithmeticFunctions.declareFor(kind, template);
         defineAccessor(
-                library, kind, "->", "->>", "(T,text)", (json, row) -> JsonText.selectField(json, row.getUtf8(1)));
+                library, kind, "->", "->>", "(T,text)", (json, row) -> JsonFields.selectField(json, kind, row.getUtf8(1)));
         defineAccessor(library, kind, "->", "->>", "(T,int4)", (json, row) -> {
             // A jsonb scalar counts as an array of itself.
             boolean isScalar = kind == TypeKind.JSONB && "[{".indexOf(json.getBytes()[json.getStart()]) < 0;
             return isScalar ? row.getInt(1) == 0 || row.getInt(1) == -1 : JsonText.selectElement(json, row.getInt(1));
         });
-        defineAccessor(library, kind, "#>", "#>>", "(T,text[])", (json, row) -> followPath(json, row.getArray(1)));
+        defineAccessor(library, kind, "#>", "#>>", "(T,text[])", (json, row) -> followPath(json, kind, row.getArray(1)));
         defineAccessor(
                 library,
                 kind,
                 "T_extract_path",
                 "T_extract_path_text",
                 "(T,text...)",
-                (json, row) -> followPath(json, row.getValues().subList(1, row.getCount())));
+                (json, row) -> followPath(json, kind, row.getValues().subList(1, row.getCount())));
         library.define(declare.apply("T_typeof(T) text"), row -> getTypeName(row.getText(0)));
         library.define(declare.apply("T_array_length(T) int4"), row ->
                 (long) requireMembers(row, "array").size());
@@ -160,10 +161,10 @@ final class JsonFunctions {
 
     private static @Nullable String findField(String json, String key) {
         Utf8Slice field = Utf8Slice.of(json);
-        return JsonText.selectField(field, Utf8Slice.of(key)) ? field.toString() : null;
+        return JsonFields.selectField(field, TypeKind.JSON, Utf8Slice.of(key)) ? field.toString() : null;
     }
 
-    private static boolean followPath(Utf8Slice json, List<@Nullable Object> path) {
+    private static boolean followPath(Utf8Slice json, TypeKind kind, List<@Nullable Object> path) {
         byte[] bytes = json.getBytes();
         while (Texts.isWhitespace((char) bytes[json.getStart()])) {
             json.setRange(json.getStart() + 1, json.getEnd());
@@ -178,7 +179,7 @@ final class JsonFunctions {
             }
             Integer index = bytes[json.getStart()] == '[' ? Ints.tryParse(key) : null;
             if (!(index == null
-                    ? JsonText.selectField(json, Utf8Slice.of(key))
+                    ? JsonFields.selectField(json, kind, Utf8Slice.of(key))
                     : JsonText.selectElement(json, index))) {
                 return false;
             }

@@ -1,5 +1,7 @@
 package gangway.expression.library;
 
+import gangway.columnar.TypeKind;
+import gangway.expression.text.JsonFields;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multimaps;
@@ -37,7 +39,7 @@ final class JsonbFunctions {
         library.defineUnboxedLong("?(jsonb,text) bool", row -> {
             Utf8Slice json = row.getUtf8(0);
             return (isObject(json)
-                            ? JsonText.selectField(json, row.getUtf8(1))
+                            ? JsonFields.selectField(json, TypeKind.JSONB, row.getUtf8(1))
                             : listKeys(row.getText(0)).contains(row.getText(1)))
                     ? 1
                     : 0;
@@ -86,7 +88,7 @@ final class JsonbFunctions {
         }
         for (Member member : row.getCompiled(expected, JsonText::getMembers)) {
             Utf8Slice value = row.getUtf8(0);
-            if (!JsonText.selectField(value, Utf8Slice.of(member.key()))
+            if (!JsonFields.selectField(value, TypeKind.JSONB, Utf8Slice.of(member.key()))
                     || !containsValue(value.toString(), member.value())) {
                 return false;
             }

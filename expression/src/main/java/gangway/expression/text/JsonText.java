@@ -42,22 +42,7 @@ public final class JsonText {
         return members;
     }
 
-    /** Narrows {@code json} to the value of its last member with {@code key}, or returns false if it has none. */
-    public static boolean selectField(Utf8Slice json, Utf8Slice key) {
-        byte[] bytes = json.getBytes();
-        int documentStart = json.getStart();
-        Utf8Slice candidate = new Utf8Slice();
-        JsonScanner.scanDocument(json, (keyStart, keyEnd, valueStart, valueEnd) -> {
-            // An escape is longer than the character that it stands for.
-            if (keyEnd - keyStart >= key.getByteCount() + 2) {
-                Utf8Slice name = unquoteString(candidate.setRange(bytes, keyStart, keyEnd));
-                if (name.getByteCount() == key.getByteCount() && name.hasTextAt(key, name.getStart())) {
-                    json.setRange(valueStart, valueEnd);
-                }
-            }
-        });
-        return json.getStart() != documentStart;
-    }
+
 
     /** Narrows an array to its element at {@code index}, which counts from the end if negative, or returns false if there is none. */
     public static boolean selectElement(Utf8Slice json, int index) {
@@ -140,15 +125,7 @@ public final class JsonText {
     }
 
     static boolean hasEscapes(Utf8Slice literal) {
-        byte[] bytes = literal.getBytes();
-        for (int offset = literal.getStart(); offset < literal.getEnd(); offset += Long.BYTES) {
-            long differences = ByteWords.readWord(bytes, offset) ^ ('\\' * ByteWords.LANE_ONES);
-            long matches = (differences - ByteWords.LANE_ONES) & ~differences & (ByteWords.LANE_ONES << 7);
-            if (matches != 0) {
-                return offset + Long.numberOfTrailingZeros(matches) / Byte.SIZE < literal.getEnd();
-            }
-        }
-        return false;
+return JsonFields.hasEscapes(literal.getBytes(), literal.getStart(), literal.getEnd());
     }
 
     static Utf8Slice unquoteString(Utf8Slice literal) {
