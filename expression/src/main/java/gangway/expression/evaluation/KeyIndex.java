@@ -69,8 +69,12 @@ sealed interface KeyIndex {
         @Override
         public void findEntries(Vector keys, int rowCount, int[] entries) {
             long[] values = ((LongVector) keys).values();
+            long[] tableKeys = slotKeys;
+            int[] tableEntries = slotEntries;
             for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-                entries[rowIndex] = slotEntries[findSlot(values[rowIndex])];
+                int slot = hashKey(values[rowIndex]) & (tableKeys.length - 1);
+                entries[rowIndex] =
+                        tableEntries[tableKeys[slot] == values[rowIndex] ? slot : findSlot(values[rowIndex])];
             }
         }
 
@@ -92,8 +96,12 @@ sealed interface KeyIndex {
             return keyCount >= maxKeyCount;
         }
 
+        private int hashKey(long key) {
+            return (int) ((key * 0x9E3779B97F4A7C15L) >>> hashShift);
+        }
+
         private int findSlot(long key) {
-            int slot = (int) ((key * 0x9E3779B97F4A7C15L) >>> hashShift);
+            int slot = hashKey(key);
             while (slotKeys[slot] != key && slotEntries[slot] != MISSING) {
                 slot = (slot + 1) & (slotKeys.length - 1);
             }

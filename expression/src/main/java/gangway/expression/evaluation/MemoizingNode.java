@@ -67,6 +67,10 @@ final class MemoizingNode implements Node {
         @Nullable
         KeyIndex index;
 
+        /** The result for each code, if all are known and none is NULL or text. It saves one of a row's two lookups. */
+        @Nullable
+        Vector resultsByCode;
+
         long rowCount;
         int nullKeyEntry = KeyIndex.MISSING;
         boolean hasNullForValue;
@@ -96,6 +100,12 @@ final class MemoizingNode implements Node {
         int rowCount = batch.rowCount();
         Vector keys = key.evaluate(batch, excluded);
         KeyIndex index = prepareIndex(keys, rowCount);
+        if (memo.resultsByCode != null
+                && keys instanceof DictionaryVector encoded
+                && (keys.nulls() == null || memo.nullKeyEntry == MemoizedResults.NULL_ENTRY)) {
+            return gatherer.gather(memo.resultsByCode, encoded.codes(), rowCount)
+                    .withNulls(keys.nulls());
+        }
         if (index == null
                 || !(findEntries(index, keys, excluded, rowCount) || addMissingKeys(index, keys, excluded, rowCount))) {
             return function.evaluate(new Batch(rowCount, keys), excluded);
@@ -175,7 +185,7 @@ final class MemoizingNode implements Node {
         return findEntries(index, keys, excluded, rowCount);
     }
 
-    /** Evaluates the unused entries too, so that no row misses and the result's dictionary stops changing. */
+    /** Evaluates NULL and the unused entries too, so that no row misses and the result's dictionary stops changing. */
     private void addAllEntries(KeyIndex index, Dictionary dictionary) {
         int[] codes = new int[dictionary.getSize()];
         Arrays.setAll(codes, code -> code);
@@ -190,6 +200,14 @@ final class MemoizingNode implements Node {
                     missingCount += index.findEntry(keys, code) == KeyIndex.MISSING ? 1 : 0;
                 }
                 computeResults(index, keys, missingCodes, missingCount);
+            }
+            computeResults(index, keys.withNulls(new boolean[] {true}), codes, 1);
+            if (!memo.isAbandoned
+                    && !memo.hasNullForValue
+                    && type.getRepresentation() != TypeKind.Representation.TEXT) {
+                int[] entries = new int[codes.length];
+                index.findEntries(keys, codes.length, entries);
+                memo.resultsByCode = memo.results.gatherResults(entries, entries.length, new Gatherer(type));
             }
         } catch (SqlException exception) {
             // A constant argument is invalid. If a row reaches the call, the error is raised again.

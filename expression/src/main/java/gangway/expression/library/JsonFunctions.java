@@ -1,6 +1,5 @@
 package gangway.expression.library;
 
-import gangway.expression.text.JsonFields;
 import static gangway.expression.text.JsonText.getTypeName;
 
 import com.google.common.primitives.Ints;
@@ -14,6 +13,7 @@ import gangway.expression.Expression.Cast;
 import gangway.expression.SessionValues;
 import gangway.expression.Volatility;
 import gangway.expression.kernel.Row;
+import gangway.expression.text.JsonFields;
 import gangway.expression.text.JsonText;
 import gangway.expression.text.OutputBuffer;
 import gangway.expression.text.TextCodec;
@@ -49,13 +49,19 @@ final class JsonFunctions {
     private static void defineAccessors(FunctionLibrary library, TypeKind kind) {
         UnaryOperator<String> declare = template -> ArithmeticFunctions.declareFor(kind, template);
         defineAccessor(
-                library, kind, "->", "->>", "(T,text)", (json, row) -> JsonFields.selectField(json, kind, row.getUtf8(1)));
+                library,
+                kind,
+                "->",
+                "->>",
+                "(T,text)",
+                (json, row) -> JsonFields.selectField(json, kind, row.getUtf8(1)));
         defineAccessor(library, kind, "->", "->>", "(T,int4)", (json, row) -> {
             // A jsonb scalar counts as an array of itself.
             boolean isScalar = kind == TypeKind.JSONB && "[{".indexOf(json.getBytes()[json.getStart()]) < 0;
             return isScalar ? row.getInt(1) == 0 || row.getInt(1) == -1 : JsonText.selectElement(json, row.getInt(1));
         });
-        defineAccessor(library, kind, "#>", "#>>", "(T,text[])", (json, row) -> followPath(json, kind, row.getArray(1)));
+        defineAccessor(
+                library, kind, "#>", "#>>", "(T,text[])", (json, row) -> followPath(json, kind, row.getArray(1)));
         defineAccessor(
                 library,
                 kind,

@@ -1,12 +1,12 @@
 package gangway.expression.library;
 
-import gangway.columnar.TypeKind;
-import gangway.expression.text.JsonFields;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multimaps;
+import gangway.columnar.TypeKind;
 import gangway.expression.Checkpoints;
 import gangway.expression.kernel.Row;
+import gangway.expression.text.JsonFields;
 import gangway.expression.text.JsonText;
 import gangway.expression.text.JsonText.Member;
 import gangway.expression.text.JsonbSortKeys;

@@ -1,11 +1,13 @@
 package gangway.expression.text;
 
-import java.util.Arrays;
-import gangway.columnar.TypeKind;
-import gangway.columnar.ByteWords;
-import java.util.Objects;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static gangway.columnar.ByteWords.LANE_ONES;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import gangway.columnar.ByteWords;
+import gangway.columnar.TypeKind;
+import java.util.Arrays;
+import java.util.Objects;
+
 /** Finds a member in a document that is known to be valid, which needs only its strings and brackets. */
 public final class JsonFields {
     private JsonFields() {}
@@ -46,7 +48,8 @@ public final class JsonFields {
 
     private static boolean isKey(byte[] bytes, int start, int end, Utf8Slice key) {
         return hasEscapes(bytes, start, end)
-                ? JsonText.unquoteString(new String(bytes, start, end - start, UTF_8)).equals(key.toString())
+                ? JsonText.unquoteString(new String(bytes, start, end - start, UTF_8))
+                        .equals(key.toString())
                 : Arrays.equals(bytes, start + 1, end - 1, key.getBytes(), key.getStart(), key.getEnd());
     }
 
@@ -81,7 +84,9 @@ public final class JsonFields {
         for (int position = start; ; position += Long.BYTES) {
             long word = ByteWords.readWord(bytes, Objects.checkIndex(position, bytes.length));
             // A subtraction borrows in the first byte that is zero.
-            long matches = (((word ^ ('"' * LANE_ONES)) - LANE_ONES) | ((word ^ ('\\' * LANE_ONES)) - LANE_ONES)) & ~word & (LANE_ONES << 7);
+            long matches = (((word ^ ('"' * LANE_ONES)) - LANE_ONES) | ((word ^ ('\\' * LANE_ONES)) - LANE_ONES))
+                    & ~word
+                    & (LANE_ONES << 7);
             if (matches != 0) {
                 return position + Long.numberOfTrailingZeros(matches) / Byte.SIZE;
             }

@@ -2,7 +2,6 @@ package gangway.expression.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import gangway.columnar.ByteWords;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.expression.Checkpoints;
@@ -41,8 +40,6 @@ public final class JsonText {
         });
         return members;
     }
-
-
 
     /** Narrows an array to its element at {@code index}, which counts from the end if negative, or returns false if there is none. */
     public static boolean selectElement(Utf8Slice json, int index) {
@@ -125,7 +122,7 @@ public final class JsonText {
     }
 
     static boolean hasEscapes(Utf8Slice literal) {
-return JsonFields.hasEscapes(literal.getBytes(), literal.getStart(), literal.getEnd());
+        return JsonFields.hasEscapes(literal.getBytes(), literal.getStart(), literal.getEnd());
     }
 
     static Utf8Slice unquoteString(Utf8Slice literal) {

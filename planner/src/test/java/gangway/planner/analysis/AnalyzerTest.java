@@ -1,6 +1,7 @@
 package gangway.planner.analysis;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import gangway.columnar.DataType;
@@ -19,6 +20,7 @@ import gangway.planner.algebra.QueryNodes;
 import gangway.planner.syntax.SqlParser;
 import gangway.planner.syntax.SqlText;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -50,10 +52,47 @@ final class AnalyzerTest {
                             "SELECT * FROM t WHERE a > 5",
                             List.of("public"),
                             List.of(new QualifiedName("public", "t")));
+                case "public.old_types" ->
+                    createView(
+                            name,
+                            "SELECT nullif(d, TIMESTAMP '2024-01-01') FROM t",
+                            DataType.TIMESTAMP,
+                            Map.of(2, "d"));
+                case "public.lost_column" ->
+                    createView(
+                            name,
+                            "SELECT count(*) FROM t WHERE dropped IS NULL",
+                            DataType.BIGINT,
+                            Map.of(9, "dropped"));
                 default -> null;
             };
         }
     };
+
+    private static ViewDefinition createView(
+            QualifiedName name, String sql, DataType type, Map<Integer, String> originalColumnNames) {
+        List<QualifiedName> tables = List.of(new QualifiedName("public", "t"));
+        return new ViewDefinition(
+                2,
+                name,
+                List.of(new ColumnDefinition(0, "value", type, true)),
+                sql,
+                List.of("public"),
+                tables,
+                tables,
+                List.of(originalColumnNames));
+    }
+
+    @Test
+    void keepsTheCataloguedTypeOfAViewFromAnEarlierRelease() {
+        assertThat(analyzeSql("TABLE old_types").columns().getFirst().type()).isEqualTo(DataType.TIMESTAMP);
+    }
+
+    @Test
+    void refusesAViewThatHasLostAColumn() {
+        assertThatThrownBy(() -> analyzeSql("TABLE lost_column"))
+                .hasMessage("column \"dropped\" was dropped after the view was created");
+    }
 
     @Test
     void infersParameterTypes() {
