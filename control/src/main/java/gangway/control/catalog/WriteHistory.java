@@ -2,7 +2,7 @@ package gangway.control.catalog;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
-import com.google.common.primitives.Longs;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -53,21 +53,22 @@ public record WriteHistory(
 
     /** Removes the commits up to {@code version}. */
     WriteHistory trimThrough(long version) {
-        List<Deletion> remaining = listDeletionsAfter(version);
-        List<Deletion> removed = deletions.subList(0, deletions.size() - remaining.size());
-        List<Insertion> remainingInsertions = listInsertionsAfter(version);
-        int removedInsertionCount = insertions.size() - remainingInsertions.size();
-        return new WriteHistory(
-                Longs.max(
-                        completeAfterVersion,
-                        removed.isEmpty() ? 0 : removed.getLast().commitVersion(),
-                        removedInsertionCount == 0
-                                ? 0
-                                : insertions.get(removedInsertionCount - 1).commitVersion()),
-                remaining,
-                deletionBytes
-                        - removed.stream().mapToLong(Deletion::estimateBytes).sum(),
-                remainingInsertions);
+        PVector<Deletion> remainingDeletions = TreePVector.from(deletions);
+        PVector<Insertion> remainingInsertions = TreePVector.from(insertions);
+        long removedVersion = completeAfterVersion;
+        long remainingBytes = deletionBytes;
+        while (!remainingDeletions.isEmpty() && remainingDeletions.getFirst().commitVersion() <= version) {
+            removedVersion =
+                    Math.max(removedVersion, remainingDeletions.getFirst().commitVersion());
+            remainingBytes -= remainingDeletions.getFirst().estimateBytes();
+            remainingDeletions = remainingDeletions.minus(0);
+        }
+        while (!remainingInsertions.isEmpty() && remainingInsertions.getFirst().commitVersion() <= version) {
+            removedVersion =
+                    Math.max(removedVersion, remainingInsertions.getFirst().commitVersion());
+            remainingInsertions = remainingInsertions.minus(0);
+        }
+        return new WriteHistory(removedVersion, remainingDeletions, remainingBytes, remainingInsertions);
     }
 
     List<Deletion> listDeletionsAfter(long version) {
@@ -104,16 +105,14 @@ public record WriteHistory(
         return new WriteHistory(completeAfterVersion, deletions, deletionBytes, all);
     }
 
+    /** Visits only the commits that it returns, newest first. {@code TreePVector.subList} would visit all the others. */
     private static <T> List<T> listAfter(List<T> commits, ToLongFunction<T> commitVersion, long version) {
-        int startIndex = 0;
-        for (int endIndex = commits.size(); startIndex < endIndex; ) {
-            int middleIndex = (startIndex + endIndex) >>> 1;
-            if (commitVersion.applyAsLong(commits.get(middleIndex)) <= version) {
-                startIndex = middleIndex + 1;
-            } else {
-                endIndex = middleIndex;
-            }
+        List<T> laterCommits = new ArrayList<>();
+        for (int index = commits.size() - 1;
+                index >= 0 && commitVersion.applyAsLong(commits.get(index)) > version;
+                index--) {
+            laterCommits.add(commits.get(index));
         }
-        return TreePVector.from(commits).subList(startIndex, commits.size());
+        return laterCommits;
     }
 }
