@@ -24,7 +24,7 @@ public final class Regex {
     private final CaptureCompiler.Part root;
     private final Supplier<Automaton> searchAutomaton;
     private final Supplier<Automaton> startAutomaton;
-    private final Supplier<Automaton> endAutomaton;
+    private final Automaton endAutomaton;
     private final int[] groupStarts;
     private final int[] groupEnds;
     private final CaptureCompiler.GroupConsumer groupRecorder;
@@ -55,7 +55,8 @@ public final class Regex {
         root = new CaptureCompiler(automata).compileNode(new RegexNode.Group(pattern, 0));
         searchAutomaton = automata.compileLazily(new Sequence(List.of(RegexNode.ANY_TEXT, pattern)), Direction.FORWARD);
         startAutomaton = automata.compileLazily(new Sequence(List.of(pattern, RegexNode.ANY_TEXT)), Direction.BACKWARD);
-        endAutomaton = automata.compileLazily(pattern, Direction.FORWARD);
+        // A pattern that is too large is refused even if the prefilters reject every text.
+        endAutomaton = automata.compileNode(pattern, Direction.FORWARD);
     }
 
     public boolean ignoresCase() {
@@ -72,7 +73,7 @@ public final class Regex {
     }
 
     public boolean hasMatch(Utf8Slice searchedText) {
-        return (isAnchored ? endAutomaton : searchAutomaton).get().matchesFrom(searchedText, searchedText.getStart());
+        return (isAnchored ? endAutomaton : searchAutomaton.get()).matchesFrom(searchedText, searchedText.getStart());
     }
 
     /** Starts a search from the byte offset {@code start}. {@code newText} must not change during it. */
@@ -93,7 +94,7 @@ public final class Regex {
         if (start > (isAnchored ? text.getStart() : text.getEnd())) {
             return false;
         }
-        groupRecorder.acceptGroup(0, start, endAutomaton.get().findEnd(text, start, text.getEnd(), root.preference()));
+        groupRecorder.acceptGroup(0, start, endAutomaton.findEnd(text, start, text.getEnd(), root.preference()));
         nextStart = Math.max(groupEnds[0], start + 1);
         hasCaptures = false;
         return groupEnds[0] != Automaton.NO_MATCH;
