@@ -1,6 +1,7 @@
 package gangway.planner.analysis;
 
 import gangway.columnar.DataType;
+import gangway.columnar.TypeKind;
 import gangway.expression.Expression;
 import gangway.expression.Expression.And;
 import gangway.expression.Expression.Case;
@@ -17,10 +18,11 @@ import gangway.planner.rewrite.Predicates;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /**
- * Keeps a correlated subquery in a {@code CASE} or {@code coalesce} from failing for a row that does not reach it. The subquery
+ * Keeps a subquery in a {@code CASE} or {@code coalesce} from failing for a row that does not reach it. The subquery
  * becomes a join, which runs for all outer rows, so each of its expressions that can fail is made to depend on a guard column.
  */
 final class SubqueryGuards {
@@ -83,10 +85,53 @@ final class SubqueryGuards {
     private record Guard(ColumnReference isReached, BitSet outerIds) {
         Subquery guardSubquery(Subquery subquery) {
             return switch (subquery) {
-                case Subquery.SingleRow(QueryNode query) -> new Subquery.SingleRow(guardNode(query));
+                case Subquery.SingleRow(QueryNode query) -> new Subquery.SingleRow(guardQuery(query));
                 case Subquery.AnyRow any ->
-                    new Subquery.AnyRow(guardNode(any.query()), guardExpression(any.test(), false), any.result());
+                    new Subquery.AnyRow(guardQuery(any.query()), guardExpression(any.test(), false), any.result());
                 case Subquery.SharedValue _ -> subquery.mapExpressions(value -> guardExpression(value, false));
+            };
+        }
+
+        private QueryNode guardQuery(QueryNode query) {
+            if (!QueryNodes.getFreeIds(query).isEmpty()) {
+                return guardNode(query);
+            }
+            boolean canBeCorrelated = QueryNodes.listNodes(query).stream()
+                    .allMatch(node -> QueryNodes.isDeterministic(node) && !(node instanceof QueryNode.Recursion));
+            return canBeCorrelated ? guardUncorrelatedNode(query) : query;
+        }
+
+        /** A guard makes the query correlated, which costs time, so only the operations that commonly reject a value get one. */
+        private QueryNode guardUncorrelatedNode(QueryNode node) {
+            if (node instanceof QueryNode.Shared) {
+                return node;
+            }
+            UnaryOperator<Expression> mapper =
+                    value -> Expressions.containsNode(value, Guard::rejectsValues) ? addGuard(value) : value;
+            return QueryNodes.mapNode(node, this::guardUncorrelatedNode, value -> switch (node) {
+                case QueryNode.Generate _ ->
+                    Expressions.mapChildren(
+                            value, argument -> Predicates.isInvariant(argument) ? argument : addGuard(argument));
+                case QueryNode.Filter _ ->
+                    Expressions.combineConjuncts(Expressions.splitConjuncts(value).stream()
+                            .map(mapper)
+                            .toList());
+                case QueryNode.Extend _, QueryNode.Aggregate _ -> mapper.apply(value);
+                default -> value;
+            });
+        }
+
+        /** Returns whether {@code operation} divides by a column or parses one. */
+        private static boolean rejectsValues(Expression operation) {
+            return switch (operation) {
+                case Expression.Call call ->
+                    Set.of("/", "%").contains(call.getName())
+                            && !Predicates.isInvariant(call.arguments().getLast());
+                case Expression.Cast(Expression operand, DataType type, boolean _) ->
+                    operand.type().getRepresentation() == TypeKind.Representation.TEXT
+                            && type.getRepresentation() != TypeKind.Representation.TEXT
+                            && !Predicates.isInvariant(operand);
+                default -> false;
             };
         }
 
