@@ -44,6 +44,9 @@ Bit packing costs processors without 256-bit vectors, which unpack in scalar cod
 `-XX:MaxVectorSize=16` (3.8 with one load per field), 1.15 with AVX2 and 0.69 with AVX-512. Text is not compressed, because a decoder would be slower
 than the copy.
 
+A table of 7,000 segments of 50 rows costs 0.7 µs for each segment that a date filter excludes, and 1.3 to 3.7 µs for each
+that is aggregated, mostly in cache misses on metadata. That was left alone.
+
 ## Loading
 
 In a `COPY` of the full close's 20 million rows, a fifth of the coordinator's time went to 19-digit keys, which took a
