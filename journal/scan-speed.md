@@ -53,6 +53,18 @@ In a `COPY` of the full close's 20 million rows, a fifth of the coordinator's ti
 regular expression. One quoted field also sent its whole record through two byte loops. With both fixed (398f747) the
 coordinator used 9.5 instead of 20.3 CPU seconds, in one run each, while the unchanged worker went from 16.6 to 13.9.
 
+With sorting and indexes, loading is as fast as before, within the noise. These are thousands of rows per second and core for
+month-end at scale 3 and seed 81733: 62.5 million rows, a new default cluster, 16 cores of an idle machine, alternating runs.
+The host delayed the first run of 0.2.0. Most of these rows arrive in key order. 250 is required, and the goal of 1,000 is missed.
+
+| Version | CSV through 12 `COPY` connections | Parquet, one `gangway load` per table | MiB on all nodes |
+| --- | --- | --- | --- |
+| 0.2.0 | 188 / 374 / 292 | 235 / 313 / 276 | 5,916 |
+| 80b625e | 337 / 355 / 380 | 299 / 317 / 325 | 4,620 to 4,769 |
+
+In a profile of the full close's load, a worker spent 24% in garbage collection, 13% in the compiler and about 20% in copying
+rows to their shards and into their order.
+
 ## Wrong guesses
 
 - Half the bytes were expected to take half the time. A block of 1 KiB ends before the hardware prefetcher is up to speed, so
