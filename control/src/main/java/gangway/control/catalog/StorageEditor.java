@@ -86,7 +86,12 @@ final class StorageEditor {
                 .noneMatch(other -> other.isComplete()
                         && !other.isRetiring()
                         && draft.getWorkers().get(other.workerIndex()).isAlive())) {
-            Table table = Iterables.find(draft.tables.asMap().values(), member -> member.groupId() == group.id());
+            Table table = others.stream()
+                    .flatMap(other -> other.missingWriteIdsByTable().keySet().stream())
+                    .findFirst()
+                    .map(draft::requireTable)
+                    .orElseGet(() ->
+                            Iterables.find(draft.tables.asMap().values(), member -> member.groupId() == group.id()));
             throw new SqlException(
                     SqlState.OBJECT_IN_USE,
                     "cannot drop worker \"%s\" because shard %s of table %s, or of a table co-located with it, has no other live, in-sync replica"

@@ -2,6 +2,7 @@ package gangway.control.worker;
 
 import gangway.control.catalog.FileId;
 import gangway.control.protocol.StorageManifest;
+import java.util.List;
 import java.util.Set;
 
 /** A worker's disk. Calls may block. */
@@ -14,6 +15,11 @@ public interface FileStore {
 
     /** Copies {@code file} durably from the worker at {@code sourceAddress}; returns false if that failed. */
     boolean copyFile(FileId file, String sourceAddress);
+
+    /** Runs calls of {@link #copyFile}, in any order or concurrently, and returns when all have ended. */
+    default void runCopies(List<Runnable> copies) {
+        copies.forEach(Runnable::run);
+    }
 
     void deleteFile(FileId file);
 

@@ -48,7 +48,12 @@ public final class StorageReconciler {
         // Losses are reported before any slow copy, because plans read this replica until the managers know of them.
         if (lostFiles.isEmpty()
                 && (manifest.comparedRange() == null || manifest.comparedRange().isLast())) {
-            manifest.copies().forEach(task -> copyFiles(task, report));
+            store.runCopies(manifest.copies().stream()
+                    .flatMap(task -> task.files().stream())
+                    .distinct()
+                    .<Runnable>map(missing -> () -> copyFile(missing))
+                    .toList());
+            manifest.copies().forEach(task -> reportCopies(task, report));
         }
         return new Result(report, pendingTableIds, collector.hasUnreferencedFiles());
     }
@@ -68,12 +73,19 @@ public final class StorageReconciler {
         return lostFiles;
     }
 
+    private void copyFile(MissingFile missing) {
+        for (String source : missing.sourceAddresses()) {
+            if (store.hasFile(missing.file()) || store.copyFile(missing.file(), source)) {
+                return;
+            }
+        }
+    }
+
     /** A new replica advances past the files that it cannot copy, and reports them as lost. */
-    private void copyFiles(CopyTask task, CatalogChange.ReportFiles report) {
+    private void reportCopies(CopyTask task, CatalogChange.ReportFiles report) {
         List<FileId> failedFiles = new ArrayList<>();
         for (MissingFile missing : task.files()) {
-            if (!store.hasFile(missing.file())
-                    && missing.sourceAddresses().stream().noneMatch(source -> store.copyFile(missing.file(), source))) {
+            if (!store.hasFile(missing.file())) {
                 failedFiles.add(missing.file());
             } else if (task.progress() == null) {
                 report.storedFiles().add(missing.file());

@@ -1,5 +1,7 @@
 package gangway.coordinator.backup;
 
+import com.google.common.collect.ContiguousSet;
+import com.google.common.collect.Lists;
 import gangway.columnar.ColumnStatistics;
 import gangway.control.catalog.ObjectAttributes;
 import gangway.control.catalog.Segment;
@@ -8,7 +10,6 @@ import gangway.plan.catalog.TableDefinition;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
 
 /** A table as a {@link BackupManifest} stores it. {@code statistics} is keyed by column id. */
 public record BackupTable(
@@ -33,9 +34,10 @@ public record BackupTable(
     }
 
     static BackupTable fromTable(Table table) {
-        List<ShardSegments> shards = IntStream.range(0, table.definition().getShardCount())
-                .mapToObj(shard -> new ShardSegments(table.writes().listSegments(shard), List.of()))
-                .toList();
+        // A view, so that only the shard that is being encoded is in memory.
+        List<ShardSegments> shards = Lists.transform(
+                ContiguousSet.closedOpen(0, table.definition().getShardCount()).asList(),
+                shard -> new ShardSegments(table.writes().listSegments(shard), List.of()));
         return new BackupTable(
                 table.definition(), table.attributes(), shards, table.writes().getRowCount(), table.statistics());
     }

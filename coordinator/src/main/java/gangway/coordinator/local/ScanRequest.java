@@ -9,6 +9,7 @@ import gangway.plan.catalog.Relation;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,12 @@ public record ScanRequest(
     /** Returns the catalog replica with the uncommitted changes of the client's transaction. */
     public Catalog catalog() {
         return access.catalog();
+    }
+
+    /** Returns a test that rejects only values of {@code columnName} whose rows the query discards. */
+    public Predicate<Object> createFilter(String columnName) {
+        ValueDomain domain = domains.get(columnName);
+        return domain == null ? _ -> true : domain.toPredicate()::test;
     }
 
     ScanRequest withDomains(Map<String, ValueDomain> newDomains) {

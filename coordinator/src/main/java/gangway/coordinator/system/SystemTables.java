@@ -1,6 +1,7 @@
 package gangway.coordinator.system;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.FluentIterable;
 import gangway.columnar.DataType;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.Privilege;
@@ -14,16 +15,19 @@ import gangway.control.protocol.ReadRequest;
 import gangway.control.protocol.ReadResult;
 import gangway.coordinator.cluster.Blocking;
 import gangway.coordinator.execution.QueryService;
+import gangway.coordinator.local.ScanRequest;
 import gangway.coordinator.local.VirtualTable;
 import gangway.coordinator.security.AccessControl;
 import gangway.coordinator.security.Identity;
 import gangway.plan.catalog.QualifiedName;
+import gangway.plan.catalog.TableDefinition;
 import gangway.rpc.query.WorkerStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /** Defines the tables of the schema {@code gangway}. */
 public final class SystemTables {
@@ -212,7 +216,7 @@ public final class SystemTables {
     }
 
     private VirtualTable<ShardRow> createShards() {
-        return new VirtualTable<ShardRow>(SCHEMA_NAME, "shards", request -> listShards(request.access()))
+        return new VirtualTable<ShardRow>(SCHEMA_NAME, "shards", this::listShards)
                 .withColumn("table_name", DataType.TEXT, row -> row.table().name())
                 .withColumn("shard", DataType.INTEGER, ShardRow::shardIndex)
                 .withColumn("worker", DataType.TEXT, row -> row.worker().getName())
@@ -279,23 +283,33 @@ public final class SystemTables {
                 .toList();
     }
 
-    private List<ShardRow> listShards(AccessControl sessionAccess) {
+    /** Computes the rows of one table at a time, because a large catalog has tens of millions. */
+    private Iterable<ShardRow> listShards(ScanRequest request) {
         Catalog catalog = reader.readCatalog();
-        AccessControl access = new AccessControl(sessionAccess.identity(), catalog, sessionAccess.isLocalCluster());
+        AccessControl access =
+                new AccessControl(request.identity(), catalog, request.access().isLocalCluster());
+        Predicate<Object> matchesSchema = request.createFilter("schema_name");
+        Predicate<Object> matchesName = request.createFilter("table_name");
+        return FluentIterable.from(catalog.tables().values())
+                .transform(Table::definition)
+                .filter(table -> matchesSchema.test(table.name().schema())
+                        && matchesName.test(table.name().name()))
+                .transformAndConcat(
+                        table -> listReplicas(catalog, table, access.hasPrivilege(table, Privilege.SELECT)));
+    }
+
+    private static List<ShardRow> listReplicas(Catalog catalog, TableDefinition table, boolean isReadable) {
         List<ShardRow> rows = new ArrayList<>();
-        for (Table table : catalog.tables().values()) {
-            boolean isReadable = access.hasPrivilege(table.definition(), Privilege.SELECT);
-            for (int shardIndex = 0; shardIndex < table.definition().getShardCount(); shardIndex++) {
-                Shard shard = catalog.getShard(table.getId(), shardIndex);
-                for (Replica replica : shard.replicas()) {
-                    rows.add(new ShardRow(
-                            table.definition().name(),
-                            shardIndex,
-                            shard,
-                            replica,
-                            catalog.getWorker(replica.workerIndex()),
-                            isReadable));
-                }
+        for (int shardIndex = 0; shardIndex < table.getShardCount(); shardIndex++) {
+            Shard shard = catalog.getShard(table.id(), shardIndex);
+            for (Replica replica : shard.replicas()) {
+                rows.add(new ShardRow(
+                        table.name(),
+                        shardIndex,
+                        shard,
+                        replica,
+                        catalog.getWorker(replica.workerIndex()),
+                        isReadable));
             }
         }
         return rows;

@@ -17,7 +17,9 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -51,10 +53,14 @@ public final class ReplicaMaintenance implements AutoCloseable {
             Thread.ofPlatform().name("replica-maintenance").daemon().factory());
     private final Set<SegmentId> damagedIds = ConcurrentHashMap.newKeySet();
 
+    private final RateLimiter repairLimiter = RateLimiter.create(REPAIR_BYTES_PER_SECOND);
+    private final Set<String> unreachableSources = ConcurrentHashMap.newKeySet();
+    /** Concurrent copies of small segments share the syncs of the log. */
+    private final ExecutorService repairThreads = SegmentTransfer.createPool("segment-repair-");
+
     // Confined to the reconciliation thread.
     private final StorageReconciler reconciler;
-    private final RateLimiter repairLimiter = RateLimiter.create(REPAIR_BYTES_PER_SECOND);
-    private final Set<String> unreachableSources = new HashSet<>();
+
     private Iterator<SegmentId> scrubIterator = Collections.emptyIterator();
 
     /** {@code requestReconciliation} asks the managers for the files of a table. */
@@ -101,6 +107,7 @@ public final class ReplicaMaintenance implements AutoCloseable {
     @Override
     public void close() {
         reconciliationThread.shutdownNow();
+        repairThreads.shutdown();
     }
 
     /** Verifies the suspect files, those that are about to be reported as stored, and the next few of all others. */
@@ -174,6 +181,14 @@ public final class ReplicaMaintenance implements AutoCloseable {
                 case FAILED -> {}
             }
             return result == SegmentTransfer.CopyResult.STORED;
+        }
+
+        @Override
+        public void runCopies(List<Runnable> copies) {
+            CompletableFuture.allOf(copies.stream()
+                            .map(copy -> CompletableFuture.runAsync(copy, repairThreads))
+                            .toArray(CompletableFuture<?>[]::new))
+                    .join();
         }
 
         @Override

@@ -208,7 +208,7 @@ public final class SegmentTransfer implements AutoCloseable {
         }
     }
 
-    private static ExecutorService createPool(String namePrefix) {
+    static ExecutorService createPool(String namePrefix) {
         ThreadPoolExecutor pool = new ThreadPoolExecutor(
                 THREADS_PER_POOL,
                 THREADS_PER_POOL,
