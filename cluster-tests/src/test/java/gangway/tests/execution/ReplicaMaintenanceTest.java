@@ -89,6 +89,19 @@ class ReplicaMaintenanceTest {
     }
 
     @Test
+    void writeWaitsForANewReplicaAfterTwoWorkersOfItsShardAreLost() throws Exception {
+        nodes.executeSql(
+                "CREATE TABLE fees (id int) WITH (shards = 1) DISTRIBUTED BY (id)", "INSERT INTO fees VALUES (1)");
+        cluster.waitUntilRepaired();
+        for (String worker : nodes.queryRows("SELECT worker FROM gangway.shards WHERE table_name = 'fees' LIMIT 2")) {
+            nodes.killNode(worker);
+        }
+
+        nodes.executeSql("INSERT INTO fees VALUES (2)");
+        assertThat(nodes.queryRows("SELECT count(*), sum(id) FROM fees")).containsExactly("2|3");
+    }
+
+    @Test
     void movesReplicasToNewWorkerAndOffDrainedWorker() throws Exception {
         nodes.executeSql("CREATE TABLE lanes (id int) DISTRIBUTED REPLICATED", "INSERT INTO lanes VALUES (1), (2)");
         nodes.runClusterCommand("start", "--workers", 5);

@@ -148,6 +148,16 @@ public record Catalog(
         return requireNonNull(groups.get(table.groupId())).shards();
     }
 
+    /** Returns whether a shard of the table refuses writes until a dead worker's replica is rebuilt on a live one. */
+    public boolean isAwaitingRepair(long tableId) {
+        Table table = tables.get(tableId);
+        return table != null
+                && liveWorkers.length >= DurabilityRule.MIN_DURABLE_COUNT
+                && liveWorkers.length < workers.size()
+                && IntStream.range(0, table.definition().getShardCount())
+                        .anyMatch(shard -> getReadableReplicas(tableId, shard).length == 1);
+    }
+
     /** Builds the view of one shard, in time that follows the table's write count. */
     public Shard getShard(long tableId, int shard) {
         Table table = getTable(tableId);

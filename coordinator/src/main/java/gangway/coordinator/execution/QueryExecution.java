@@ -14,6 +14,7 @@ import gangway.control.protocol.Command;
 import gangway.control.protocol.Outcome;
 import gangway.control.query.FailureCause;
 import gangway.control.query.RetryPolicy;
+import gangway.control.state.TicketRegistry;
 import gangway.control.ticket.Demand;
 import gangway.control.ticket.Grant;
 import gangway.control.ticket.QueryRequest;
@@ -49,6 +50,8 @@ final class QueryExecution implements Attempt.Listener {
 
     /** The delay before an attempt that can't avoid a suspected worker, so that a restart does not use up all attempts. */
     private static final long RETRY_DELAY_MILLIS = 2_000;
+    /** Spreads the attempts of a write over about 20 s while it waits for a second replica. */
+    private static final long REPAIR_DELAY_STEP_MILLIS = 700;
 
     private static final int MAX_ANALYSIS_COUNT = 4;
 
@@ -379,7 +382,7 @@ final class QueryExecution implements Attempt.Listener {
                         grant,
                         result.unconfirmedWorkers(),
                         statistics.getCpuMillis(),
-                        planRetry(grant, cause, statistics));
+                        planRetry(grant, cause, statistics, writeNode));
             case RetryPolicy.TicketAction ticketAction -> performTicketAction(ticketAction);
         }
     }
@@ -483,7 +486,8 @@ final class QueryExecution implements Attempt.Listener {
                 .toList();
     }
 
-    private Outcome planRetry(Grant grant, FailureCause failure, QueryStatistics statistics) {
+    private Outcome planRetry(
+            Grant grant, FailureCause failure, QueryStatistics statistics, PlanNode.@Nullable TableWrite writeNode) {
         if (splits != null) {
             splits.onAttemptLost(failure);
         } else if (failure instanceof FailureCause.NodeLoss
@@ -491,6 +495,13 @@ final class QueryExecution implements Attempt.Listener {
             splits = new SplitSequence(runTime.toMillis());
         }
         TicketLog.logRetry(grant, failure.error());
+        if (failure instanceof FailureCause.WriteConflict
+                && controlPlane
+                        .getCatalog()
+                        .isAwaitingRepair(requireNonNull(writeNode).table().id())) {
+            planDelayMillis = Math.min(grant.attempt(), TicketRegistry.MAX_ATTEMPT_COUNT) * REPAIR_DELAY_STEP_MILLIS;
+            return retries.createRetry(null, failure.error());
+        }
         try {
             Demand demand = planDemand();
             if (!requireNonNull(plans).usesUnavailableWorker(demand.vector(), controlPlane.getCatalog())) {

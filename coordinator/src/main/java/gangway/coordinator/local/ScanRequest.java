@@ -36,9 +36,9 @@ public record ScanRequest(
     }
 
     /** Returns a test that rejects only values of {@code columnName} whose rows the query discards. */
-    public Predicate<Object> createFilter(String columnName) {
+    public Predicate<@Nullable Object> createFilter(String columnName) {
         ValueDomain domain = domains.get(columnName);
-        return domain == null ? _ -> true : domain.toPredicate()::test;
+        return domain == null ? _ -> true : domain.toPredicate();
     }
 
     ScanRequest withDomains(Map<String, ValueDomain> newDomains) {

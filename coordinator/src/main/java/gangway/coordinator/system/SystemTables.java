@@ -28,6 +28,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Defines the tables of the schema {@code gangway}. */
 public final class SystemTables {
@@ -288,8 +289,8 @@ public final class SystemTables {
         Catalog catalog = reader.readCatalog();
         AccessControl access =
                 new AccessControl(request.identity(), catalog, request.access().isLocalCluster());
-        Predicate<Object> matchesSchema = request.createFilter("schema_name");
-        Predicate<Object> matchesName = request.createFilter("table_name");
+        Predicate<@Nullable Object> matchesSchema = request.createFilter("schema_name");
+        Predicate<@Nullable Object> matchesName = request.createFilter("table_name");
         return FluentIterable.from(catalog.tables().values())
                 .transform(Table::definition)
                 .filter(table -> matchesSchema.test(table.name().schema())
