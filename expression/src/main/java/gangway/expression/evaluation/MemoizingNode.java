@@ -14,6 +14,7 @@ import gangway.columnar.simd.FlagLoops;
 import gangway.columnar.simd.ReductionLoops;
 import gangway.expression.EvaluationContext;
 import gangway.expression.Expression;
+import gangway.expression.Expressions;
 import gangway.expression.function.RowFailures;
 import gangway.expression.kernel.Buffers;
 import gangway.expression.kernel.Casts;
@@ -51,6 +52,7 @@ final class MemoizingNode implements Node {
     private final DataType type;
     private final int maxKeyCount;
     private final boolean acceptsUnusedEntries;
+    private final boolean hasCalls;
     private final EvaluationContext context;
     private final VectorBuilder missingKeys;
     private final Gatherer gatherer;
@@ -86,6 +88,8 @@ final class MemoizingNode implements Node {
         this.key = key;
         this.function = NodeCompiler.compileFunction(function, isNullFalse, context);
         type = function.type();
+        hasCalls = Expressions.containsNode(
+                function, node -> node instanceof Expression.Call || node instanceof Expression.Cast);
         // A dictionary may hold the empty string in place of NULL, which is not a valid json or bytea value.
         acceptsUnusedEntries = Casts.isString(keyType.kind()) && !RowFailures.canFail(function);
         this.context = context;
@@ -130,7 +134,9 @@ final class MemoizingNode implements Node {
         }
         memo.rowCount += rowCount;
         int size = dictionary == null ? 0 : dictionary.getSize();
-        if (memo.isAbandoned || memo.rowCount < Math.max(MIN_ROW_COUNT, size / MAX_ENTRIES_PER_ROW)) {
+        // A miss costs more than a comparison, so that waits until the dictionary's entries are known to repeat.
+        long minRowCount = hasCalls ? size / MAX_ENTRIES_PER_ROW : 2L * size;
+        if (memo.isAbandoned || memo.rowCount < Math.max(MIN_ROW_COUNT, minRowCount)) {
             return null;
         }
         if (memo.index == null) {
