@@ -32,7 +32,9 @@ import java.util.function.IntSupplier;
  * coordinators' public ports, and knows nothing about faults.
  */
 public final class Workload implements AutoCloseable {
-    private static final int THREAD_LIMIT = 2;
+    public static final int DEFAULT_LEDGER_DELAY_MILLIS = 250;
+
+private static final int THREAD_LIMIT = 2;
     private static final double SCALE = 0.005;
     private static final int QUERIES_PER_CLIENT = 20;
     private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(90);
@@ -62,7 +64,7 @@ public final class Workload implements AutoCloseable {
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
     private final List<Future<?>> runningClients = new ArrayList<>();
     private final List<Client> extraClients = new ArrayList<>();
-    private volatile boolean isStopping;
+    private int ledgerDelayMillis = DEFAULT_LEDGER_DELAY_MILLIS; private volatile boolean isStopping;
 
     /** Loads the month-end tables, and computes the expected answers for {@code analystCount} clients. */
     public Workload(ClusterEndpoints endpoints, HistoryFile history, long seed, int analystCount)
@@ -101,7 +103,9 @@ public final class Workload implements AutoCloseable {
         }
     }
 
-    /** Creates the teams and starts the clients. An analyst waits {@code analystDelayMillis} between queries. */
+    public void setLedgerDelay(int delayMillis) { ledgerDelayMillis = delayMillis; }
+
+/** Creates the teams and starts the clients. An analyst waits {@code analystDelayMillis} between queries. */
     public void startClients(int analystDelayMillis) throws SQLException {
         List<Client> clients = defineClients(analystDelayMillis);
         clients.addAll(extraClients);
@@ -177,7 +181,7 @@ public final class Workload implements AutoCloseable {
             clients.add(new Client("incrementer_" + index, coordinator, 500, writes::incrementCounters));
             clients.add(new Client("reader", coordinator, 300, writes::readRecentBatches));
             clients.add(new Client("reader", coordinator, 300, writes::readCounters));
-            clients.add(new Client("admin", coordinator, 250, reads::readLedger));
+            clients.add(new Client("admin", coordinator, ledgerDelayMillis, reads::readLedger));
         }
         for (List<TraceQuery> queries :
                 trace.stream().collect(groupingBy(TraceQuery::client)).values()) {
