@@ -118,6 +118,16 @@ class ClientSecurityTest {
     }
 
     @Test
+    void grantsTheCreationOfSchemas() throws Exception {
+        ana.assertError("42501", "GRANT CREATE ON DATABASE gangway TO finance");
+        admin.execute("GRANT CREATE ON DATABASE gangway TO finance");
+        ana.execute("CREATE SCHEMA finance_staging");
+        ana.assertError("42501", "CREATE SCHEMA admin");
+        admin.execute("REVOKE CREATE ON DATABASE gangway FROM finance");
+        ana.assertError("42501", "CREATE SCHEMA finance_marts");
+    }
+
+    @Test
     void logsInToTheConsole() {
         BrowserTests.assertPasses(
                 "login.test.js",

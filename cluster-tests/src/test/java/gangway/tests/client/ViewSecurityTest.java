@@ -73,8 +73,12 @@ class ViewSecurityTest extends ClientTestBase {
         client.execute("CREATE VIEW visible AS " + query);
         String explain =
                 "EXPLAIN SELECT * FROM %s v JOIN finance.pay USING (id) WHERE id = 2 AND lower(v.note) LIKE '7%%'";
-        assertThat(client.queryRows(explain.formatted("visible")))
-                .isEqualTo(client.queryRows(explain.formatted("(" + query + ")")));
+        assertThat(readPlan(explain.formatted("visible"))).isEqualTo(readPlan(explain.formatted("(" + query + ")")));
+    }
+
+    /** Omits worker numbers, because the choice among replicas is random. */
+    private String readPlan(String sql) throws SQLException {
+        return String.join("\n", client.queryRows(sql)).replaceAll("worker-\\d+", "worker");
     }
 
     @Test

@@ -35,10 +35,13 @@ final class RecordCommand implements Callable<Integer> {
     @Option(names = "--seconds")
     int durationSeconds = 300;
 
-    @Option(names = "--ledger-delay-ms", description = "The time between reads of all reservations. On 400 busy workers, each adds over 1 MB to the history.")
-int ledgerDelayMillis = Workload.DEFAULT_LEDGER_DELAY_MILLIS;
+    @Option(
+            names = "--ledger-delay-ms",
+            description =
+                    "The time between reads of all reservations. On 400 busy workers, each adds over 1 MB to the history.")
+    int ledgerDelayMillis = Workload.DEFAULT_LEDGER_DELAY_MILLIS;
 
-@Override
+    @Override
     public Integer call() throws Exception {
         ClusterEndpoints endpoints = new ClusterEndpoints(
                 hosts.stream()
@@ -51,7 +54,8 @@ int ledgerDelayMillis = Workload.DEFAULT_LEDGER_DELAY_MILLIS;
             if (options.hasNoisyTeam) {
                 workload.addNoisyTeam();
             }
-            workload.setLedgerDelay(ledgerDelayMillis); workload.startClients(options.analystDelayMillis);
+            workload.setLedgerDelay(ledgerDelayMillis);
+            workload.startClients(options.analystDelayMillis);
             System.out.printf("Recording for %s s with seed %s.%n", durationSeconds, options.seed);
             Thread.sleep(Duration.ofSeconds(durationSeconds));
             workload.finishRun();

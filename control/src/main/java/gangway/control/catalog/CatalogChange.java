@@ -105,6 +105,8 @@ public sealed interface CatalogChange {
 
     record SetTeamPaused(String name, boolean isPaused) implements MembershipChange {}
 
+    record AllowSchemaCreation(String team, boolean isAllowed) implements MembershipChange {}
+
     record DropTeam(String name) implements MembershipChange {}
 
     record CreateUser(User user) implements MembershipChange {}

@@ -22,10 +22,16 @@ final class MembershipEditor {
             case CatalogChange.CreateTeam create -> createTeam(create);
             case CatalogChange.AlterTeam(String name, TeamOptions options) -> {
                 Team team = requireTeam(name);
-                putTeam(new Team(name, options.applyTo(team.settings()), team.isPaused()));
+                putTeam(new Team(name, options.applyTo(team.settings()), team.isPaused(), team.canCreateSchemas()));
             }
-            case CatalogChange.SetTeamPaused(String name, boolean isPaused) ->
-                putTeam(new Team(name, requireTeam(name).settings(), isPaused));
+            case CatalogChange.SetTeamPaused(String name, boolean isPaused) -> {
+                Team team = requireTeam(name);
+                putTeam(new Team(name, team.settings(), isPaused, team.canCreateSchemas()));
+            }
+            case CatalogChange.AllowSchemaCreation(String name, boolean isAllowed) -> {
+                Team team = requireTeam(name);
+                putTeam(new Team(name, team.settings(), team.isPaused(), isAllowed));
+            }
             case CatalogChange.DropTeam(String name) -> dropTeam(name);
             case CatalogChange.CreateUser(User user) -> {
                 if (draft.users.get(user.name()) != null) {

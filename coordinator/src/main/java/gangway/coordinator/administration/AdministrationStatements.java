@@ -64,6 +64,15 @@ public final class AdministrationStatements {
             when drop.ifExists() && !catalog.users().containsKey(drop.name()) -> skipDrop("role", drop.name());
             case AdministrationStatement.DropUser drop ->
                 applyAsAdministrator("DROP ROLE", UserChanges.dropUser(drop.name()));
+            case AdministrationStatement.ChangeSchemaCreation change -> {
+                view.getAccess().requireAdministrator("change privileges on the database");
+                yield applyChanges(
+                        change.isGrant() ? "GRANT" : "REVOKE",
+                        change.teams().stream()
+                                .<CatalogChange>map(
+                                        team -> new CatalogChange.AllowSchemaCreation(team, change.isGrant()))
+                                .toList());
+            }
             case AdministrationStatement.ChangeMembership change ->
                 applyChanges(change.isGrant() ? "GRANT ROLE" : "REVOKE ROLE", users.changeMembership(change));
             case AdministrationStatement.ChangePrivileges change ->

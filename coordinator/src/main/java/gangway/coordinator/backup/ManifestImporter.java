@@ -74,6 +74,7 @@ final class ManifestImporter {
         transaction.addChange(new CatalogChange.CreateTeam(team.name(), TeamOptions.NONE, true));
         transaction.addChange(new CatalogChange.AlterTeam(team.name(), options));
         transaction.addChange(new CatalogChange.SetTeamPaused(team.name(), team.isPaused()));
+        transaction.addChange(new CatalogChange.AllowSchemaCreation(team.name(), team.canCreateSchemas()));
     }
 
     private void importSchema(String name, ObjectAttributes attributes) {

@@ -77,7 +77,11 @@ public final class SchemaStatements {
     private static void checkNewSchemaName(CatalogView view, String name) {
         AccessControl access = view.getAccess();
         // A schema with a team's name comes first in that team's search path, so no other team may create it.
-        if (!access.isLocalCluster() && !name.equals(access.identity().team())) {
+        boolean isAllowed =
+                access.canCreateAnySchema() && !view.getCatalog().teams().containsKey(name);
+        if (!isAllowed
+                && !access.isLocalCluster()
+                && !name.equals(access.identity().team())) {
             access.requireAdministrator("create a schema that is not named after the team");
         }
         if (name.startsWith("pg_")) {

@@ -121,8 +121,7 @@ public final class CatalogFunctions {
             case "has_database_privilege" -> {
                 PrivilegeQuestion question = PrivilegeQuestion.parseArguments(view.getAccess(), arguments, 2);
                 yield Optional.of(!Ascii.equalsIgnoreCase(question.arguments().getString(1), "create")
-                        || question.access().isLocalCluster()
-                        || question.access().identity().isAdministrator());
+                        || question.access().canCreateAnySchema());
             }
             case "pg_has_role" -> {
                 PrivilegeQuestion question = PrivilegeQuestion.parseArguments(view.getAccess(), arguments, 2);

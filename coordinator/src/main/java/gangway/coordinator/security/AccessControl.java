@@ -7,6 +7,7 @@ import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.ObjectAttributes;
 import gangway.control.catalog.Privilege;
+import gangway.control.catalog.Team;
 import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.ViewDefinition;
 import gangway.plan.catalog.VirtualTableDefinition;
@@ -74,6 +75,11 @@ public record AccessControl(Identity identity, Catalog catalog, Catalog latestCa
         if (!isOwner(relation)) {
             throw createError("must be owner of " + describeRelation(relation));
         }
+    }
+
+    public boolean canCreateAnySchema() {
+        Team team = catalog.teams().get(identity.team());
+        return isLocalCluster || identity.isAdministrator() || (team != null && team.canCreateSchemas());
     }
 
     public boolean isSchemaOwner(String schema) {

@@ -70,4 +70,7 @@ public sealed interface AdministrationStatement extends Statement {
 
     /** {@code ALTER USER} with {@code SET} or {@code RESET}. */
     record AlterUserSetting(String name, SessionStatement change) implements AdministrationStatement {}
+
+    /** {@code GRANT} or {@code REVOKE} of {@code CREATE ON DATABASE}. */
+    record ChangeSchemaCreation(boolean isGrant, List<String> teams) implements AdministrationStatement {}
 }

@@ -114,6 +114,12 @@ final class AdministrationStatementParser {
         if (!tokens.accept("on")) {
             return new ChangeMembership(isGrant, names, parseGrantees(isGrant));
         }
+        if (tokens.accept("database", "gangway")) {
+            if (!names.equals(List.of("create"))) {
+                throw tokens.createUnsupported("a database privilege other than CREATE");
+            }
+            return new AdministrationStatement.ChangeSchemaCreation(isGrant, parseGrantees(isGrant));
+        }
         PrivilegeTarget target = PrivilegeTarget.TABLE;
         if (tokens.accept("all", "tables", "in", "schema")) {
             target = PrivilegeTarget.ALL_TABLES_IN_SCHEMA;

@@ -34,7 +34,7 @@ import java.util.function.IntSupplier;
 public final class Workload implements AutoCloseable {
     public static final int DEFAULT_LEDGER_DELAY_MILLIS = 250;
 
-private static final int THREAD_LIMIT = 2;
+    private static final int THREAD_LIMIT = 2;
     private static final double SCALE = 0.005;
     private static final int QUERIES_PER_CLIENT = 20;
     private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(90);
@@ -64,7 +64,8 @@ private static final int THREAD_LIMIT = 2;
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
     private final List<Future<?>> runningClients = new ArrayList<>();
     private final List<Client> extraClients = new ArrayList<>();
-    private int ledgerDelayMillis = DEFAULT_LEDGER_DELAY_MILLIS; private volatile boolean isStopping;
+    private int ledgerDelayMillis = DEFAULT_LEDGER_DELAY_MILLIS;
+    private volatile boolean isStopping;
 
     /** Loads the month-end tables, and computes the expected answers for {@code analystCount} clients. */
     public Workload(ClusterEndpoints endpoints, HistoryFile history, long seed, int analystCount)
@@ -103,9 +104,11 @@ private static final int THREAD_LIMIT = 2;
         }
     }
 
-    public void setLedgerDelay(int delayMillis) { ledgerDelayMillis = delayMillis; }
+    public void setLedgerDelay(int delayMillis) {
+        ledgerDelayMillis = delayMillis;
+    }
 
-/** Creates the teams and starts the clients. An analyst waits {@code analystDelayMillis} between queries. */
+    /** Creates the teams and starts the clients. An analyst waits {@code analystDelayMillis} between queries. */
     public void startClients(int analystDelayMillis) throws SQLException {
         List<Client> clients = defineClients(analystDelayMillis);
         clients.addAll(extraClients);
