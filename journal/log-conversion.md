@@ -21,8 +21,8 @@ Only the last was built.
 The last option is `LogApplier`, about 100 lines, and the frozen copy, about 4,000. The copy has no reads, caches, repair planning or explanations.
 Admission had to stay, because write ids are grant indexes. It replays the 101 recorded logs to the same states.
 
-The new log still holds commands, so the next changed rule again needs old rules. Logging decisions was not built: the leader
-would have to decide on uncommitted state, or spend a second commit on each grant.
+The new log also holds [admission decisions](team-floor.md), so the policy can change freely. Any other changed rule will again
+need its predecessor.
 
 ## Snapshot transfer
 

@@ -27,6 +27,7 @@ that the shared machine's load matters little. Each cell is one run: seconds wit
 | --- | --- | --- |
 | Splits, 20 shards | 65.9, 129.4 (1.96x) | 64.4, 118.6 (1.84x) |
 | And a requeue when a worker returns, default shard count | 64.5, 115.2 (1.78x) | 66.4, 127.8 (1.92x) |
+| The same at 1ebb8ce, with a load average near 100 | 70.7, 132.2 (1.87x) | 63.6, 104.7 (1.65x) |
 
 The first 15 s are lost, because a query starts without splits. `gangway.split_reads` avoids that. It is off by default,
 since a short read would take at least six rounds in place of one. With it, 1,000 random queries, of which 739 could be split, matched PostgreSQL.
