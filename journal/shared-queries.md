@@ -42,4 +42,5 @@ better read from the plans: it removes one of two equal evaluations, which was 4
 | Guess | What refuted it |
 | --- | --- |
 | A grouped item is always worth sharing, given the disjunction of its references' filters. | TPC-DS q59 went from 136 to 270 ms. Each reference selects one year by a join, and a runtime filter cannot reach a stored result. An item is now shared for speed only if one reference needs all of its groups. |
+| Every statistical aggregate forces sharing. | TPC-DS q39 took twice as long as in 0.2.0. The variance of numerics is exact, so its evaluations agree. |
 | A correlated shared query can stay in the tree while the rest is decorrelated. | Its domain holds a copy of the outer scan, which defines the outer column ids again, so real references to them no longer looked free. A leaf stands in for it until the rewrite ends. |

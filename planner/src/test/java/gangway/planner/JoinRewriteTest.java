@@ -29,7 +29,8 @@ class JoinRewriteTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
         WITH t AS (SELECT lane_id, count(*) AS n FROM shipments GROUP BY 1) SELECT * FROM t WHERE n > (SELECT avg(n) FROM t) | 1
-        WITH t AS (SELECT * FROM shipments) SELECT * FROM t x JOIN t y USING (shipment_id) | 2
+        WITH t AS (SELECT lane_id, stddev(ship_day) FROM shipments GROUP BY 1) SELECT * FROM t x, t y WHERE x.lane_id = 1 AND y.lane_id = 2 | 2
+            WITH t AS (SELECT * FROM shipments) SELECT * FROM t x JOIN t y USING (shipment_id) | 2
         SELECT (SELECT min(amount) FROM charges WHERE amount > 5), (SELECT count(*) FROM charges WHERE amount > 5) | 1
         SELECT (SELECT min(amount) FROM charges WHERE amount > 5), (SELECT count(*) FROM charges WHERE amount > 6) | 2
         SELECT (SELECT count(*) FROM charges WHERE shipment_id = s.shipment_id), (SELECT sum(amount) FROM charges WHERE shipment_id = s.shipment_id) FROM shipments s | 2

@@ -73,7 +73,11 @@ public final class Repeatability {
             case SUM, AVG ->
                 call.type().getRepresentation() != TypeKind.Representation.DOUBLE
                         && (!call.isDistinct() || areIdenticalIfEqual(call.arguments()));
-            default -> false;
+            // The variance of numerics comes from exact sums.
+            default ->
+                call.function().getState() == AggregateFunction.State.MOMENTS
+                        && call.type().kind() == TypeKind.NUMERIC
+                        && !call.isDistinct();
         };
     }
 
