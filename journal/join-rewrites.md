@@ -41,3 +41,10 @@ match, but aggregates the whole inner table, so the engine's early exit was pref
 An as-of lookup (`ORDER BY date DESC LIMIT 1` under an inequality) ranks every earlier row of each distinct outer value. An outer
 or semi join on a disjunction is a nested loop. A join of 3 million periods with 12 dates took 621 against DuckDB's 356, and a
 self-join on a unique text column 226 to 320 against 212.
+
+## Check against TPC-H and TPC-DS
+
+At scale 1 on 2 workers, 68f7d86 answers all 125 statements correctly. For 106 of them, the least worker CPU time of three runs
+was compared with 0.2.0's: the geometric mean of the ratios was 0.67, and six were over 20% slower, each by at most 3 ms.
+The versions did not alternate, and 0.2.0 ran under a higher load. A
+measurement of 0370686 under a load like 0.2.0's gave 0.83, with fifteen statements over the limit.
