@@ -129,6 +129,7 @@ public final class ProcessCluster implements AutoCloseable {
                 command.add("@" + HOME.resolve("conf/" + role + "-jvm.options"));
             }
             command.addAll(List.of("-XX:ActiveProcessorCount=2", "-XX:+UseSerialGC", "-Xms64m", "-Xmx1g"));
+            command.addAll(List.of("-XX:-UseParallelGC", "-XX:-AlwaysTenure", "-XX:MaxTenuringThreshold=15"));
             command.addAll(shape.jvmOptions());
             command.addAll(
                     List.of("-cp", findJar(role), mainClass.getName(), "--managers=" + managers, "--port=" + port));
