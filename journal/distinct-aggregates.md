@@ -28,7 +28,16 @@ method has more than 8% of its profile; 2.5 million rows of seven columns still 
 | Strings beyond the cache go to 64 logs, deduplicated one at a time, and are merged by one driver | f6d95e8 | 942 | |
 | No partial step for unique percentile values; sampled pivots; sorted sparse pairs; tables merge their sets directly | 592f20a | 755 to 834 | `median` 106 to 193, `grouped_percentiles` 420, `grouped_count_distinct` 242 to 299 |
 
-Small integers now number themselves. That change's gain could not be told from the noise.
+Three later changes were compared directly with 0.2.0: two clusters of two workers on the same cores, alternating, with the least
+of six runs.
+
+| Statement | 0.2.0 | Small integers number themselves | 0.2.0 | Also: tables merge without copying or sorting, and nearly unique values carry no counts |
+|---|---|---|---|---|
+| `count_distinct` | 21 | 16 | | |
+| `several_distinct_aggregates` | 1,051 | 1,103 | | |
+| `grouped_count_distinct` | 121 | 179 | 84 to 102 | 101 to 135 |
+| `median` | 70 | 109 | 56 to 72 | 69 to 94 |
+| `grouped_percentiles` | 320 | 409 | 245 to 287 | 332 to 360 |
 
 Not built:
 
@@ -38,12 +47,12 @@ Not built:
 
 ## Decision
 
-All rows of the table. A set of values is treated as one more kind of mergeable state (`PartialLayout`), so flushing, spilling,
+All of these changes. A set of values is treated as one more kind of mergeable state (`PartialLayout`), so flushing, spilling,
 merge trees and grouping sets needed no separate code, and the planner that scanned a table once per argument is gone.
 
-It has a cost. `count_distinct` (22 to about 45) and `grouped_count_distinct` were still slower than in 0.2.0 when last measured,
-and `several_distinct_aggregates` had gained nothing. If a quiet machine confirms that, a single integer argument should go back
-to being a grouping key.
+It has a cost where values rarely repeat: the last three statements take 10 to 70% more CPU time than in 0.2.0, and
+`several_distinct_aggregates`, which 0.2.0 ran as separate scans, gains nothing. Those statements pay for the samples that find no
+duplicates, and for one more copy of each value.
 
 ## Wrong guesses
 

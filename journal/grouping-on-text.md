@@ -22,7 +22,8 @@ differences mean anything. The later columns also contain unrelated changes to s
 | One lookup for each run of equal keys | f6d95e8 | Three aggregates of 6 million rows by the distribution key | 134 | 121 |
 | A partial step clears and reuses its table after a flush | 592f20a | `group_by_uuid` | 412 to 499 | 326 |
 
-Each gain is within the noise of one pair of measurements, though all have the same sign.
+Each gain is within the noise of one pair of measurements, though all have the same sign. Alternating with 0.2.0 on two
+workers showed none for strings without a dictionary: `group_by_uuid` took 319 against 306, and `group_by_text` 608 against 568.
 
 ## What remains
 

@@ -36,8 +36,8 @@ Each change acts on its own statements. All are in bc5c92b.
 | | `sort_by_double` | 296 | 139 |
 | Least-significant-digit passes over one packed word, instead of most-significant-digit passes over a key and an index | `global_rank` | 166 | 176 |
 
-Both sort statements read only their last ten rows, so they overstate the gain of a sort whose rows are all read. The last row
-shows no gain from the radix sort itself, within the noise. Reusing sort buffers between partitions (f6d95e8) and not reordering
+Both sort statements read only their last ten rows, so they overstate the gain of a sort whose rows are all read. The noise hides the
+gain of the last row: alternating with 0.2.0 on two workers, `global_rank` took 128 and 87. Reusing sort buffers between partitions (f6d95e8) and not reordering
 columns that nothing reads each remove work, but neither could be told from the noise.
 
 Not built:
@@ -54,5 +54,6 @@ Not built:
 
 - *Larger runs are always better.* A sort that outgrew 256 MiB wrote runs of that size, whose gathers of long strings miss the
   cache: `sort_by_several_keys` went from 2,451 to between 3,400 and 4,500. Rows that must be merged anyway are again cut into
-  runs of 16 MiB (592f20a). One driver still does that merge.
+  runs of 16 MiB (592f20a). One driver still does that merge, and alternating with 0.2.0 the statement takes 2,085 against 1,805,
+  in the same elapsed time.
 - *Evaluation dominates a window.* For `depot_transfer_times`, with two rows per partition, the exchange and the partition pass do.

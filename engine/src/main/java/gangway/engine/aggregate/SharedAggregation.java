@@ -142,6 +142,7 @@ public final class SharedAggregation {
             if (groups != null) {
                 if (partitions != null
                         || (isMergeExpected()
+                                && layout.getPartitionColumns().length > 0
                                 && (groups.getGroupCount() > MAX_SERIAL_MERGE_GROUP_COUNT
                                         || groups.getStateRowCount() * collectorCount.get()
                                                 > MAX_SERIAL_MERGE_ROW_COUNT))) {

@@ -102,6 +102,13 @@ public final class CollectedValues {
 
     /** Takes over the entries of {@code other}, whose groups {@code groupMap} translates. */
     public void absorbEntries(CollectedValues other, int[] groupMap, Driver driver) {
+        for (Batch batch : other.skippedEntries.listBatches()) {
+            long[] groups = ((LongVector) batch.getColumn(entryTypes.size())).values();
+            for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
+                groups[rowIndex] = groupMap[(int) groups[rowIndex]];
+            }
+        }
+        skippedEntries.absorbRows(other.skippedEntries);
         int[] mappedGroups = new int[Batch.MAX_ROW_COUNT];
         other.moveEntries(driver, (groups, columns, count) -> {
             Gatherer.gatherInts(groupMap, groups, 0, count, mappedGroups, 0);
@@ -162,7 +169,7 @@ public final class CollectedValues {
                     .toList();
         }
         PercentileSelector selector = isInMemory && calls.stream().allMatch(PercentileSelector::canCompute)
-                ? new PercentileSelector(groupCount, Math.toIntExact(getEntryCount()), driver::checkpoint)
+                ? new PercentileSelector(groupCount, getEntryCount(), countRows(), driver::checkpoint)
                 : null;
         if (selector == null) {
             sortEntries(groupCount, driver);
@@ -264,6 +271,17 @@ public final class CollectedValues {
         return calls.getFirst().function().ignoresNulls()
                 ? AggregateCall.NO_FILTER
                 : definition.columns().getLast();
+    }
+
+    /** Returns the number of rows for which the entries of a counted set stand. */
+    private long countRows() {
+        long rowCount = ((CountedValues) values).countRows();
+        for (Batch batch : skippedEntries.listBatches()) {
+            rowCount += Arrays.stream(
+                            ((LongVector) batch.getColumn(entryTypes.size() - 1)).values(), 0, batch.rowCount())
+                    .sum();
+        }
+        return rowCount;
     }
 
     private boolean shouldPartitionTexts() {

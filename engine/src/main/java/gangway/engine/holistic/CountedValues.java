@@ -10,6 +10,7 @@ import gangway.columnar.Vector;
 import gangway.engine.accumulator.GroupedRowConsumer;
 import gangway.engine.key.KeyTable;
 import gangway.engine.vector.Columns;
+import java.util.Arrays;
 import java.util.List;
 
 /** Counts the rows that have each value. The last column of its input and of its entries is a row count. */
@@ -42,6 +43,10 @@ final class CountedValues implements GroupedValues {
     @Override
     public long getEntryCount() {
         return entries.getKeyCount();
+    }
+
+    long countRows() {
+        return Arrays.stream(rowCounts).sum();
     }
 
     @Override

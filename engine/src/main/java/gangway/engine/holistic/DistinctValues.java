@@ -82,6 +82,18 @@ final class DistinctValues implements GroupedValues {
 
     @Override
     public void readEntries(boolean needsValues, GroupedRowConsumer consumer) {
+        if (sparseEntries != null) {
+            sparseEntries.removeDuplicates();
+        }
+        decodePairs(needsValues, consumer);
+    }
+
+    @Override
+    public void readRows(GroupedRowConsumer consumer) {
+        decodePairs(true, consumer);
+    }
+
+    private void decodePairs(boolean needsValues, GroupedRowConsumer consumer) {
         EntryConsumer decoder = (groups, ids, count) ->
                 consumer.addValues(groups, needsValues ? decodeIds(ids, count) : new Vector[0], count);
         readPairs(bitmap, sparseEntries, groupBitCount, entryCount, decoder);

@@ -11,10 +11,8 @@ import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
 import gangway.engine.accumulator.GroupedRowConsumer;
 import gangway.engine.accumulator.PercentileAccumulator;
-import gangway.engine.vector.ConstantVectors;
 import gangway.expression.AggregateFunction;
 import gangway.plan.node.AggregateCall;
-import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -36,8 +34,12 @@ final class PercentileSelector implements GroupedRowConsumer {
 
     private int valueCount;
 
-    /** Creates a selector that must receive exactly {@code totalCount} non-null values. */
-    PercentileSelector(int groupCount, int totalCount, Runnable checkpoint) {
+    /** Creates a selector that must receive exactly {@code entryCount} non-null values, whose counts total {@code rowCount}. */
+    PercentileSelector(int groupCount, long entryCount, long rowCount, Runnable checkpoint) {
+        // Repeating a few values costs less than moving a count with each.
+        boolean repeatsValues = rowCount <= entryCount + entryCount / 4;
+        int totalCount = Math.toIntExact(repeatsValues ? rowCount : entryCount);
+        rowCounts = repeatsValues ? null : new long[totalCount];
         this.checkpoint = checkpoint;
         groupOffsets = new int[groupCount + 1];
         groupByValue = new int[totalCount];
@@ -61,15 +63,19 @@ final class PercentileSelector implements GroupedRowConsumer {
             System.arraycopy(((LongVector) columns[0]).values(), 0, images, valueCount, count);
         }
         long[] counts = ((LongVector) columns[1]).values();
-        if (rowCounts == null && !Arrays.equals(counts, 0, count, ConstantVectors.ONES.values(), 0, count)) {
-            rowCounts = new long[images.length];
-            Arrays.fill(rowCounts, 0, valueCount, 1);
-        }
+
         if (rowCounts != null) {
             System.arraycopy(counts, 0, rowCounts, valueCount, count);
         }
         System.arraycopy(groups, 0, groupByValue, valueCount, count);
+        int firstIndex = valueCount;
         valueCount += count;
+        for (int index = 0; rowCounts == null && index < count; index++) {
+            for (long copyCount = 1; copyCount < counts[index]; copyCount++) {
+                images[valueCount] = images[firstIndex + index];
+                groupByValue[valueCount++] = groups[index];
+            }
+        }
         if (valueCount == images.length) {
             orderByGroup();
         }

@@ -20,7 +20,7 @@ final class SortedLongSet {
         members = Longs.ensureCapacity(members, count + newCount, count);
         System.arraycopy(newMembers, 0, members, count, newCount);
         count += newCount;
-        if (count >= Math.max(MIN_COMPACTED_COUNT, 4L * distinctCount)) {
+        if (count >= Math.max(MIN_COMPACTED_COUNT, (newFraction > 0.5 ? 8L : 4L) * distinctCount)) {
             removeDuplicates();
         }
     }
@@ -29,11 +29,8 @@ final class SortedLongSet {
         return distinctCount + (long) (newFraction * (count - distinctCount));
     }
 
-    /** Returns a view of the distinct members in ascending order. */
+    /** Returns a view of the members, with duplicates of those that were added since {@link #removeDuplicates}. */
     LongBuffer listMembers() {
-        if (count > distinctCount) {
-            removeDuplicates();
-        }
         return LongBuffer.wrap(members, 0, count);
     }
 
@@ -42,7 +39,10 @@ final class SortedLongSet {
         return 2L * Long.BYTES * members.length;
     }
 
-    private void removeDuplicates() {
+    void removeDuplicates() {
+        if (count == distinctCount) {
+            return;
+        }
         sorter.sortWords(members, 0, count, 0);
         int keptCount = 0;
         long previous = -1;

@@ -47,6 +47,12 @@ public final class RowBuffer {
         fullBatches.addAll(other.removeBatches());
     }
 
+    /** Returns the rows, which stay in this buffer. */
+    public List<Batch> listBatches() {
+        closeBatch();
+        return fullBatches;
+    }
+
     public long getRowCount() {
         return rowCount;
     }
