@@ -7,7 +7,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -106,6 +108,13 @@ public final class RowIdSet {
         for (int index = 0; index < writeIds.length; index++) {
             action.accept(writeIds[index], rowIndexes[index]);
         }
+    }
+
+    public RowIdSet removeWrites(Set<Long> removedWriteIds) {
+        Map<Long, RoaringBitmap> remaining = new HashMap<>();
+        forEachWrite(remaining::put);
+        remaining.keySet().removeAll(removedWriteIds);
+        return fromBitmaps(remaining);
     }
 
     public RowIdSet computeUnion(RowIdSet other) {

@@ -112,6 +112,16 @@ class TransactionTest extends ClientTestBase {
         client.assertRows("TABLE inbox", "2");
     }
 
+    @Test
+    void updatesItsOwnRowBesideATruncation() throws SQLException {
+        createInbox();
+        client.execute("BEGIN; INSERT INTO inbox VALUES (2); UPDATE inbox SET id = 3 WHERE id = 2");
+        otherClient.execute("TRUNCATE mail.inbox");
+
+        client.execute("COMMIT");
+        client.assertRows("SELECT id FROM inbox", "3");
+    }
+
     private void createInbox() throws SQLException {
         client.execute(
                 "DROP SCHEMA IF EXISTS mail CASCADE",

@@ -137,7 +137,7 @@ class QueryLifecycleTest extends ExecutionTestBase {
 
         assertThat(writes.getFirst().get()).isOne();
         assertThat(cluster.nodes().queryRows("SELECT * FROM copy_of_id")).containsExactly("2");
-        assertThatThrownBy(writes.getLast()::get).hasMessageContaining("was altered or dropped");
+        assertThatThrownBy(writes.getLast()::get).hasMessageContaining("column \"obsolete\" does not exist");
     }
 
     @Test

@@ -1,8 +1,10 @@
 package gangway.coordinator.execution;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import gangway.columnar.ColumnStatistics;
+import gangway.columnar.RowIdSet;
 import gangway.control.catalog.CatalogChange;
 import gangway.control.catalog.ShardWrite;
 import gangway.control.catalog.WriteFootprint;
@@ -12,6 +14,7 @@ import gangway.rpc.query.TaskReport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +37,9 @@ public record WriteResult(long rowCount, List<CatalogChange> changes, List<Long>
         Map<Integer, ColumnStatistics> statistics = new TreeMap<>();
         Map<Integer, byte[]> deletedIdsByShard = new TreeMap<>();
         CompactionJob compaction = specification.findCompactionJob();
+        Set<Long> ownWriteIds = ImmutableSet.copyOf(Iterables.transform(
+                Iterables.filter(specification.transaction().changes(), CatalogChange.AppendWrite.class),
+                CatalogChange.AppendWrite::writeId));
         long insertedRowCount = 0;
         long deletedRowCount = 0;
         for (TaskReport task : Iterables.concat(Lists.transform(reports, QueryReport::tasks))) {
@@ -47,7 +53,11 @@ public record WriteResult(long rowCount, List<CatalogChange> changes, List<Long>
                 insertedRowCount += file.rowCount();
                 deletedRowCount += file.deletedRowCount();
                 if (compaction == null && file.deletedRowCount() > 0) {
-                    deletedIdsByShard.put(file.shard(), file.deletedIds());
+                    // No other transaction can delete the rows that this one has added.
+                    RowIdSet sharedIds = RowIdSet.decodeBytes(file.deletedIds()).removeWrites(ownWriteIds);
+                    if (!sharedIds.isEmpty()) {
+                        deletedIdsByShard.put(file.shard(), sharedIds.encodeBytes());
+                    }
                 }
                 shards.add(new ShardWrite(
                         file.shard(),
