@@ -1,5 +1,6 @@
 package gangway.coordinator.cluster;
 
+import java.util.concurrent.locks.LockSupport;
 import static java.util.Objects.requireNonNull;
 
 import gangway.columnar.SqlError;
@@ -56,4 +57,12 @@ public final class Blocking {
         Thread.currentThread().interrupt();
         return new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to an interrupt", exception);
     }
+
+/**
+ * Lets other virtual threads use the carrier. {@link Thread#yield} can keep the caller in the carrier's own queue, ahead
+ * of newly woken threads.
+ */
+public static void yieldCarrier() {
+LockSupport.parkNanos(1);
+}
 }

@@ -1,5 +1,6 @@
 package gangway.coordinator.local;
 
+import gangway.coordinator.cluster.Blocking;
 import static com.google.common.base.Preconditions.checkState;
 
 import gangway.columnar.Batch;
@@ -136,14 +137,13 @@ public final class LocalExecution implements TaskContext, DriverContext, Quota {
     }
 
     @Override
-    @SuppressWarnings(
-            "ThreadPriorityCheck") // Virtual threads are not preempted, and other connections need the carrier.
+    
     public void checkpoint() {
         context.checkpoint();
         if (System.nanoTime() - sliceStartNanos > TIME_SLICE.toNanos()) {
             acquirePermit();
             endSlice();
-            Thread.yield();
+            Blocking.yieldCarrier();
             sliceStartNanos = System.nanoTime();
         }
     }

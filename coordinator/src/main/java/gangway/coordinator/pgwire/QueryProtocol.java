@@ -1,5 +1,6 @@
 package gangway.coordinator.pgwire;
 
+import gangway.coordinator.cluster.Blocking;
 import static java.util.Objects.requireNonNullElse;
 
 import gangway.columnar.SqlError;
@@ -62,8 +63,7 @@ final class QueryProtocol {
     /** Lets other connections use the carrier, since a virtual thread whose client sends work ahead would never block. */
     private void yieldIfDue() {
         if (System.nanoTime() - sliceStartNanos > TIME_SLICE_NANOS) {
-            // Thread.yield keeps the thread in its carrier's own queue, which has precedence over newly woken threads.
-            LockSupport.parkNanos(1);
+            Blocking.yieldCarrier();
             sliceStartNanos = System.nanoTime();
         }
     }

@@ -43,7 +43,7 @@ public final class SessionMemory implements AutoCloseable {
                             "client messages", SqlState.OUT_OF_MEMORY, messageBytes, messageBytes, hint)),
                     new SharedResource(new SharedResource.Limits(
                             "session memory", SqlState.OUT_OF_MEMORY, heapBytes / 3, heapBytes / 4, hint)),
-                    new TeamPermits(2, 4));
+                    new TeamPermits(1, 4));
         }
     }
 
