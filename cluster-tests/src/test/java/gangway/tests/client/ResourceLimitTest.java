@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import gangway.tests.fixture.TestCluster;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -97,6 +98,18 @@ class ResourceLimitTest {
         client.assertError(
                 "57014", "SELECT repeat('a', 8000000 * n) LIKE '%' || repeat('a_', 1000000 * n) || 'b%' FROM one_row");
         client.execute("RESET statement_timeout");
+    }
+
+    @Test
+    void freesAnalysisOfLargeStatementWhileItsConnectionIsIdle() throws SQLException {
+        // The analyses of three such statements exceed the coordinator's session memory.
+        String sql = "SELECT count(*) FROM one_row WHERE n IN (1" + ",2".repeat(80_000) + ")";
+        try (SqlClient second = new SqlClient(cluster.openConnection(0, "admin"));
+                SqlClient third = new SqlClient(cluster.openConnection(0, "admin"))) {
+            for (SqlClient each : List.of(client, second, third)) {
+                each.assertRows(sql, "1");
+            }
+        }
     }
 
     static Stream<Arguments> generateOversizedStatements() {

@@ -135,8 +135,10 @@ class NoisyNeighborTest {
         long startNanos = System.nanoTime();
         List<String> rows = TestCluster.queryRows(connection, sql);
         Duration latency = Duration.ofNanos(System.nanoTime() - startNanos);
-        if (latency.compareTo(MAX_LATENCY) > 0) { System.out.printf("slow query: %s ms for %s%n", latency.toMillis(), sql); }
-assertThat(rows).as(sql).hasSize(expectedRowCount);
+        if (latency.compareTo(MAX_LATENCY) > 0) {
+            System.out.printf("slow query: %s ms for %s%n", latency.toMillis(), sql);
+        }
+        assertThat(rows).as(sql).hasSize(expectedRowCount);
         assertThat(rows.stream()
                         .mapToLong(row ->
                                 Long.parseLong(Iterables.get(Splitter.on('|').split(row), 0)))

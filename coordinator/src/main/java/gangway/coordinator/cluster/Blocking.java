@@ -1,6 +1,5 @@
 package gangway.coordinator.cluster;
 
-import java.util.concurrent.locks.LockSupport;
 import static java.util.Objects.requireNonNull;
 
 import gangway.columnar.SqlError;
@@ -10,6 +9,7 @@ import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
 /** Waits on behalf of a statement, and reports failures as {@link SqlException}. */
@@ -58,11 +58,11 @@ public final class Blocking {
         return new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to an interrupt", exception);
     }
 
-/**
- * Lets other virtual threads use the carrier. {@link Thread#yield} can keep the caller in the carrier's own queue, ahead
- * of newly woken threads.
- */
-public static void yieldCarrier() {
-LockSupport.parkNanos(1);
-}
+    /**
+     * Lets other virtual threads use the carrier. {@link Thread#yield} can keep the caller in the carrier's own queue, ahead
+     * of newly woken threads.
+     */
+    public static void yieldCarrier() {
+        LockSupport.parkNanos(1);
+    }
 }

@@ -1,12 +1,12 @@
 package gangway.coordinator.local;
 
-import gangway.coordinator.cluster.Blocking;
 import static com.google.common.base.Preconditions.checkState;
 
 import gangway.columnar.Batch;
 import gangway.columnar.BatchBuilder;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.coordinator.cluster.Blocking;
 import gangway.coordinator.state.SessionMemory;
 import gangway.engine.MaterializedResults;
 import gangway.engine.TaskExecution;
@@ -137,7 +137,6 @@ public final class LocalExecution implements TaskContext, DriverContext, Quota {
     }
 
     @Override
-    
     public void checkpoint() {
         context.checkpoint();
         if (System.nanoTime() - sliceStartNanos > TIME_SLICE.toNanos()) {

@@ -1,17 +1,16 @@
 package gangway.coordinator.pgwire;
 
-import gangway.coordinator.cluster.Blocking;
 import static java.util.Objects.requireNonNullElse;
 
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlState;
+import gangway.coordinator.cluster.Blocking;
 import gangway.coordinator.query.StatementResult;
 import gangway.coordinator.session.Session;
 import gangway.coordinator.session.ValueFormats;
 import gangway.coordinator.state.TransactionStatus;
 import java.util.Iterator;
 import java.util.List;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 
 /**

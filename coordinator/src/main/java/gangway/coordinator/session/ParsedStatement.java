@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param syntax null for a query or write, which only the planner parses
  */
 record ParsedStatement(String sql, int offset, @Nullable Statement syntax) {
-    /** The peak heap of the syntax tree, the analysis and the plan, as measured for long VALUES and IN lists. */
+    /** An estimate of the peak heap of the syntax tree, the analysis and the plan. */
     private static final int HEAP_BYTES_PER_TOKEN = 200;
 
     /** Smaller scripts are not counted, so that a team without memory can still close cursors and statements. */

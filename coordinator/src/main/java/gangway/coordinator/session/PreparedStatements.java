@@ -7,6 +7,7 @@ import gangway.coordinator.state.SessionMemory;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** A session's prepared statements, shared by the protocol and by {@code PREPARE}. The unnamed one is replaceable. */
 public final class PreparedStatements {
@@ -17,7 +18,14 @@ public final class PreparedStatements {
     /** A shorter unnamed statement is not counted, so that a team without memory can still free some. */
     private static final int MAX_UNCOUNTED_SQL_LENGTH = 4096;
 
-    private record Entry(PreparedStatement statement, SessionMemory.Allocation allocation) {}
+    /** Above this size, the analysis of the unnamed statement is not kept between transactions. */
+    private static final int MAX_IDLE_ANALYSIS_SQL_LENGTH = 64 << 10;
+
+    /** {@code statement} is null while only its text is kept, in {@code preparer}. */
+    private record Entry(
+            @Nullable PreparedStatement statement,
+            SessionMemory.Allocation allocation,
+            Function<SessionMemory.Allocation, PreparedStatement> preparer) {}
 
     private final Map<String, Entry> statementsByName = new HashMap<>();
 
@@ -39,7 +47,7 @@ public final class PreparedStatements {
             if (!name.isEmpty() || statement.sql().length() > MAX_UNCOUNTED_SQL_LENGTH) {
                 allocation.resize(estimateRetainedBytes(statement));
             }
-            statementsByName.put(name, new Entry(statement, allocation));
+            statementsByName.put(name, new Entry(statement, allocation, preparer));
         } catch (RuntimeException | Error failure) {
             allocation.close();
             throw failure;
@@ -62,7 +70,23 @@ public final class PreparedStatements {
             throw new SqlException(
                     SqlState.INVALID_SQL_STATEMENT_NAME, "prepared statement \"%s\" does not exist".formatted(name));
         }
-        return entry.statement();
+        PreparedStatement statement = entry.statement();
+        if (statement == null) {
+            statement = entry.preparer().apply(entry.allocation());
+            statementsByName.put(name, new Entry(statement, entry.allocation(), entry.preparer()));
+        }
+        return statement;
+    }
+
+    /** Frees the analysis of a large unnamed statement, which drivers never close and rarely use again. */
+    void discardUnnamedAnalysis() {
+        Entry entry = statementsByName.get("");
+        if (entry != null
+                && entry.statement() != null
+                && entry.statement().sql().length() > MAX_IDLE_ANALYSIS_SQL_LENGTH) {
+            entry.allocation().resize(2L * entry.statement().sql().length());
+            statementsByName.put("", new Entry(null, entry.allocation(), entry.preparer()));
+        }
     }
 
     public void removeStatement(String name) {

@@ -166,6 +166,7 @@ public final class Session implements AutoCloseable {
         String newTag = null;
         scriptAllocation.close();
         if (getTransactionStatus() == TransactionStatus.IDLE) {
+            preparedStatements.discardUnnamedAnalysis();
             state.startTimeout();
             newTag = retry.commitTransaction();
         }
@@ -181,6 +182,7 @@ public final class Session implements AutoCloseable {
             LOG.error("Statement failed: backend_pid={}", getProcessId(), failure);
         }
         transactionControl.fail(error);
+        preparedStatements.discardUnnamedAnalysis();
         state.endRequest();
         return requireNonNullElse(state.getCancellation().findTerminationError(), error);
     }
