@@ -43,7 +43,7 @@ public final class AdmissionScheduler {
     public static final long AGING_INTERVAL_MILLIS = 1_000;
 
     /** The time constant of the moving average of a team's threads. */
-    private static final double USAGE_WINDOW_MILLIS = 10_000;
+    private static final double USAGE_WINDOW_MILLIS = 2_000;
 
     private static final Comparator<AdmissionRequest> SHARE_ORDER = (left, right) -> {
         int order = Double.compare(left.team.share, right.team.share);

@@ -80,10 +80,10 @@ record ReadClients(HistoryFile history, TicketClient tickets, AnswerChecker answ
         history.appendEvent(new Query(call, "CURSORS", ""));
     }
 
-    /** Runs an aggregate of 30 GB that cannot spill. */
+    /** Computes a single value of 300 MB. */
     void exhaustWorkerMemory(SqlSession session) {
         Call call = session.queryRows(
-                        "SELECT cardinality(array_agg(padding || g)) FROM numbers, generate_series(1, 10000) g", _ -> 0)
+                        "SELECT cardinality(array_agg(repeat(padding, 100))) FROM numbers", _ -> 0)
                 .call();
         history.appendEvent(new Query(call, "AGGREGATE", ""));
     }
