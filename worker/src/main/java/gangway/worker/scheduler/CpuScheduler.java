@@ -217,7 +217,10 @@ public final class CpuScheduler {
         private @Nullable ScheduledThread enterState(State newState) {
             long nowNanos = System.nanoTime();
             if (state == State.RUNNING) {
-                long sliceNanos = nowNanos - sliceStartNanos;
+                // A collection pause is not charged in full, because the team would then wait until all others had as
+                // much.
+                long sliceNanos = Math.max(
+                        stopwatch.getLastIntervalNanos(), Math.min(nowNanos - sliceStartNanos, 2 * TIME_SLICE_NANOS));
 
                 account.deadline.chargeService(sliceNanos, nowNanos);
                 runQueue.chargeTeam(account.team, sliceNanos);

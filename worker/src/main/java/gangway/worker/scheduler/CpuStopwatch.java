@@ -32,6 +32,7 @@ final class CpuStopwatch {
     private long startWallNanos;
     private long startCarrierNanos;
     private long totalNanos;
+    private long lastIntervalNanos;
     private long totalWallNanos;
 
     void startInterval() {
@@ -41,7 +42,8 @@ final class CpuStopwatch {
 
     /** Adds the CPU time since {@link #startInterval} to the total. */
     void endInterval() {
-        totalNanos = readTotalNanos();
+        lastIntervalNanos = readTotalNanos() - totalNanos;
+        totalNanos += lastIntervalNanos;
         totalWallNanos = readWallNanos();
     }
 
@@ -57,6 +59,10 @@ final class CpuStopwatch {
         // After a contended lock, the thread may continue on another carrier, whose clock is unrelated.
         boolean isMeasured = cpuNanos >= 0 && cpuNanos <= wallNanos;
         return totalNanos + (isMeasured ? cpuNanos : Math.min(wallNanos, MAX_UNMEASURED_NANOS));
+    }
+
+    long getLastIntervalNanos() {
+        return lastIntervalNanos;
     }
 
     private long readCarrierNanos() {

@@ -82,8 +82,7 @@ record ReadClients(HistoryFile history, TicketClient tickets, AnswerChecker answ
 
     /** Computes a single value of 300 MB. */
     void exhaustWorkerMemory(SqlSession session) {
-        Call call = session.queryRows(
-                        "SELECT cardinality(array_agg(repeat(padding, 100))) FROM numbers", _ -> 0)
+        Call call = session.queryRows("SELECT cardinality(array_agg(repeat(padding, 100))) FROM numbers", _ -> 0)
                 .call();
         history.appendEvent(new Query(call, "AGGREGATE", ""));
     }
