@@ -18,10 +18,18 @@ import gangway.migration.v2.state.LogEntry;
 import gangway.rpc.codec.Codec;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.reflect.AnnotatedType;
+import java.lang.reflect.Method;
+import java.lang.reflect.RecordComponent;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.zip.GZIPInputStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
@@ -99,6 +107,41 @@ final class ReleasedLogTest {
                     .extracting(Ticket::ticketId, Ticket::sequence, Ticket::sql)
                     .filteredOn(expectedTickets::contains)
                     .isEqualTo(expectedTickets);
+        }
+    }
+
+    /** A component that was appended to a record since the release decodes as null unless a converter sets it. */
+    @Test
+    void conversionSetsEveryRequiredComponent() throws ReflectiveOperationException {
+        Set<String> missingComponents = new TreeSet<>();
+        for (RecordedLog log : logs) {
+            for (int divisor : List.of(1, 2)) {
+                ReleasedState state = new ReleasedState();
+                applyEntries(state, log.entries().subList(0, log.entries().size() / divisor));
+                findMissingComponents(state.convertState(), missingComponents);
+            }
+        }
+        assertThat(missingComponents).isEmpty();
+    }
+
+    private static void findMissingComponents(Object value, Set<String> names) throws ReflectiveOperationException {
+        if (value instanceof Map<?, ?> map) {
+            findMissingComponents(List.of(map.keySet(), map.values()), names);
+        } else if (value instanceof Collection<?> elements) {
+            for (Object element : elements) {
+                findMissingComponents(element, names);
+            }
+        } else if (value instanceof Record) {
+            for (RecordComponent component : value.getClass().getRecordComponents()) {
+                Method accessor = component.getAccessor();
+                accessor.setAccessible(true);
+                Object componentValue = accessor.invoke(value);
+                AnnotatedType type = component.getAnnotatedType();
+                if (componentValue == null && !type.isAnnotationPresent(Nullable.class)) {
+                    names.add(value.getClass().getName() + "." + component.getName());
+                }
+                findMissingComponents(componentValue, names);
+            }
         }
     }
 

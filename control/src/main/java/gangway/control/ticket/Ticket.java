@@ -1,6 +1,7 @@
 package gangway.control.ticket;
 
 import gangway.columnar.SqlError;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,4 +42,10 @@ public record Ticket(
         @Nullable SqlError error,
         @Nullable Long writtenRowCount,
         boolean isPrivileged,
-        RunTime runTime) {}
+        RunTime runTime) {
+
+    public Ticket {
+        // The stored tickets of release 0.2.0 have no runTime.
+        runTime = Objects.requireNonNullElse(runTime, RunTime.ZERO);
+    }
+}
