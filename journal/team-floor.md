@@ -22,7 +22,18 @@ For weights 1, 3 and 1 on a worker that fits one query, the second team should g
 | Order of teams | Admissions of that team |
 |---|---|
 | Average threads of the last 10 s, plus 1/16 of the current and the head's threads | 133 |
-| **The same with 1/1024 of the head's threads** | 114 to 126, which `AdmissionPolicyTest` asserts |
+| **The same, over 10 s or 2 s, with 1/1024 of the head's threads** | 114 to 126, which `AdmissionPolicyTest` asserts |
+
+On real processes, 12 teams of weights 1, 2 and 4 each ran 70 clients, on a machine that other work shared. Cells are the range
+of the teams' finished queries in 15 s, over their weighted share. Each is one run.
+
+| Option | Just after the cluster's start | Next run |
+|---|---|---|
+| Average over 10 s | 0.14 to 1.28 | Not run |
+| Average over 2 s | 0.00 to 1.13 | 0.83 to 1.10 |
+| **And a time slice is charged as CPU time, or at most 4 ms of elapsed time** | 0.85 to 1.15 | 0.62 to 1.25 |
+
+The goal of 15% is not reliably met over such short periods.
 
 ## Decision
 
@@ -51,5 +62,7 @@ A log of commands needs the old policy for replay, so each policy change would n
 - **Backfill should try the cheapest tickets first.** They then kept the workers full while the front of the queue hardly
   moved. In the trace with one team's flood, the full-width query was not admitted in the 30 s of the test; 0.2.0 needed
   at most 6.5 s. Short tickets now go first, and all others in ticket order.
+- **The first team starved because of the long average.** It still did with 2 s, and stopped when slices were charged by CPU
+  time. Its first slices had probably included long pauses, and it then waited until every other team had received as much.
 - **The head's own threads are a harmless tie-breaker.** They are divided by the weight too, and so favoured the heavier team
   by 11%.
