@@ -2,45 +2,98 @@
 
 One file per decision, with its options, measurements and wrong guesses. Unlike `docs/`, entries keep their history.
 
+## Admission and teams
+
 - [Admit whole vectors by team order, current share, one earmark and aging](admission-policy.md)
-- [Detect any loss inside an attempt, and repeat the attempt](attempt-failures.md)
-- [The baseline](baseline.md)
-- [Serve PostgreSQL clients without slowing short queries](client-sessions.md)
-- [Hold all values in five vector classes, and lend batches](columnar-representation.md)
-- [Show the cluster during month-end close without slowing it](console.md)
-- [Cut the CPU time that month-end spends outside operators](control-path-cost.md)
-- [Parse CSV on bytes, and read a user's file twice](csv-reading.md)
-- [Share cores among drivers that outnumber them](driver-scheduling.md)
-- [Let any one driver complete a task, and pack all keys the same way](engine-design.md)
-- [Reduce the workers' CPU time on month-end](engine-speed.md)
-- [Evaluate expressions densely, and define each function once](expression-evaluation.md)
-- [Check the promises on real processes](fault-harness.md)
-- [Audit of the promises](promise-audit.md)
-- [Choose JVM options for a cluster that warms up once](jvm-options.md)
-- [Keep a client with a cursor busy](result-streaming.md)
-- [Time every SQL feature on an unfamiliar schema, and close the worst gaps](feature-speed.md)
+- [Set threads aside so that a short query waits only for its own team](team-floor.md)
+- [Give every team a share of every resource](team-shares.md)
+- [Shorten the close's p99 within FIFO order and fair shares](short-queries.md)
 - [Keep other teams fast during one team's flood](flood-fairness.md)
+- [Shrink a task's threads while its team has many statements in flight](vectors-under-load.md)
 - [Make a wide grant cheap in the ledger](grant-rate.md)
-- [Choose join order, distribution and early aggregation in one search](join-planning.md)
-- [Run 400 and 1,000 workers](large-clusters.md)
-- [One lease per coordinator boot, an exactly-once channel, and fences in log order](leases-and-fencing.md)
-- [Load CSV and Parquet faster](load-speed.md)
-- [Send small messages without waking threads, in one encoding for the wire and the disk](node-messages.md)
-- [Plan once per statement shape, schedule once per execution](plan-cache.md)
+- [Share cores among drivers that outnumber them](driver-scheduling.md)
+
+## Managers and failures
+
 - [Replicate the manager with a library, and survive stale disks](raft.md)
-- [Run a recursive query under one grant](recursive-queries.md)
-- [Review of the planner and the expression module](review-sql.md)
-- [Review of the engine, the physical planner and the kernels](review-engine.md)
-- [Review of the control plane](review-control.md)
+- [One lease per coordinator boot, an exactly-once channel, and fences in log order](leases-and-fencing.md)
+- [Make a catalog commit cost what it changes](catalog.md)
+- [Version the rules that replay the Raft log](stored-formats.md)
+- [Convert the log of 0.2.0 at a committed entry](log-conversion.md)
+- [Detect any loss inside an attempt, and repeat the attempt](attempt-failures.md)
+- [Let long reads finish during rolling failures](splits.md)
+- [Share one verdict on workers through the managers](worker-health.md)
+
+## Storage, transactions and loading
+
 - [Store one integer per row, and verify every read](segment-format.md)
 - [Replicate a write by letting replicas pull the finished file](segment-replication.md)
-- [Keep the cost per row level when operators spill](spill-scaling.md)
+- [Store small segments in a shared log](segment-log.md)
+- [Cluster rows by time and key, and index the key](clustering.md)
+- [Bring scans near the memory rate of one core](scan-speed.md)
+- [Keep statistics current without reading deleted rows](statistics.md)
+- [Make removals and retries safe without locks](transaction-safety.md)
+- [Detect conflicts by row, and compact beside updates](row-conflicts.md)
+- [Parse CSV on bytes, and read a user's file twice](csv-reading.md)
+- [Refuse a file that has two readings](loader-ambiguity.md)
+- [Load CSV and Parquet faster](load-speed.md)
+
+## SQL and planning
+
 - [Parse and analyze SQL ourselves, and use Calcite only for relational algebra](sql-parser-and-analyzer.md)
-- [Keep the vector as small as the work](stage-scheduling.md)
-- [Version the rules that replay the Raft log](stored-formats.md)
+- [Plan on one logical tree](one-logical-plan.md)
+- [Bind views when they are created, and hide the rows that they filter](view-binding.md)
+- [Keep the padding of a character(n) that meets another string](bpchar-padding.md)
 - [Remove subqueries without multiplying scans](subquery-removal.md)
-- [Review of the client interfaces](review-clients.md)
-- [Review of storage, loading and the query runtime](review-runtime.md)
+- [Evaluate a query once for all of its uses](shared-queries.md)
+- [Run a recursive query under one grant](recursive-queries.md)
+- [Choose join order, distribution and early aggregation in one search](join-planning.md)
+- [Give ordinary warehouse SQL a linear plan](join-rewrites.md)
+- [Plan once per statement shape, schedule once per execution](plan-cache.md)
+- [Keep the vector as small as the work](stage-scheduling.md)
+
+## Operators and expressions
+
+- [Hold all values in five vector classes, and lend batches](columnar-representation.md)
+- [Let any one driver complete a task, and pack all keys the same way](engine-design.md)
+- [Count the memory that grows with the plan or the row width](engine-memory.md)
+- [Reduce the workers' CPU time on month-end](engine-speed.md)
+- [Time every SQL feature on an unfamiliar schema, and close the worst gaps](feature-speed.md)
+- [Join on sparse ids, text and validity periods](join-kernels.md)
+- [Make hash partitions and text keys cheaper](grouping-on-text.md)
+- [Give DISTINCT aggregates and percentiles a partial step](distinct-aggregates.md)
+- [Sort once, evaluate windows by batch, and limit ranks before sorting](sorts-and-windows.md)
+- [Keep the cost per row level when operators spill](spill-scaling.md)
+- [Evaluate expressions densely, and define each function once](expression-evaluation.md)
+- [Evaluate fewer rows: once per value, by range, and cheapest first](scalar-evaluation.md)
+- [Compute wide and unconstrained numerics without BigDecimal](exact-decimals.md)
+
+## Clients
+
+- [Serve PostgreSQL clients without slowing short queries](client-sessions.md)
+- [Check a ticket's privileges when it runs](access-lifetime.md)
+- [Keep a client with a cursor busy](result-streaming.md)
 - [Scanning the ticket history](ticket-history-scan.md)
-- [Shrink a task's threads while its team has many statements in flight](vectors-under-load.md)
+- [Show the cluster during month-end close without slowing it](console.md)
+
+## Processes and scale
+
+- [Send small messages without waking threads, in one encoding for the wire and the disk](node-messages.md)
+- [Cut the CPU time that month-end spends outside operators](control-path-cost.md)
+- [Find the fixed cost of a task](task-cost.md)
+- [Choose JVM options for a cluster that warms up once](jvm-options.md)
 - [Start hundreds of worker JVMs on one machine](worker-start-up.md)
+- [Run 400 and 1,000 workers](large-clusters.md)
+
+## Measurements and reviews
+
+- [The baseline](baseline.md)
+- [Measurements of release 0.2.0](benchmarks-0.2.0.md)
+- [Check the engine on a close that was not tuned](held-out-close.md)
+- [Check the promises on real processes](fault-harness.md)
+- [Audit of the promises](promise-audit.md)
+- [Review of the control plane](review-control.md)
+- [Review of the planner and the expression module](review-sql.md)
+- [Review of the engine, the physical planner and the kernels](review-engine.md)
+- [Review of storage, loading and the query runtime](review-runtime.md)
+- [Review of the client interfaces](review-clients.md)
