@@ -47,6 +47,8 @@ Neither run had an error or a wrong total.
 | Workers' disks, MiB | 123 to 140 | 122 to 156 |
 | Best of nine full scans, ms | 6.4 to 37.5 | 6.7 to 23.3 |
 
+In the second run the disks grew steadily with the replaced rows. It ended just before a fifth were deleted, so it shows no reclaim.
+
 **The close beside writers.** This alone ran on an otherwise idle machine with 32 cores: 68f7d86, 4 workers, `full_close.py --scale 1 --seed 4711 --clients 3000`,
 alternately without and with `background_load.py write` on one warm cluster, which kept the added rows. Every answer and total was right, and no write failed.
 
@@ -72,7 +74,9 @@ That is at most 2.8% of the table. The gain belongs to the writer's clustering a
 **Bytes written.** During 60 s of `background_load.py write` (2,595 inserts of 1,000 rows, 598 corrections, no error), workers wrote 1,794 MiB by
 `/proc/PID/io`. Copying the same rows with one `CREATE TABLE AS` per table wrote 433 MiB, so the ratio is 4.1. A run of 100 s on a later build, beside a small close, gave 6.3. This includes the workers' append log.
 
-**Soak.** The unchanged 30-minute soak, which failed on segment counts, passes: 529 to 749 segments, and no 40001 in 9,560 writes.
+**Soak.** The unchanged 30-minute soak, which failed on segment counts, ran twice on 3 cores that other work also used. The first run passed: 529 to 749
+segments, and no 40001 in 9,560 writes. The second, on a later build, **failed**: no resource grew, but 92 requests took over 60 s, and one read exceeded its
+`max_run_time`. The machine's load reached 120 during it. That may be the cause, but it has not been shown.
 
 Reconsider stored ids if searching them shows in scans. It took 6% of a worker's samples in the run above, which had no other reads than corrections.
 
