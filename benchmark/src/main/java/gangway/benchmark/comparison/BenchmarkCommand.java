@@ -20,6 +20,7 @@ import picocli.CommandLine.Parameters;
 public final class BenchmarkCommand implements Callable<Integer> {
     private enum Measurement {
         FULL_CLOSE,
+        TELECOM_CLOSE,
         MONTH_END,
         LOOKUP,
         FLOOD,
@@ -55,6 +56,8 @@ public final class BenchmarkCommand implements Callable<Integer> {
                 System.err.println("Measuring " + measurement);
                 switch (measurement) {
                     case FULL_CLOSE -> ScriptedClose.measureClose("Full close", "full_close", options, results);
+                    case TELECOM_CLOSE ->
+                        ScriptedClose.measureClose("Telecom close", "telecom_close", options, results);
                     case MONTH_END -> getMonthEnd(results).measureClose();
                     case LOOKUP -> getMonthEnd(results).measureLookup();
                     case FLOOD -> getMonthEnd(results).measureFlood();
