@@ -30,20 +30,23 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Replays and converts the logs that release 0.2.0 recorded in its simulator. Never rewrite the recording. */
+/** Replays and converts the logs that earlier releases recorded in their simulators. Never rewrite a recording. */
+@ParameterizedClass
+@ValueSource(strings = {"0.1.0", "0.2.0"})
 final class ReleasedLogTest {
     record Recording(List<RecordedLog> logs) {}
 
     record RecordedLog(List<LogEntry> entries, ClusterSnapshot finalState) {}
 
-    private static List<RecordedLog> logs;
+    private final List<RecordedLog> logs;
 
-    @BeforeAll
-    static void readRecording() throws IOException {
-        try (InputStream input = new GZIPInputStream(Files.newInputStream(Path.of("src/test/releases/0.2.0.gz")))) {
+    ReleasedLogTest(String release) throws IOException {
+        Path file = Path.of("src/test/releases", release + ".gz");
+        try (InputStream input = new GZIPInputStream(Files.newInputStream(file))) {
             logs = Codec.of(Recording.class).decode(input.readAllBytes()).logs();
         }
         assertThat(logs).hasSize(101);
