@@ -40,55 +40,111 @@ def define_tables(scale: float, worker_count: int, seed: int) -> list[Table]:
         return f"TIMESTAMP '{FIRST_DATE}' + to_seconds({seconds})"
 
     def draw_subscriber() -> str:
-        return f"if({draw.draw_boolean(40)}, {draw.draw_zipf(subscriber_count)}, {draw.draw_integer(1, subscriber_count)})"
+        return (
+            f"if({draw.draw_boolean(40)}, {draw.draw_zipf(subscriber_count)}, {draw.draw_integer(1, subscriber_count)})"
+        )
 
     return [
-        Table("cells", CELL_COUNT, [
-            Column("cell_id", "integer", "(row_index + 1) * 263"),
-            Column("district", "text", draw.draw_choice(DISTRICTS)),
-            Column("technology", "text", draw.draw_choice(("3G", "4G", "4G", "5G")))]),
-        Table("plans", PLAN_COUNT, [
-            Column("plan_code", "text", "'PLAN-' || (row_index + 1)"),
-            Column("monthly_fee", "numeric(8,2)", draw.draw_decimal(60)),
-            Column("included_mb", "integer", draw.draw_integer(20, 900))]),
-        Table("subscribers", subscriber_count, [
-            Column("phone_number", "text", format_number("row_index + 1")),
-            Column("payer_id", "uuid", format_payer("row_index + 1")),
-            Column("plan_code", "text", f"'PLAN-' || {draw.draw_zipf(PLAN_COUNT)}"),
-            Column("email", "text", f"'user' || row_index || '@mail' || {draw.draw_zipf(500)} || '.example'"),
-            Column("joined_on", "date", draw.add_days(f"DATE '{FIRST_DATE}'", -2000, 0))], "phone_number", fact_shards),
-        Table("usage_records", usage_count, [
-            Column("record_id", "bigint", "row_index * 2654435761 % 281474976710656"),
-            Column("phone_number", "text", format_number(draw_subscriber())),
-            Column("started_at", "timestamp", draw_time(usage_count)),
-            Column("service", "text", draw.draw_choice(SERVICES)),
-            Column("other_number", "text", f"if(service = 'data', NULL, {format_number(draw_subscriber())})", True),
-            Column("country", "text", draw.draw_choice(COUNTRIES)),
-            Column("cell_id", "integer", f"{draw.draw_zipf(CELL_COUNT)} * 263"),
-            Column("duration_s", "integer", draw.draw_zipf(7200)),
-            Column("volume_mb", "double precision", f"{draw.draw_zipf(4_000_000)} / 1024"),
-            Column("price", "numeric(12,4)", f"{draw.draw_decimal(300)} * 0.01")], "phone_number", fact_shards),
-        Table("bills", bill_count, [
-            Column("bill_id", "bigint", "row_index * 13"),
-            Column("payer_id", "uuid", format_payer(f"row_index % {subscriber_count} + 1")),
-            Column("phone_number", "text", format_number(f"row_index % {subscriber_count} + 1")),
-            Column("bill_month", "date", f"make_date(2025, row_index // {subscriber_count} + 1, 1)"),
-            Column("total", "numeric(12,2)", draw.draw_decimal(150)),
-            Column("is_disputed", "boolean", draw.draw_boolean(2))], "payer_id", fact_shards),
-        Table("payments", payment_count, [
-            Column("payment_id", "bigint", "row_index"),
-            Column("payer_id", "uuid", format_payer(draw.draw_integer(1, subscriber_count))),
-            Column("paid_at", "timestamp", draw_time(payment_count)),
-            Column("channel", "text", draw.draw_choice(("card", "debit", "debit", "kiosk", "transfer"))),
-            Column("amount", "numeric(12,2)", draw.draw_decimal(220)),
-            Column("fee", "numeric(6,2)", draw.add_nulls(draw.draw_decimal(2), 70), True)], "payer_id", fact_shards),
-        Table("complaints", subscriber_count * 2, [
-            Column("complaint_id", "bigint", "row_index"),
-            Column("phone_number", "text", format_number(draw_subscriber())),
-            Column("opened_at", "timestamp", draw_time(subscriber_count * 2)),
-            Column("closed_at", "timestamp", draw.add_nulls(f"opened_at + to_minutes({draw.draw_zipf(30_000)})", 8), True),
-            Column("agent_id", "integer", draw.draw_zipf(700)),
-            Column("summary", "text", f"{draw.draw_choice(COMPLAINTS)} || ', ref. ' || {draw.draw_bits()} || '. ' || {draw.draw_choice(COMPLAINTS)}")], "complaint_id", medium_shards),
+        Table(
+            "cells",
+            CELL_COUNT,
+            [
+                Column("cell_id", "integer", "(row_index + 1) * 263"),
+                Column("district", "text", draw.draw_choice(DISTRICTS)),
+                Column("technology", "text", draw.draw_choice(("3G", "4G", "4G", "5G"))),
+            ],
+        ),
+        Table(
+            "plans",
+            PLAN_COUNT,
+            [
+                Column("plan_code", "text", "'PLAN-' || (row_index + 1)"),
+                Column("monthly_fee", "numeric(8,2)", draw.draw_decimal(60)),
+                Column("included_mb", "integer", draw.draw_integer(20, 900)),
+            ],
+        ),
+        Table(
+            "subscribers",
+            subscriber_count,
+            [
+                Column("phone_number", "text", format_number("row_index + 1")),
+                Column("payer_id", "uuid", format_payer("row_index + 1")),
+                Column("plan_code", "text", f"'PLAN-' || {draw.draw_zipf(PLAN_COUNT)}"),
+                Column("email", "text", f"'user' || row_index || '@mail' || {draw.draw_zipf(500)} || '.example'"),
+                Column("joined_on", "date", draw.add_days(f"DATE '{FIRST_DATE}'", -2000, 0)),
+            ],
+            "phone_number",
+            fact_shards,
+        ),
+        Table(
+            "usage_records",
+            usage_count,
+            [
+                Column("record_id", "bigint", "row_index * 2654435761 % 281474976710656"),
+                Column("phone_number", "text", format_number(draw_subscriber())),
+                Column("started_at", "timestamp", draw_time(usage_count)),
+                Column("service", "text", draw.draw_choice(SERVICES)),
+                Column("other_number", "text", f"if(service = 'data', NULL, {format_number(draw_subscriber())})", True),
+                Column("country", "text", draw.draw_choice(COUNTRIES)),
+                Column("cell_id", "integer", f"{draw.draw_zipf(CELL_COUNT)} * 263"),
+                Column("duration_s", "integer", draw.draw_zipf(7200)),
+                Column("volume_mb", "double precision", f"{draw.draw_zipf(4_000_000)} / 1024"),
+                Column("price", "numeric(12,4)", f"{draw.draw_decimal(300)} * 0.01"),
+            ],
+            "phone_number",
+            fact_shards,
+        ),
+        Table(
+            "bills",
+            bill_count,
+            [
+                Column("bill_id", "bigint", "row_index * 13"),
+                Column("payer_id", "uuid", format_payer(f"row_index % {subscriber_count} + 1")),
+                Column("phone_number", "text", format_number(f"row_index % {subscriber_count} + 1")),
+                Column("bill_month", "date", f"make_date(2025, row_index // {subscriber_count} + 1, 1)"),
+                Column("total", "numeric(12,2)", draw.draw_decimal(150)),
+                Column("is_disputed", "boolean", draw.draw_boolean(2)),
+            ],
+            "payer_id",
+            fact_shards,
+        ),
+        Table(
+            "payments",
+            payment_count,
+            [
+                Column("payment_id", "bigint", "row_index"),
+                Column("payer_id", "uuid", format_payer(draw.draw_integer(1, subscriber_count))),
+                Column("paid_at", "timestamp", draw_time(payment_count)),
+                Column("channel", "text", draw.draw_choice(("card", "debit", "debit", "kiosk", "transfer"))),
+                Column("amount", "numeric(12,2)", draw.draw_decimal(220)),
+                Column("fee", "numeric(6,2)", draw.add_nulls(draw.draw_decimal(2), 70), True),
+            ],
+            "payer_id",
+            fact_shards,
+        ),
+        Table(
+            "complaints",
+            subscriber_count * 2,
+            [
+                Column("complaint_id", "bigint", "row_index"),
+                Column("phone_number", "text", format_number(draw_subscriber())),
+                Column("opened_at", "timestamp", draw_time(subscriber_count * 2)),
+                Column(
+                    "closed_at",
+                    "timestamp",
+                    draw.add_nulls(f"opened_at + to_minutes({draw.draw_zipf(30_000)})", 8),
+                    True,
+                ),
+                Column("agent_id", "integer", draw.draw_zipf(700)),
+                Column(
+                    "summary",
+                    "text",
+                    f"{draw.draw_choice(COMPLAINTS)} || ', ref. ' || {draw.draw_bits()} || '. ' || {draw.draw_choice(COMPLAINTS)}",
+                ),
+            ],
+            "complaint_id",
+            medium_shards,
+        ),
     ]
 
 
@@ -252,7 +308,19 @@ def build_mutual_callers(literals: Literals) -> str:
               SELECT other_number, phone_number FROM usage_records WHERE service = 'sms') AS pairs"""
 
 
-TEMPLATES: dict[str, list[Callable[[Literals], str]]] = {"narrow": [build_itemized_bill, build_usage_trend, build_frequent_contacts, build_payer_balance, build_allowance, build_last_location], "medium": [build_resolution_times, build_cancellation_requests, build_repeat_complaints], "wide": [build_busy_hours, build_interconnect, build_debtors, build_dormant_cohorts, build_unusual_payments], "giant": [build_calls_between_plans, build_revenue_assurance, build_mutual_callers]}
+TEMPLATES: dict[str, list[Callable[[Literals], str]]] = {
+    "narrow": [
+        build_itemized_bill,
+        build_usage_trend,
+        build_frequent_contacts,
+        build_payer_balance,
+        build_allowance,
+        build_last_location,
+    ],
+    "medium": [build_resolution_times, build_cancellation_requests, build_repeat_complaints],
+    "wide": [build_busy_hours, build_interconnect, build_debtors, build_dormant_cohorts, build_unusual_payments],
+    "giant": [build_calls_between_plans, build_revenue_assurance, build_mutual_callers],
+}
 
 if __name__ == "__main__":
     write_workload(define_tables, TEMPLATES, Literals)
