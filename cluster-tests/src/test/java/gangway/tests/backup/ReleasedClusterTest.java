@@ -89,6 +89,24 @@ class ReleasedClusterTest {
         }
     }
 
+    /** Team {@code audit} may only read the table. Its administrator queued an insert, and another user a read. */
+    @Test
+    void keepsThePrivilegesOfQueuedTickets() throws Exception {
+        try (TestCluster cluster = TestCluster.start("--managers", 3, "--coordinators", 1, "--workers", 1)) {
+            installArchive(new ReleaseArchive("0.2.0-privileged.tar.gz"), cluster);
+            startArchivedCluster(cluster);
+
+            cluster.executeSql("ALTER TEAM audit RESUME");
+
+            waitUntilAsserted(
+                    () -> assertThat(listTickets(cluster, "sequence")).containsExactly("1|succeeded", "2|succeeded"));
+            try (Connection connection = cluster.openConnection(0, "clerk")) {
+                assertThat(TestCluster.queryRows(connection, "SELECT request_id FROM gangway.tickets"))
+                        .containsExactly("2");
+            }
+        }
+    }
+
     @Test
     @EnabledIfSystemProperty(named = "gangway.release", matches = ".+")
     void writesTheArchiveOfANewRelease() throws Exception {
