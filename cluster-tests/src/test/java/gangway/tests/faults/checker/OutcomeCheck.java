@@ -60,11 +60,13 @@ record OutcomeCheck(History history, CheckReport report) {
         boolean canConflict = request instanceof Increment
                 || (request instanceof Query query && query.name().equals("ROTATION"))
                 || (request instanceof BatchWrite write && write.state() != BatchState.INSERTED);
+        boolean canExceedRunTime = isHolder(request)
+                || (request instanceof Query query && query.name().equals("OVERSIZED_AGGREGATE"));
         String sqlState = request.call().sqlState();
         boolean isNoisy = request.call().team().equals(Event.NOISY_TEAM);
         return (isNoisy && sqlState.startsWith("53"))
                 || (canConflict && sqlState.equals("40001"))
-                || (isHolder(request) && sqlState.equals("57014"));
+                || (canExceedRunTime && sqlState.equals("57014"));
     }
 
     /** A full disk also causes SQLSTATE 53100, but with another message. */

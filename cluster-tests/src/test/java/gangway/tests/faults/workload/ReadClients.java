@@ -80,11 +80,17 @@ record ReadClients(HistoryFile history, TicketClient tickets, AnswerChecker answ
         history.appendEvent(new Query(call, "CURSORS", ""));
     }
 
-    /** Computes a single value of 300 MB. */
-    void exhaustWorkerMemory(SqlSession session) {
-        Call call = session.queryRows("SELECT cardinality(array_agg(repeat(padding, 100))) FROM numbers", _ -> 0)
-                .call();
-        history.appendEvent(new Query(call, "AGGREGATE", ""));
+    /** Computes a single value of 300 MB, and then one of 30 GB, which ends only at a limit. */
+    void runLargeAggregates(SqlSession session) {
+        runAggregate(session, "AGGREGATE", "SELECT cardinality(array_agg(repeat(padding, 100))) FROM numbers");
+        runAggregate(
+                session,
+                "OVERSIZED_AGGREGATE",
+                "SELECT cardinality(array_agg(padding || g)) FROM numbers, generate_series(1, 10000) g");
+    }
+
+    private void runAggregate(SqlSession session, String name, String sql) {
+        history.appendEvent(new Query(session.queryRows(sql, _ -> 0).call(), name, ""));
     }
 
     /** Submits more tickets than the team's limit admits, so that some are queued when a fault begins. */
