@@ -131,10 +131,13 @@ record ReadClients(HistoryFile history, TicketClient tickets, AnswerChecker answ
         history.appendEvent(new LedgerRead(reply.call(), reply.value()));
     }
 
-    void readWorkerCounters(SqlSession session) {
-        Reply<List<int[]>> reply = session.queryRows("""
-                SELECT (SELECT max(peak_running_threads) FROM gangway.worker_threads WHERE team <> 'admin'),
-                       (SELECT max(violation_count) FROM gangway.workers)""", row -> new int[] {row.getInt(1), row.getInt(2)});
+    /** Reads the peak of {@code teams} only, because other teams of a shared cluster have other limits. */
+    void readWorkerCounters(SqlSession session, List<String> teams) {
+        String sql = """
+                SELECT (SELECT max(peak_running_threads) FROM gangway.worker_threads
+                        WHERE team IN ('gangway_compaction', 'gangway_rewrite', '%s')),
+                       (SELECT max(violation_count) FROM gangway.workers)""".formatted(String.join("', '", teams));
+        Reply<List<int[]>> reply = session.queryRows(sql, row -> new int[] {row.getInt(1), row.getInt(2)});
         int[] counters = reply.call().hasSucceeded() ? reply.value().getFirst() : new int[2];
         history.appendEvent(new WorkerRead(reply.call(), counters[0], counters[1]));
     }

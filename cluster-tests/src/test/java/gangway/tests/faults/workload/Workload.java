@@ -64,6 +64,7 @@ public final class Workload implements AutoCloseable {
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
     private final List<Future<?>> runningClients = new ArrayList<>();
     private final List<Client> extraClients = new ArrayList<>();
+    private List<String> teams = List.of();
     private int ledgerDelayMillis = DEFAULT_LEDGER_DELAY_MILLIS;
     private volatile boolean isStopping;
 
@@ -114,12 +115,12 @@ public final class Workload implements AutoCloseable {
     public void startClients(int analystDelayMillis) throws SQLException {
         List<Client> clients = defineClients(analystDelayMillis);
         clients.addAll(extraClients);
-        List<String> teams = clients.stream()
+        teams = clients.stream()
                 .map(Client::team)
                 .filter(team -> !team.equals("admin"))
                 .distinct()
                 .toList();
-        createSchema(teams);
+        createSchema();
         history.appendEvent(new Event.Limits(
                 teams, THREAD_LIMIT, queryInteger("SELECT max(thread_capacity) FROM gangway.workers")));
         for (Client client : clients) {
@@ -153,7 +154,7 @@ public final class Workload implements AutoCloseable {
         history.appendEvent(new Event.Recovery(System.currentTimeMillis(), leftovers));
         writes.readBatches(adminSession, 0);
         writes.readCounters(adminSession);
-        reads.readWorkerCounters(adminSession);
+        reads.readWorkerCounters(adminSession, teams);
         administration.verifyCompaction(adminSession);
         trace.stream()
                 .collect(groupingBy(TraceQuery::templateName))
@@ -177,7 +178,7 @@ public final class Workload implements AutoCloseable {
                         session -> administration.changeLimit(session, "http_reader", THREAD_LIMIT)),
                 new Client("admin", anyCoordinator, 1000, administration::changeNewTable),
                 new Client("admin", anyCoordinator, 10_000, administration::changeSharedTable),
-                new Client("admin", anyCoordinator, 1000, reads::readWorkerCounters)));
+                new Client("admin", anyCoordinator, 1000, session -> reads.readWorkerCounters(session, teams))));
         for (int index = 0; index < endpoints.coordinators().size(); index++) {
             int coordinatorIndex = index;
             IntSupplier coordinator = () -> coordinatorIndex;
@@ -200,7 +201,7 @@ public final class Workload implements AutoCloseable {
         return clients;
     }
 
-    private void createSchema(List<String> teams) throws SQLException {
+    private void createSchema() throws SQLException {
         try (Connection connection = endpoints.openConnection(0, "admin")) {
             for (String sql : Iterables.concat(ReadClients.SCHEMA, WriteClients.SCHEMA)) {
                 SqlSession.executeUpdate(connection, sql);
