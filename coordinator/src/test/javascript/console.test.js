@@ -69,6 +69,9 @@ const clickButton = (page, name) => page.getByRole("button", { name, exact: true
 /** @type {(page: Page, name: string) => Promise<unknown>} */
 const saveScreenshot = (page, name) => page.screenshot({ path: `target/screenshots/${name}.png`, fullPage: true });
 
+/** @type {(page: Page, title: string) => Promise<string>} */
+const readStatistic = (page, title) => page.locator(".statistic", { hasText: new RegExp(`^${title}`) }).innerText();
+
 test("finds why a query waits and frees it, with markup shown as text", async () => {
   const holderId = await submitQuery(MARKUP_TEAM, MARKUP_SQL);
   const page = await openConsole("");
@@ -218,6 +221,39 @@ test("hides other teams' tickets and refuses their changes", async () => {
   await Promise.all([ticketId, queuedId].map((id) => sendRequest("payroll", "DELETE", `/v1/queries/${id}`)));
 });
 
+test("names the other team that holds the threads, without a link to its ticket", async () => {
+  const sql = "SELECT pg_sleep(600) FROM parcels";
+  const ticketIds = [await submitQuery("bulk", sql)];
+  try {
+    await sendRequest("admin", "PATCH", "/console/api/team?team=bulk", { thread_limit: 256 });
+    for (const team of [...Array(256).fill("bulk"), "billing", "billing"]) {
+      ticketIds.push(await submitQuery(team, sql));
+    }
+    const page = await openConsole("queries?state=queued&text=billing");
+    await page.getByLabel("User", { exact: true }).fill("billing");
+    await page.keyboard.press("Enter");
+    await page.getByRole("row", { name: "Position 1" }).getByRole("link").first().click();
+
+    const blocker = page.getByText(/^Blocked by ticket \d+ of team bulk$/);
+    await blocker.waitFor();
+    assert.deepEqual(await blocker.getByRole("link").allInnerTexts(), ["bulk"]);
+  } finally {
+    for (const ticketId of ticketIds.reverse()) {
+      await sendRequest("admin", "DELETE", `/v1/queries/${ticketId}`);
+    }
+  }
+});
+
+test("shows the CPU time of a cancelled query", async () => {
+  const ticketId = await submitQuery("pricing", "SELECT max(md5(n::text)) FROM generate_series(1, 100000000000) n");
+  const page = await openConsole(`queries/${ticketId}`);
+  await page.locator(".statistic", { hasText: /^Run time([3-9]|\d\d)[\d.]* s/ }).waitFor();
+  await clickButton(page, "Cancel");
+  await waitForText(page, "SQLSTATE 57014");
+  await page.reload();
+  await page.locator(".statistic", { hasText: /^CPU time[1-9]/ }).waitFor();
+});
+
 test("shows the one worker of 1,000 on which a team is at its limit", async () => {
   /** @type {ClusterOverview} */
   const cluster = (await sendRequest("admin", "GET", "/console/api/cluster")).body.overview;
@@ -283,6 +319,28 @@ test("shows a stopped worker and its degraded replicas", async () => {
   } finally {
     process.kill(nodesByName["worker-1"].pid, "SIGCONT");
   }
+  await openRoute(page, "nodes");
+  await page.getByRole("row", { name: "parcels healthy" }).waitFor();
+});
+
+test("counts the time of a requeued ticket as a wait", async () => {
+  const ticketId = await submitQuery("routing", "SELECT max(pg_sleep(600)::text) FROM parcels");
+  const page = await openConsole(`queries/${ticketId}`);
+  await page.locator(".statistic", { hasText: /^Run time[\d.]+ s/ }).waitFor();
+  await sendRequest("admin", "PATCH", "/console/api/team?team=routing", { is_paused: true });
+  process.kill(nodesByName["worker-1"].pid, "SIGSTOP");
+  try {
+    await waitForText(page, "Waiting at position 1");
+  } finally {
+    process.kill(nodesByName["worker-1"].pid, "SIGCONT");
+  }
+  const runTime = await readStatistic(page, "Run time");
+  assert.match(runTime, /\d s/);
+
+  await page.locator(".statistic", { hasText: /^Wait([3-9]|\d\d)[\d.]* s/ }).waitFor();
+
+  assert.equal(await readStatistic(page, "Run time"), runTime);
+  await sendRequest("routing", "DELETE", `/v1/queries/${ticketId}`);
   await openRoute(page, "nodes");
   await page.getByRole("row", { name: "parcels healthy" }).waitFor();
 });
