@@ -58,7 +58,7 @@ no decision in `bin/simulate compare`. In three alternating pairs of `bin/simula
 ## On real machines
 
 `3f26d35` has first-come retry, one global FIFO and fixed vectors, and `5a430ad` removes them.
-[Benchmarks](../docs/benchmarks.md#admission-policies) has the runs, on 32 workers with tight capacity. The shipped policy
+[Benchmarks](benchmarks-0.2.0.md#admission-policies) has the runs, on 32 workers with tight capacity. The shipped policy
 stays: it finishes as soon as the others, and more than halves the median team's p99. Its cost is the overall p99, which the
 largest teams determine, and which is 11 to 18% above that of the other two orders.
 

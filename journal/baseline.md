@@ -11,7 +11,7 @@ above 32 workers, fixed in `efeda53`).
 
 Month-end at scale 1: 3,000 clients, 6,000 queries, 4 workers, 2 coordinators, 3 managers, and a seed that nobody had
 used. Servers and client shared 16 of the 32 virtual cores of an otherwise idle AMD EPYC guest with 125 GiB. Each round
-ran the four systems in turn. All answers of all systems were right. [Benchmarks](../docs/benchmarks.md#method) has the
+ran the four systems in turn. All answers of all systems were right. [Benchmarks](benchmarks-0.2.0.md#method) has the
 peers' settings.
 
 ```sh

@@ -71,6 +71,28 @@ there, against 0.5 s in small pages. Nodes with the serial collector do not use 
 
 A cold run still costs the workers about twice as much as a warm one, because four JVMs compile the same engine.
 
+## Collection in the full close
+
+A warm full close at scale 1 spent a sixth of the workers' CPU time copying buffers between survivor spaces, because hundreds of
+queries run at once and each holds its hash tables for seconds. Cells are CPU seconds of single warm runs on 8-core virtual
+machines, whose speed drifts by up to a factor of 1.5.
+
+| Worker options | Collector | Drivers |
+|---|---|---|
+| Parallel collector with its defaults | 66, 63 | 304, 309 |
+| **`AlwaysTenure` and a fixed young generation of 1 GiB** | 19, 17 | 270, 279 |
+| The same with 300 MiB | 43 | 371 |
+| `AlwaysTenure` alone | 46 | 372 |
+| `-Xms` equal to `-Xmx` | 22 | 264 |
+| G1 | 34 | 295 |
+
+The chosen options shortened the close from 61.0 and 60.5 s to 46.9 and 48.9 s. Two collector threads, loops without safepoints and
+two carrier threads gained nothing. The options are in `conf/worker-jvm.options`, so deployed workers have them too.
+
+They have a cost after a start: a worker touches each page of its young generation for the first time. Seven runs of each TPC-H
+query after a restart used 18 s of the workers' kernel time against 4 s in 0.2.0, and their geometric mean was 53 ms against 39.
+The next fifteen runs used 3 s. `-XX:+AlwaysPreTouch` would move that cost, for the whole initial heap, into every start.
+
 ## Wrong guesses
 
 - **JDK 25's cached method profiles remove the warm-up.** They start compilations sooner, but the compiler was already

@@ -4,7 +4,7 @@
 
 Month-end was correct on 64 workers. The first load on 128 local workers failed, and so did the first closes on 400 and
 1,000 workers across machines. No run with a complete load returned a wrong answer. Machines and final figures are in
-`docs/benchmarks.md`. Each row below is one run, and several fixes were deployed together, so the gain of a single fix is
+[the measurements of 0.2.0](benchmarks-0.2.0.md). Each row below is one run, and several fixes were deployed together, so the gain of a single fix is
 known only where it is stated.
 
 ## One machine
@@ -112,3 +112,21 @@ caused that is unknown. The 44% of 0.1.0 was measured with 64 clients; the last 
 - A merge tree was expected to speed up scans. Once connected, direct gathers to random workers were as fast. The tree only
   bounds the connections.
 - Combining short tasks was expected to nearly halve their cost. Their CPU time per scan fell by 14%, engine changes included.
+
+## Release 0.3.0
+
+The full close ran on 400 workers at scale 4, seed 4712. [Benchmarks](../docs/benchmarks.md#large-clusters) has the final runs.
+
+- **At 90ccdbc a warm close took 44 to 49 s, with a quarter of the CPU in use.** The largest shards had 12 to 15 times the mean work, because account sizes
+  follow a Zipf distribution and a shard runs on one one-core worker. That probably also explains why 1,000 workers are only 1.4 times as fast as 400.
+- **Three of five managers stopped a minute after an upgrade from 0.2.0.** A converted ticket had no run time, which failed only when 128 tickets were
+  compressed together. The upgrade tests ran fewer. 1a161de fixes it and tests every required component; the same directories then opened whole.
+- **The first checked round of faults reported 126 violations of P1, all false.** The harness compared the close's teams, whose limit is 48 and whose peak was 47, with its
+  own limit of 2. ca563af compares only its own teams. The round was repeated with the same seed and faults, and had no violation. Its closes took 55, 37, 33 and 53 s, and those of the first round 53, 27, 29 and 78 s.
+
+Open problems:
+
+- **Two attempts waited 48 and 60 s for a keep-alive** in the first round, and then succeeded on retry. The waiting workers were on a machine that had restarted after a power loss.
+  The stalls began during the partial partition of another machine. The cause was not found.
+- **Two closes without faults took 33 s after the second round, against 22 s before the first.** The build, the 5,000 tables, the replicas' placement after the faults and the
+  machines' speed may each have differed. The same build and tables took 27 and 29 s during the first round.

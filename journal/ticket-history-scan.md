@@ -40,4 +40,4 @@ under load and nothing when idle. The rest was not profiled. Sending the whole t
 
 A profile showed that the leader spent 0.66 s of each full scan on decoding and encoding tickets, on the thread that also
 admits queries. Since e7a9628 it sends the compressed blocks, and the coordinator decodes ten pages at once. The change was
-not timed alone; `docs/benchmarks.md` has the figures after it. Sending all 70 MB to psql still takes more than 1 s.
+not timed alone; [another entry](benchmarks-0.2.0.md) has the figures after it. Sending all 70 MB to psql still takes more than 1 s.
