@@ -45,6 +45,9 @@ join probes, 9% scans and 9% output. [Distinct aggregates](distinct-aggregates.m
 
 Month-end became 10 to 41% slower than in 0.2.0, in three alternating rounds. The cause was not found. Its rows arrive in key order, so it gains nothing from
 clustering; the scan order alone made no difference. Bit packing, the larger young generation and the teams' shares were not measured separately.
+In one further trial on 8 cores, three consecutive closes took 23.9, 14.0 and 12.6 s, against 20.5, 12.2 and 12.1 s in 0.2.0, so the gap narrows with warm-up. In the third,
+drivers used 56 CPU seconds against 49. `ScheduledThread.enterState` (7% of a worker's samples), `ExtentReader.loadBlock` (5%) and `TaskRunner.createReport` (4%)
+are new among the top methods.
 
 ## Wrong guesses
 
