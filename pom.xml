@@ -4,7 +4,7 @@
 
   <groupId>gangway</groupId>
   <artifactId>gangway</artifactId>
-  <version>0.3.0</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <description>A distributed SQL executor with all-or-nothing thread reservation.</description>
 
@@ -21,9 +21,11 @@
     <module>plan</module>
     <module>storage</module>
     <module>engine</module>
+    <module>sql</module>
     <module>planner</module>
     <module>control</module>
     <module>transport</module>
+    <module>node</module>
     <module>rpc</module>
     <module>migration</module>
     <module>manager</module>

@@ -4,16 +4,16 @@
   <parent>
     <groupId>gangway</groupId>
     <artifactId>gangway</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
 
   <artifactId>gangway-planner</artifactId>
-  <description>Translates SQL into stages and a resource vector.</description>
+  <description>Optimizes relational algebra, and cuts it into stages and a resource vector.</description>
 
   <dependencies>
     <dependency>
       <groupId>gangway</groupId>
-      <artifactId>gangway-plan</artifactId>
+      <artifactId>gangway-sql</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -4,11 +4,11 @@
   <parent>
     <groupId>gangway</groupId>
     <artifactId>gangway</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
 
   <artifactId>gangway-rpc</artifactId>
-  <description>Typed messages between nodes, and the options that all nodes share.</description>
+  <description>Typed messages between nodes.</description>
 
   <dependencies>
     <dependency>
@@ -18,16 +18,8 @@
     </dependency>
     <dependency>
       <groupId>gangway</groupId>
-      <artifactId>gangway-transport</artifactId>
+      <artifactId>gangway-node</artifactId>
       <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>info.picocli</groupId>
-      <artifactId>picocli</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>ch.qos.logback</groupId>
-      <artifactId>logback-classic</artifactId>
     </dependency>
   </dependencies>
 </project>

@@ -1,7 +1,7 @@
 package gangway.cli;
 
-import gangway.rpc.node.Credentials;
-import gangway.rpc.node.CredentialsGenerator;
+import gangway.node.credentials.Credentials;
+import gangway.node.credentials.CredentialsGenerator;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;

@@ -6,7 +6,7 @@ import gangway.cli.backup.RestoreCommand;
 import gangway.cli.cluster.ClusterCommand;
 import gangway.cli.demo.DemoCommand;
 import gangway.cli.load.LoadCommand;
-import gangway.rpc.node.NodeCommand;
+import gangway.node.NodeCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;

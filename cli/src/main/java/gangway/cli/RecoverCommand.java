@@ -1,7 +1,7 @@
 package gangway.cli;
 
 import gangway.manager.ForcedRecovery;
-import gangway.rpc.node.NodeCommand;
+import gangway.node.NodeCommand;
 import gangway.transport.NodeAddress;
 import java.io.Closeable;
 import java.io.IOException;

@@ -30,13 +30,15 @@ final class ArchitectureTest {
             formats,     columnar expression
             plan,        columnar expression
             engine,      columnar expression plan
-            planner,     columnar expression plan
+            sql,         columnar expression plan
+            planner,     columnar expression plan sql
             control,     columnar expression plan
-            rpc,         columnar expression plan control transport
+            node,        columnar transport
+            rpc,         columnar expression plan control transport node
             migration,   columnar expression plan control rpc
-            manager,     control transport rpc migration
-            worker,      columnar expression plan control transport rpc engine storage
-            coordinator, columnar expression plan control transport rpc engine formats planner
+            manager,     control transport node rpc migration
+            worker,      columnar expression plan control transport node rpc engine storage
+            coordinator, columnar expression plan control transport node rpc engine formats sql planner
             """)
     void moduleDependsOnlyOnLowerModules(String module, String lowerModules) {
         String[] allowedPackages = Splitter.on(' ')

@@ -5,7 +5,7 @@ import gangway.control.protocol.Command;
 import gangway.coordinator.activity.SessionDirectory;
 import gangway.coordinator.execution.QueryService;
 import gangway.coordinator.pgwire.PostgresServer;
-import gangway.rpc.node.PlannedStop;
+import gangway.node.PlannedStop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;

@@ -1,8 +1,8 @@
 package gangway.coordinator;
 
-import gangway.rpc.node.NodeCommand;
-import gangway.rpc.node.NodeConfig;
-import gangway.rpc.node.PlannedStop;
+import gangway.node.NodeCommand;
+import gangway.node.NodeConfig;
+import gangway.node.PlannedStop;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -4,7 +4,7 @@ import gangway.columnar.KeyFilter;
 import gangway.columnar.SortBound;
 import gangway.engine.context.BatchSource;
 import gangway.engine.context.TaskContext;
-import gangway.engine.join.KeySummary;
+import gangway.engine.join.BuildKeySummary;
 import gangway.plan.node.ColumnDomain;
 import gangway.plan.node.PlanNode;
 import gangway.plan.node.ScanColumn;
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 record RuntimeFilter(
         int column,
-        Supplier<@Nullable KeySummary> keys,
+        Supplier<@Nullable BuildKeySummary> keys,
         @Nullable SortBound bound) {
     /** The result of a mapping for a column that is not a copy of an input column. */
     static final int NO_COLUMN = -1;
@@ -45,7 +45,7 @@ record RuntimeFilter(
         List<ColumnDomain> domains = new ArrayList<>(scan.domains());
         for (RuntimeFilter filter : filters) {
             ScanColumn column = scan.columns().get(filter.column);
-            KeySummary keys = filter.keys.get();
+            BuildKeySummary keys = filter.keys.get();
             // A negative id is a row id pseudo-column, which is not stored.
             if (keys != null && column.id() >= 0) {
                 domains.add(new ColumnDomain(column, keys.domain()));
@@ -55,7 +55,7 @@ record RuntimeFilter(
                 context.openSource(new PlanNode.TableScan(scan.scanId(), scan.tableId(), scan.columns(), domains));
         // The lowest join comes first, because the planner expects it to be the most selective.
         for (RuntimeFilter filter : filters.reversed()) {
-            if (filter.keys.get() instanceof KeySummary(var _, KeyFilter keyFilter) && keyFilter != null) {
+            if (filter.keys.get() instanceof BuildKeySummary(var _, KeyFilter keyFilter) && keyFilter != null) {
                 source.addKeyFilter(filter.column, keyFilter);
             }
             if (filter.bound != null) {

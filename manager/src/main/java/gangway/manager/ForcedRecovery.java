@@ -8,7 +8,7 @@ import gangway.manager.raft.RaftEntry;
 import gangway.manager.raft.Snapshot;
 import gangway.manager.raft.StoredState;
 import gangway.manager.store.RaftFiles;
-import gangway.rpc.node.StartupException;
+import gangway.node.options.StartupException;
 import gangway.transport.NodeAddress;
 import java.io.IOException;
 import java.nio.file.Path;

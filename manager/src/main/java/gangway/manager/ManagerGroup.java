@@ -1,7 +1,7 @@
 package gangway.manager;
 
-import gangway.rpc.node.NodeConfig;
-import gangway.rpc.node.StartupException;
+import gangway.node.NodeConfig;
+import gangway.node.options.StartupException;
 import gangway.transport.NodeAddress;
 import java.util.Comparator;
 import java.util.List;

@@ -1,7 +1,7 @@
 package gangway.manager;
 
-import gangway.rpc.node.NodeCommand;
-import gangway.rpc.node.NodeConfig;
+import gangway.node.NodeCommand;
+import gangway.node.NodeConfig;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 

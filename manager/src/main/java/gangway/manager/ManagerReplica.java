@@ -3,7 +3,7 @@ package gangway.manager;
 import gangway.manager.raft.RaftReplica;
 import gangway.manager.raft.ReplicaConfig;
 import gangway.manager.store.RaftFiles;
-import gangway.rpc.node.StartupException;
+import gangway.node.options.StartupException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;

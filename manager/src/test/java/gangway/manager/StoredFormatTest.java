@@ -26,7 +26,7 @@ final class StoredFormatTest {
 
     @Test
     void releasedComponentsAndCasesAreUnchanged() throws Exception {
-        describeType(Class.forName("gangway.manager.store.LogRecord$Block"));
+        describeType(Class.forName("gangway.manager.store.LogFileRecord$Block"));
         describeType(Snapshot.class);
         describeType(LogEntry.class);
         describeType(ClusterSnapshot.class);

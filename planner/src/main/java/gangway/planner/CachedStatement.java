@@ -2,11 +2,11 @@ package gangway.planner;
 
 import gangway.plan.catalog.DataLayout;
 import gangway.plan.catalog.RelationResolver;
-import gangway.planner.analysis.AnalyzedStatement;
 import gangway.planner.physical.PhysicalPlanner;
 import gangway.planner.template.Bindings;
 import gangway.planner.template.BoundPlan;
 import gangway.planner.template.PlanTemplate;
+import gangway.sql.analysis.AnalyzedStatement;
 
 /** An analysis and its optimized plans, which all statements with the same key and pinned literals share. */
 final class CachedStatement {

@@ -8,12 +8,12 @@ import gangway.expression.EvaluationContext;
 import gangway.plan.DistributedPlan;
 import gangway.plan.catalog.RelationResolver;
 import gangway.plan.catalog.TableDefinition;
-import gangway.planner.analysis.AnalyzedStatement;
-import gangway.planner.analysis.Analyzer;
 import gangway.planner.scan.ShardPruner;
-import gangway.planner.syntax.NormalizedStatement;
-import gangway.planner.syntax.SqlParser;
-import gangway.planner.syntax.SqlText;
+import gangway.sql.analysis.AnalyzedStatement;
+import gangway.sql.analysis.Analyzer;
+import gangway.sql.syntax.NormalizedStatement;
+import gangway.sql.syntax.SqlParser;
+import gangway.sql.syntax.SqlText;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -9,10 +9,10 @@ import gangway.expression.evaluation.ConstantFolder;
 import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.RelationResolver;
-import gangway.planner.algebra.QueryNode;
-import gangway.planner.algebra.QueryNodes;
-import gangway.planner.analysis.Analyzer;
-import gangway.planner.syntax.SqlParser;
+import gangway.sql.algebra.QueryNode;
+import gangway.sql.algebra.QueryNodes;
+import gangway.sql.analysis.Analyzer;
+import gangway.sql.syntax.SqlParser;
 import java.util.List;
 
 /** Builds folded expressions from SQL text without a table. */

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
-import gangway.rpc.node.Credentials;
-import gangway.rpc.node.CredentialsGenerator;
-import gangway.rpc.node.NodeConfig;
+import gangway.node.NodeConfig;
+import gangway.node.credentials.Credentials;
+import gangway.node.credentials.CredentialsGenerator;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;

@@ -18,18 +18,18 @@ final class Deletions {
     }
 
     /** Returns the rows that any of {@code segments} deletes. */
-    static RowIdSet collectIds(List<Segment> segments) {
+    static RowIdSet collectIds(List<OpenSegment> segments) {
         RowIdSet allIds = RowIdSet.EMPTY;
-        for (Segment segment : segments) {
+        for (OpenSegment segment : segments) {
             allIds = segment.deletions().addTo(allIds);
         }
         return allIds;
     }
 
     /** Returns the rows that {@code segments} delete but don't hold. */
-    static RowIdSet collectExternalIds(List<Segment> segments) {
+    static RowIdSet collectExternalIds(List<OpenSegment> segments) {
         RowIdSet externalIds = collectIds(segments);
-        for (Segment segment : segments) {
+        for (OpenSegment segment : segments) {
             externalIds =
                     externalIds.computeSymmetricDifference(segment.locator().filterStoredIds(externalIds));
         }

@@ -37,7 +37,7 @@ public final class SegmentStore implements AutoCloseable {
     private final int maxLoggedBytes;
     private final SegmentLog log;
     private final NavigableSet<SegmentId> storedIds = new ConcurrentSkipListSet<>();
-    private final Map<SegmentId, Segment> openSegments = new ConcurrentHashMap<>();
+    private final Map<SegmentId, OpenSegment> openSegments = new ConcurrentHashMap<>();
     private final AtomicLong temporaryFileCount = new AtomicLong();
 
     /** Opens or creates a store that gives each new segment its own file, and deletes the files of unfinished writes. */
@@ -103,9 +103,9 @@ public final class SegmentStore implements AutoCloseable {
      */
     public TableScan openScan(
             long tableId, List<ShardVersion> shards, List<StoredColumn> columns, List<ColumnFilter> filters) {
-        List<List<Segment>> segmentsByShard = new ArrayList<>();
+        List<List<OpenSegment>> segmentsByShard = new ArrayList<>();
         for (ShardVersion version : shards) {
-            List<Segment> segments = new ArrayList<>();
+            List<OpenSegment> segments = new ArrayList<>();
             for (long writeId : version.writeIds()) {
                 segments.add(openSegment(new SegmentId(tableId, version.shard(), writeId)));
             }
@@ -195,7 +195,7 @@ public final class SegmentStore implements AutoCloseable {
     }
 
     private static void verifyContents(SegmentFile file) {
-        try (Segment segment = Segment.open(file)) {
+        try (OpenSegment segment = OpenSegment.open(file)) {
             segment.rowGroups().forEach(RowGroup::verifyChecksums);
         }
     }
@@ -217,9 +217,9 @@ public final class SegmentStore implements AutoCloseable {
         }
     }
 
-    private Segment openSegment(SegmentId id) {
-        Segment segment = openSegments.get(id);
-        return segment != null ? segment : openSegments.computeIfAbsent(id, _ -> Segment.open(openFile(id)));
+    private OpenSegment openSegment(SegmentId id) {
+        OpenSegment segment = openSegments.get(id);
+        return segment != null ? segment : openSegments.computeIfAbsent(id, _ -> OpenSegment.open(openFile(id)));
     }
 
     private SegmentFile openFile(SegmentId id) {
@@ -228,7 +228,7 @@ public final class SegmentStore implements AutoCloseable {
     }
 
     private void closeSegment(SegmentId id) {
-        Segment segment = openSegments.remove(id);
+        OpenSegment segment = openSegments.remove(id);
         if (segment != null) {
             segment.close();
         }

@@ -54,7 +54,7 @@ public final class TableScan {
     private int sortColumnId;
     private boolean isReversed;
 
-    TableScan(List<List<Segment>> segmentsByShard, List<StoredColumn> columns, List<ColumnFilter> filters) {
+    TableScan(List<List<OpenSegment>> segmentsByShard, List<StoredColumn> columns, List<ColumnFilter> filters) {
         this.columns = columns;
         this.filters = List.copyOf(Lists.transform(filters, PreparedFilter::prepare));
         segmentsByShard.forEach(this::addShard);
@@ -112,10 +112,10 @@ public final class TableScan {
         return isReversed ? new Morsel(blockCount - end, blockCount - start) : new Morsel(start, end);
     }
 
-    private void addShard(List<Segment> segments) {
+    private void addShard(List<OpenSegment> segments) {
         RowIdSet deletedIds = Deletions.collectIds(segments);
         int rowGroupIndex = 0;
-        for (Segment segment : segments) {
+        for (OpenSegment segment : segments) {
             RoaringBitmap deletedRows = segment.locator().findPositions(deletedIds);
             for (RowGroup rowGroup : segment.rowGroups()) {
                 if (rowGroupIndex == rounds.size()) {

@@ -17,7 +17,7 @@ import java.nio.ByteBuffer;
 record Handshake(NodeAddress address, long bootId) {
     static final int MAX_BYTES = 1024;
     static final int MAGIC = 0x47574159;
-    static final int PROTOCOL_VERSION = 3;
+    static final int PROTOCOL_VERSION = 4;
     private static final int FIXED_BYTES = 20;
 
     static Handshake decode(ByteBuffer payload) throws ProtocolException {

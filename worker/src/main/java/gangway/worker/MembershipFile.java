@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
-import gangway.rpc.node.StartupException;
+import gangway.node.options.StartupException;
 import gangway.storage.SegmentStore;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,10 +1,10 @@
 package gangway.worker;
 
-import gangway.rpc.node.ByteSizeConverter;
-import gangway.rpc.node.NodeCommand;
-import gangway.rpc.node.NodeConfig;
-import gangway.rpc.node.PlannedStop;
-import gangway.rpc.node.StartupException;
+import gangway.node.NodeCommand;
+import gangway.node.NodeConfig;
+import gangway.node.PlannedStop;
+import gangway.node.options.ByteSizeConverter;
+import gangway.node.options.StartupException;
 import java.io.IOException;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;

@@ -1,6 +1,6 @@
 package gangway.worker;
 
-import gangway.rpc.node.StartupException;
+import gangway.node.options.StartupException;
 import java.time.Duration;
 
 /**

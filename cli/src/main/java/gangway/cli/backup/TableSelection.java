@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import gangway.coordinator.backup.BackupManifest;
 import gangway.coordinator.backup.BackupTable;
 import gangway.plan.catalog.QualifiedName;
-import gangway.planner.syntax.SqlParser;
+import gangway.sql.syntax.SqlParser;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;

@@ -10,7 +10,7 @@ import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.io.Resources;
-import gangway.rpc.node.StartupException;
+import gangway.node.options.StartupException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,7 +3,7 @@ package gangway.cli.cluster;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import gangway.rpc.node.StartupException;
+import gangway.node.options.StartupException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,7 +1,7 @@
 package gangway.cli.cluster;
 
 import gangway.manager.ManagerGroup;
-import gangway.rpc.node.StartupException;
+import gangway.node.options.StartupException;
 import org.jspecify.annotations.Nullable;
 
 /**

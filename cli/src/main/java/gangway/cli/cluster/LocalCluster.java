@@ -6,7 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
-import gangway.rpc.node.StartupException;
+import gangway.node.options.StartupException;
 import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;

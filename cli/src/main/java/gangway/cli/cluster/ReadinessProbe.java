@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
-import gangway.rpc.node.StartupException;
+import gangway.node.options.StartupException;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Files;

@@ -2,7 +2,7 @@ package gangway.cli.cluster;
 
 import static java.util.Objects.requireNonNullElse;
 
-import gangway.rpc.node.ByteSizeConverter;
+import gangway.node.options.ByteSizeConverter;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
-import gangway.rpc.node.Credentials;
+import gangway.node.credentials.Credentials;
 import gangway.tests.fixture.GangwayCommand;
 import gangway.tests.fixture.PortRange;
 import gangway.tests.fixture.PostgresServer;

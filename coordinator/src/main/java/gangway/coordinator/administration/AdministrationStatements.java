@@ -18,7 +18,7 @@ import gangway.coordinator.security.Identity;
 import gangway.coordinator.state.CatalogView;
 import gangway.coordinator.state.SessionState;
 import gangway.coordinator.state.TransactionStatus;
-import gangway.planner.syntax.AdministrationStatement;
+import gangway.sql.syntax.AdministrationStatement;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 

@@ -15,10 +15,10 @@ import gangway.control.catalog.ObjectAttributes;
 import gangway.control.catalog.Privilege;
 import gangway.coordinator.state.CatalogView;
 import gangway.plan.catalog.Relation;
-import gangway.planner.syntax.AdministrationStatement.AlterDefaultPrivileges;
-import gangway.planner.syntax.AdministrationStatement.ChangePrivileges;
-import gangway.planner.syntax.AdministrationStatement.PrivilegeTarget;
-import gangway.planner.syntax.QualifiedName;
+import gangway.sql.syntax.AdministrationStatement.AlterDefaultPrivileges;
+import gangway.sql.syntax.AdministrationStatement.ChangePrivileges;
+import gangway.sql.syntax.AdministrationStatement.PrivilegeTarget;
+import gangway.sql.syntax.ObjectName;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -51,7 +51,7 @@ final class PrivilegeChanges {
                 requireNonNullElse(statement.team(), view.getAccess().identity().team());
         view.getAccess().requireMembership(team);
         List<CatalogChange> changes = planChanges(view, statement.change());
-        for (QualifiedName schema : statement.change().objects()) {
+        for (ObjectName schema : statement.change().objects()) {
             String owner = requireNonNull(view.getCatalog().schemas().get(schema.getName()))
                     .owner();
             if (!owner.equals(team)) {
@@ -65,7 +65,7 @@ final class PrivilegeChanges {
         return changes;
     }
 
-    private void addObject(QualifiedName name, String grantee) {
+    private void addObject(ObjectName name, String grantee) {
         AttributeChange change = statement.isGrant()
                 ? new AttributeChange.GrantPrivileges(grantee, parsePrivileges())
                 : new AttributeChange.RevokePrivileges(grantee, parsePrivileges());

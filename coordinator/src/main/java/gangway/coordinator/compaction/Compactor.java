@@ -20,7 +20,7 @@ import gangway.coordinator.execution.QuerySpecification;
 import gangway.coordinator.execution.TransactionView;
 import gangway.coordinator.execution.WriteResult;
 import gangway.expression.SessionValues;
-import gangway.rpc.query.NodeTimer;
+import gangway.node.NodeTimer;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;

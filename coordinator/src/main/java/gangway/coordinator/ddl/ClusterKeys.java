@@ -8,7 +8,7 @@ import gangway.coordinator.state.CatalogView;
 import gangway.plan.catalog.ClusterKey;
 import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.catalog.TableDefinition;
-import gangway.planner.syntax.SchemaStatement.ClusterItem;
+import gangway.sql.syntax.SchemaStatement.ClusterItem;
 import java.util.ArrayList;
 import java.util.List;
 

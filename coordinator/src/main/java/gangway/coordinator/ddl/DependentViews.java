@@ -9,7 +9,7 @@ import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.TableDefinition;
 import gangway.plan.catalog.ViewDefinition;
-import gangway.planner.analysis.StoredTexts;
+import gangway.sql.analysis.StoredTexts;
 import java.util.Set;
 import java.util.TreeSet;
 

@@ -25,8 +25,8 @@ import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.TableDefinition;
 import gangway.plan.catalog.ViewDefinition;
 import gangway.planner.PreparedQuery;
-import gangway.planner.analysis.StoredTexts;
-import gangway.planner.syntax.SchemaStatement;
+import gangway.sql.analysis.StoredTexts;
+import gangway.sql.syntax.SchemaStatement;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -231,7 +231,7 @@ public final class RelationCreator {
         }
     }
 
-    private QualifiedName resolveNewName(gangway.planner.syntax.QualifiedName name, boolean isTemporary) {
+    private QualifiedName resolveNewName(gangway.sql.syntax.ObjectName name, boolean isTemporary) {
         String schema = CatalogView.getSchemaQualifier(name);
         if ((isTemporary && schema == null)
                 || CatalogView.TEMPORARY_SCHEMA.equals(schema)

@@ -20,10 +20,10 @@ import gangway.coordinator.state.Transaction;
 import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.TableDefinition;
 import gangway.plan.catalog.ViewDefinition;
-import gangway.planner.syntax.AlterAction;
-import gangway.planner.syntax.QualifiedName;
-import gangway.planner.syntax.SchemaStatement;
-import gangway.planner.syntax.SchemaStatement.ObjectKind;
+import gangway.sql.syntax.AlterAction;
+import gangway.sql.syntax.ObjectName;
+import gangway.sql.syntax.SchemaStatement;
+import gangway.sql.syntax.SchemaStatement.ObjectKind;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -174,7 +174,7 @@ public final class SchemaStatements {
 
     private String truncateTables(SchemaStatement.Truncate statement) {
         CatalogView view = session.getCatalogView();
-        for (QualifiedName name : statement.tables()) {
+        for (ObjectName name : statement.tables()) {
             TableDefinition table = view.requireTable(name);
             view.getAccess().requirePrivilege(table, Privilege.TRUNCATE);
             transaction.addChange(new CatalogChange.TruncateTable(table.id()));
@@ -208,7 +208,7 @@ public final class SchemaStatements {
     }
 
     /** Applies {@code IF EXISTS}, and returns whether the statement skips {@code name}. */
-    private boolean skipIfMissing(CatalogView view, ObjectKind kind, QualifiedName name, boolean ifExists) {
+    private boolean skipIfMissing(CatalogView view, ObjectKind kind, ObjectName name, boolean ifExists) {
         if (!ifExists || view.searchRelation(name) != null) {
             return false;
         }
@@ -216,7 +216,7 @@ public final class SchemaStatements {
         return true;
     }
 
-    private static Relation requireOwnedRelation(CatalogView view, ObjectKind kind, QualifiedName name) {
+    private static Relation requireOwnedRelation(CatalogView view, ObjectKind kind, ObjectName name) {
         if (kind == ObjectKind.INDEX) {
             throw new SqlException(SqlState.UNDEFINED_OBJECT, "index \"%s\" does not exist".formatted(name));
         }

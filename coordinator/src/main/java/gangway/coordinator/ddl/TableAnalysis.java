@@ -8,7 +8,7 @@ import gangway.coordinator.pgcatalog.Identifiers;
 import gangway.coordinator.query.QueryRunner;
 import gangway.coordinator.state.SessionState;
 import gangway.plan.catalog.TableDefinition;
-import gangway.planner.syntax.SqlText;
+import gangway.sql.syntax.SqlText;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;

@@ -12,7 +12,7 @@ import gangway.coordinator.state.CatalogView;
 import gangway.coordinator.state.SessionState;
 import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.TableDefinition;
-import gangway.planner.syntax.SchemaStatement;
+import gangway.sql.syntax.SchemaStatement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -6,9 +6,9 @@ import gangway.coordinator.cluster.ControlPlane;
 import gangway.coordinator.cluster.WorkerDirectory;
 import gangway.coordinator.result.ResultTransfer;
 import gangway.coordinator.result.RetainedResults;
+import gangway.node.NodeTimer;
+import gangway.node.spool.SpoolSpace;
 import gangway.rpc.RpcEndpoint;
-import gangway.rpc.query.NodeTimer;
-import gangway.rpc.query.SpoolSpace;
 import java.util.Map;
 import java.util.function.Function;
 

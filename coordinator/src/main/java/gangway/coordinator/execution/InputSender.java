@@ -1,8 +1,8 @@
 package gangway.coordinator.execution;
 
 import gangway.control.query.FailureCause;
-import gangway.rpc.query.OutboundStream;
-import gangway.rpc.query.Waiter;
+import gangway.rpc.stream.OutboundStream;
+import gangway.rpc.stream.Waiter;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 

@@ -14,7 +14,7 @@ import gangway.coordinator.cluster.Blocking;
 import gangway.coordinator.cluster.ControlPlane;
 import gangway.coordinator.result.ResultSpool;
 import gangway.coordinator.result.TicketResult;
-import gangway.planner.OutputColumn;
+import gangway.sql.analysis.OutputColumn;
 import java.time.Duration;
 import java.util.List;
 

@@ -20,11 +20,11 @@ import gangway.coordinator.monitoring.ClusterOverview;
 import gangway.coordinator.monitoring.QueueHistory;
 import gangway.coordinator.monitoring.SharedRead;
 import gangway.coordinator.security.AccessControl;
-import gangway.coordinator.security.AuditLog;
 import gangway.coordinator.security.Authenticator;
 import gangway.coordinator.security.Identity;
+import gangway.coordinator.security.StatementAuditLog;
 import gangway.coordinator.system.ClusterReader;
-import gangway.planner.syntax.Option;
+import gangway.sql.syntax.Option;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -116,7 +116,7 @@ final class ConsoleResource {
         }
         String name = Requests.requireParameter(exchange, "team").text();
         JsonNode fields = Requests.readJson(exchange.getRequestBody());
-        AuditLog.logStatement(identity, "ALTER TEAM " + name + " " + fields);
+        StatementAuditLog.logStatement(identity, "ALTER TEAM " + name + " " + fields);
         CompletableFuture<Catalog> commit = controlPlane.commitTransaction(parseTeamChanges(name, fields), List.of());
         // The reply to a lowered limit waits until the team is within it, which can take max_run_time. A barrier is
         // applied after the commit, so its reply already has the change.

@@ -11,7 +11,7 @@ import gangway.expression.text.TextCodec;
 import gangway.formats.CopyColumn;
 import gangway.formats.CopyOptions;
 import gangway.formats.CopyWriter;
-import gangway.planner.OutputColumn;
+import gangway.sql.analysis.OutputColumn;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;

@@ -11,10 +11,10 @@ import gangway.coordinator.pgcatalog.CatalogObjects.ColumnEntry;
 import gangway.coordinator.pgcatalog.CatalogObjects.RelationEntry;
 import gangway.coordinator.state.CatalogView;
 import gangway.plan.catalog.TableDefinition;
-import gangway.planner.analysis.TypeNames;
-import gangway.planner.syntax.QualifiedName;
-import gangway.planner.syntax.SqlParser;
-import gangway.planner.syntax.TypeName;
+import gangway.sql.analysis.TypeNames;
+import gangway.sql.syntax.ObjectName;
+import gangway.sql.syntax.SqlParser;
+import gangway.sql.syntax.TypeName;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Map;
@@ -195,7 +195,7 @@ public final class CatalogFunctions {
         if (identifierType.equals("regtype")) {
             return findType(SqlParser.parseTypeName(text)).map(DataType::getOid);
         }
-        QualifiedName name = SqlParser.parseQualifiedName(text);
+        ObjectName name = SqlParser.parseQualifiedName(text);
         return switch (identifierType) {
             case "regclass" ->
                 Optional.ofNullable(view.searchRelation(name))
@@ -230,7 +230,7 @@ public final class CatalogFunctions {
     }
 
     private boolean isVisible(RelationEntry entry) {
-        return entry.relation().equals(view.searchRelation(new QualifiedName(List.of(entry.getName()), 0)));
+        return entry.relation().equals(view.searchRelation(new ObjectName(List.of(entry.getName()), 0)));
     }
 
     /** Returns the size of one replica of each shard. */

@@ -17,7 +17,7 @@ import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.TableDefinition;
 import gangway.plan.catalog.ViewDefinition;
-import gangway.planner.analysis.StoredTexts;
+import gangway.sql.analysis.StoredTexts;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;

@@ -1,7 +1,7 @@
 package gangway.coordinator.pgcatalog;
 
 import gangway.plan.catalog.QualifiedName;
-import gangway.planner.syntax.SqlText;
+import gangway.sql.syntax.SqlText;
 import java.util.regex.Pattern;
 
 /** Writes names so that the parser reads them back unchanged. */

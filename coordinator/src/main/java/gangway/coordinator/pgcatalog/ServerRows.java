@@ -11,7 +11,7 @@ import gangway.coordinator.security.Authenticator;
 import gangway.coordinator.state.CatalogView;
 import gangway.coordinator.state.Setting;
 import gangway.expression.value.TimeZones;
-import gangway.planner.syntax.SqlText;
+import gangway.sql.syntax.SqlText;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;

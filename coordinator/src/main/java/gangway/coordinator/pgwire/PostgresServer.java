@@ -5,7 +5,7 @@ import gangway.columnar.SqlError;
 import gangway.columnar.SqlState;
 import gangway.coordinator.security.Authenticator;
 import gangway.coordinator.session.SessionManager;
-import gangway.rpc.node.StartupException;
+import gangway.node.options.StartupException;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;

@@ -7,7 +7,7 @@ import gangway.expression.Expression;
 import gangway.expression.evaluation.Evaluator;
 import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.catalog.TableDefinition;
-import gangway.planner.analysis.Analyzer;
+import gangway.sql.analysis.Analyzer;
 import java.util.ArrayList;
 import java.util.List;
 

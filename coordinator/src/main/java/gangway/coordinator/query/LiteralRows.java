@@ -18,7 +18,7 @@ import gangway.expression.EvaluationContext;
 import gangway.expression.text.TextCodec;
 import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.catalog.TableDefinition;
-import gangway.planner.syntax.LiteralInsert;
+import gangway.sql.syntax.LiteralInsert;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -25,7 +25,7 @@ import gangway.plan.node.PlanNode;
 import gangway.planner.BoundQuery;
 import gangway.planner.Planner;
 import gangway.planner.PreparedQuery;
-import gangway.planner.syntax.LiteralInsert;
+import gangway.sql.syntax.LiteralInsert;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;

@@ -5,7 +5,7 @@ import gangway.columnar.DataType;
 import gangway.coordinator.pgcatalog.Oids;
 import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.TableDefinition;
-import gangway.planner.OutputColumn;
+import gangway.sql.analysis.OutputColumn;
 import java.util.List;
 
 /** A column of a result. {@code tableOid} and {@code columnNumber} are 0 unless it is a plain column of a table. */

@@ -4,7 +4,7 @@ import gangway.columnar.Batch;
 import gangway.columnar.BatchDecoder;
 import gangway.columnar.BatchEncoder;
 import gangway.coordinator.cluster.Blocking;
-import gangway.planner.OutputColumn;
+import gangway.sql.analysis.OutputColumn;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.IntFunction;

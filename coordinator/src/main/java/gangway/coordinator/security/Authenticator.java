@@ -12,7 +12,7 @@ import gangway.control.catalog.ObjectAttributes;
 import gangway.control.catalog.TeamOptions;
 import gangway.control.catalog.User;
 import gangway.coordinator.cluster.ControlPlane;
-import gangway.rpc.node.Credentials;
+import gangway.node.credentials.Credentials;
 import java.net.InetAddress;
 import java.security.cert.X509Certificate;
 import java.time.Duration;

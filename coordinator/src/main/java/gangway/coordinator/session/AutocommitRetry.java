@@ -9,7 +9,7 @@ import gangway.coordinator.cluster.Blocking;
 import gangway.coordinator.query.StatementResult;
 import gangway.coordinator.state.SessionState;
 import gangway.coordinator.state.Transaction;
-import gangway.planner.syntax.DataStatement;
+import gangway.sql.syntax.DataStatement;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;

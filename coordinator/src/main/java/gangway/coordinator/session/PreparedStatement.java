@@ -9,7 +9,7 @@ import gangway.columnar.SqlState;
 import gangway.coordinator.query.AnalyzedQuery;
 import gangway.coordinator.query.ResultColumn;
 import gangway.plan.catalog.VirtualTableDefinition;
-import gangway.planner.syntax.Statement;
+import gangway.sql.syntax.Statement;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

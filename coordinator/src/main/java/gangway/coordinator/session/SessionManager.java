@@ -18,8 +18,8 @@ import gangway.coordinator.execution.QuerySpecification;
 import gangway.coordinator.query.AnalyzedQuery;
 import gangway.coordinator.query.QueryInvocation;
 import gangway.coordinator.query.QueryRunner;
-import gangway.coordinator.security.AuditLog;
 import gangway.coordinator.security.Identity;
+import gangway.coordinator.security.StatementAuditLog;
 import gangway.coordinator.state.CatalogView;
 import gangway.coordinator.state.CoordinatorServices;
 import gangway.coordinator.state.SessionClient;
@@ -27,9 +27,9 @@ import gangway.coordinator.state.SessionMemory;
 import gangway.coordinator.state.SessionState;
 import gangway.coordinator.state.Setting;
 import gangway.coordinator.state.Settings;
-import gangway.planner.OutputColumn;
 import gangway.planner.PreparedQuery;
-import gangway.planner.syntax.SchemaStatement;
+import gangway.sql.analysis.OutputColumn;
+import gangway.sql.syntax.SchemaStatement;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -85,7 +85,7 @@ public final class SessionManager {
             QueryRunner queries = new QueryRunner(session, directory);
             String sql = statement.sql();
             if (statement.syntax() instanceof SchemaStatement) {
-                AuditLog.logStatement(session.getLatestIdentity(), sql);
+                StatementAuditLog.logStatement(session.getLatestIdentity(), sql);
             }
             switch (statement.syntax()) {
                 case null -> {}

@@ -11,17 +11,17 @@ import gangway.coordinator.query.ExplainStatement;
 import gangway.coordinator.query.QueryRunner;
 import gangway.coordinator.query.ResultColumn;
 import gangway.coordinator.query.StatementResult;
-import gangway.coordinator.security.AuditLog;
+import gangway.coordinator.security.StatementAuditLog;
 import gangway.coordinator.state.SessionState;
 import gangway.coordinator.state.TransactionStatus;
-import gangway.planner.syntax.AdministrationStatement;
-import gangway.planner.syntax.DataStatement;
-import gangway.planner.syntax.NestedStatement;
-import gangway.planner.syntax.Query;
-import gangway.planner.syntax.SchemaStatement;
-import gangway.planner.syntax.SessionStatement;
-import gangway.planner.syntax.SqlParser;
-import gangway.planner.syntax.Statement;
+import gangway.sql.syntax.AdministrationStatement;
+import gangway.sql.syntax.DataStatement;
+import gangway.sql.syntax.NestedStatement;
+import gangway.sql.syntax.Query;
+import gangway.sql.syntax.SchemaStatement;
+import gangway.sql.syntax.SessionStatement;
+import gangway.sql.syntax.SqlParser;
+import gangway.sql.syntax.Statement;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -125,7 +125,7 @@ final class StatementDispatcher {
                                 prepared, parameters, () -> dispatchStatement(prepared, parameters)))
                 : dispatchStatement(prepared, parameters);
         if (prepared.syntax() instanceof SchemaStatement || prepared.syntax() instanceof AdministrationStatement) {
-            AuditLog.logStatement(session.getLatestIdentity(), prepared.sql());
+            StatementAuditLog.logStatement(session.getLatestIdentity(), prepared.sql());
         }
         return result;
     }

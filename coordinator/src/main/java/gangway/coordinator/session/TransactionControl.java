@@ -10,7 +10,7 @@ import gangway.coordinator.state.SessionState;
 import gangway.coordinator.state.Setting;
 import gangway.coordinator.state.Transaction;
 import gangway.coordinator.state.TransactionStatus;
-import gangway.planner.syntax.SessionStatement;
+import gangway.sql.syntax.SessionStatement;
 
 /** Starts and ends a session's transactions, together with the buffered rows and portals that belong to them. */
 final class TransactionControl {

@@ -13,7 +13,7 @@ import gangway.plan.catalog.QualifiedName;
 import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.RelationResolver;
 import gangway.plan.catalog.TableDefinition;
-import gangway.planner.syntax.SqlText;
+import gangway.sql.syntax.SqlText;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -112,7 +112,7 @@ public final class CatalogView implements RelationResolver {
     }
 
     /** Looks up a name as it was written in a statement. */
-    public @Nullable Relation searchRelation(gangway.planner.syntax.QualifiedName name) {
+    public @Nullable Relation searchRelation(gangway.sql.syntax.ObjectName name) {
         String qualifier = getSchemaQualifier(name);
         for (String schema : qualifier == null ? searchPath : List.of(qualifier)) {
             Relation relation = findRelation(new QualifiedName(schema, name.getName()));
@@ -123,7 +123,7 @@ public final class CatalogView implements RelationResolver {
         return null;
     }
 
-    public Relation requireRelation(gangway.planner.syntax.QualifiedName name) {
+    public Relation requireRelation(gangway.sql.syntax.ObjectName name) {
         Relation relation = searchRelation(name);
         if (relation == null) {
             throw SqlText.createError(
@@ -132,7 +132,7 @@ public final class CatalogView implements RelationResolver {
         return relation;
     }
 
-    public TableDefinition requireTable(gangway.planner.syntax.QualifiedName name) {
+    public TableDefinition requireTable(gangway.sql.syntax.ObjectName name) {
         if (requireRelation(name) instanceof TableDefinition table) {
             return table;
         }
@@ -160,7 +160,7 @@ public final class CatalogView implements RelationResolver {
     }
 
     /** Returns the schema that {@code name} states, if any, after checking the database that it states. */
-    public static @Nullable String getSchemaQualifier(gangway.planner.syntax.QualifiedName name) {
+    public static @Nullable String getSchemaQualifier(gangway.sql.syntax.ObjectName name) {
         List<String> parts = name.parts();
         if (parts.size() > 3 || (parts.size() == 3 && !parts.getFirst().equals(DATABASE_NAME))) {
             throw SqlText.createUnsupported("the cross-database reference \"%s\"".formatted(name), name.position());

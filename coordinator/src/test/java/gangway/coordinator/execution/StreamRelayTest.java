@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gangway.plan.Stage;
 import gangway.plan.node.PlanNode;
-import gangway.rpc.query.StreamId;
-import gangway.rpc.query.StreamMessage.EndMarker;
-import gangway.rpc.query.StreamMessage.StreamClose;
-import gangway.rpc.query.StreamMessage.StreamCredit;
-import gangway.rpc.query.StreamMessage.StreamData;
+import gangway.rpc.stream.StreamId;
+import gangway.rpc.stream.StreamMessage.EndMarker;
+import gangway.rpc.stream.StreamMessage.StreamClose;
+import gangway.rpc.stream.StreamMessage.StreamCredit;
+import gangway.rpc.stream.StreamMessage.StreamData;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -8,7 +8,7 @@ import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.coordinator.state.Cancellation;
 import gangway.coordinator.state.SessionMemory;
-import gangway.rpc.quota.SharedResource;
+import gangway.node.quota.SharedResource;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

@@ -4,7 +4,7 @@ import gangway.columnar.DataType;
 import gangway.columnar.TextVector;
 import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
-import gangway.engine.vector.Texts;
+import gangway.engine.vector.TextVectors;
 import java.io.ByteArrayOutputStream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,8 +48,8 @@ final class StringConcatenationAccumulator extends ObjectStateAccumulator<ByteAr
     }
 
     private void appendText(ByteArrayOutputStream state, Vector text, int rowIndex) {
-        TextVector entries = Texts.getEntries(text);
-        int entryIndex = Texts.getEntryIndex(text, rowIndex);
+        TextVector entries = TextVectors.getEntries(text);
+        int entryIndex = TextVectors.getEntryIndex(text, rowIndex);
         state.write(entries.bytes(), entries.offsets()[entryIndex], entries.getLength(entryIndex));
         textBytes += entries.getLength(entryIndex);
     }

@@ -4,7 +4,7 @@ import gangway.columnar.DataType;
 import gangway.columnar.TextVector;
 import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
-import gangway.engine.vector.Texts;
+import gangway.engine.vector.TextVectors;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -23,8 +23,8 @@ final class TextExtremumAccumulator extends ObjectStateAccumulator<byte[]> imple
         if (arguments[0].isNull(rowIndex)) {
             return state;
         }
-        TextVector entries = Texts.getEntries(arguments[0]);
-        int entryIndex = Texts.getEntryIndex(arguments[0], rowIndex);
+        TextVector entries = TextVectors.getEntries(arguments[0]);
+        int entryIndex = TextVectors.getEntryIndex(arguments[0], rowIndex);
         int start = entries.offsets()[entryIndex];
         int end = entries.offsets()[entryIndex + 1];
         if (state != null && sign * Arrays.compareUnsigned(entries.bytes(), start, end, state, 0, state.length) <= 0) {

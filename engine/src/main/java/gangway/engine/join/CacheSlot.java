@@ -29,10 +29,10 @@ record CacheSlot(BuildCache cache, Key key) {
             int probeColumnCount,
             boolean hasSummaries) {}
 
-    record Build(JoinTable table, List<@Nullable KeySummary> summaries) {
+    record Build(JoinTable table, List<@Nullable BuildKeySummary> summaries) {
         long getRetainedBytes() {
             long retainedBytes = table.getRetainedBytes();
-            for (KeySummary summary : summaries) {
+            for (BuildKeySummary summary : summaries) {
                 retainedBytes += summary == null ? 0 : summary.getRetainedBytes();
             }
             return retainedBytes;
@@ -82,7 +82,7 @@ record CacheSlot(BuildCache cache, Key key) {
 
     void storeBuild(Build build) {
         long keyBytes = key.domains.stream()
-                .mapToLong(domain -> KeySummary.estimateBytes(domain.domain()))
+                .mapToLong(domain -> BuildKeySummary.estimateBytes(domain.domain()))
                 .sum();
         cache.storeValue(key, build, keyBytes + build.getRetainedBytes());
     }

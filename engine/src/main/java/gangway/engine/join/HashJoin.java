@@ -52,7 +52,7 @@ public final class HashJoin {
     private volatile @Nullable SpilledSides spilled;
 
     /** One for each element of {@link #getFilteredColumns}, or none. */
-    private final List<@Nullable KeySummary> summaries = new ArrayList<>();
+    private final List<@Nullable BuildKeySummary> summaries = new ArrayList<>();
 
     private @Nullable PartitionedTable partitionedTable;
     private boolean emitsPositions;
@@ -98,8 +98,8 @@ public final class HashJoin {
     }
 
     /** Returns a filter that drops every build row if the table came from the cache, otherwise null. */
-    public @Nullable KeySummary findBuildFilter() {
-        return cachedBuild == null ? null : new KeySummary(new ValueDomain.AnyOf(List.of()), null);
+    public @Nullable BuildKeySummary findBuildFilter() {
+        return cachedBuild == null ? null : new BuildKeySummary(new ValueDomain.AnyOf(List.of()), null);
     }
 
     public Operator createBuildCollector(Driver driver) {
@@ -179,7 +179,7 @@ public final class HashJoin {
      * Returns the values outside which the column at {@code index} of {@link #getFilteredColumns} cannot affect the output, or null
      * if unknown. Valid after {@link #finishBuild}.
      */
-    public @Nullable KeySummary findSummary(int index) {
+    public @Nullable BuildKeySummary findSummary(int index) {
         return summaries.isEmpty() ? null : summaries.get(index);
     }
 
@@ -263,10 +263,10 @@ public final class HashJoin {
             summaries.add(
                     key.nullsEqual()
                             ? null
-                            : KeySummary.summarizeColumn(type, rows, key.buildColumn(), bitmap, buildsWholeTable));
+                            : BuildKeySummary.summarizeColumn(type, rows, key.buildColumn(), bitmap, buildsWholeTable));
         }
         for (JoinInequality inequality : layout.inequalities) {
-            summaries.add(KeySummary.summarizeBound(inequality, rows.getRange(layout.getBuildColumn(inequality))));
+            summaries.add(BuildKeySummary.summarizeBound(inequality, rows.getRange(layout.getBuildColumn(inequality))));
         }
     }
 

@@ -10,7 +10,7 @@ import gangway.columnar.TypeKind;
 import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
 import gangway.engine.vector.Selections;
-import gangway.engine.vector.Texts;
+import gangway.engine.vector.TextVectors;
 import org.jspecify.annotations.Nullable;
 
 /** The value that one column of a {@link DependentKeyTable} has in each key. Not thread-safe. */
@@ -45,7 +45,7 @@ final class DependentColumn {
         }
         equalEntries = Longs.ensureCapacity(equalEntries, firstId + count, firstId);
         for (int index = 0; index < count; index++) {
-            equalEntries[firstId + index] = sourceTag + Texts.getEntryIndex(column, newRows[index]);
+            equalEntries[firstId + index] = sourceTag + TextVectors.getEntryIndex(column, newRows[index]);
         }
     }
 
@@ -88,7 +88,7 @@ final class DependentColumn {
     }
 
     private boolean matchesStrings(TextVector strings, Vector column, int[] ids, int rowCount) {
-        TextVector entries = Texts.getEntries(column);
+        TextVector entries = TextVectors.getEntries(column);
         int[] entryIndexes = column instanceof DictionaryVector encoded ? encoded.codes() : Selections.getIdentity();
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             long entry = sourceTag + entryIndexes[rowIndex];

@@ -11,7 +11,7 @@ import gangway.columnar.LongVector;
 import gangway.columnar.TextVector;
 import gangway.columnar.Values;
 import gangway.columnar.Vector;
-import gangway.engine.vector.Texts;
+import gangway.engine.vector.TextVectors;
 import gangway.plan.node.SortKey;
 import java.util.List;
 
@@ -49,11 +49,11 @@ public final class RowComparator {
             return Values.compareDoubles(doubles.values()[leftRow], ((DoubleVector) right).values()[rightRow]);
         }
         if (left instanceof TextVector || left instanceof DictionaryVector) {
-            return Texts.compareTexts(
-                    Texts.getEntries(left),
-                    Texts.getEntryIndex(left, leftRow),
-                    Texts.getEntries(right),
-                    Texts.getEntryIndex(right, rightRow));
+            return TextVectors.compareTexts(
+                    TextVectors.getEntries(left),
+                    TextVectors.getEntryIndex(left, leftRow),
+                    TextVectors.getEntries(right),
+                    TextVectors.getEntryIndex(right, rightRow));
         }
         if (left instanceof DecimalVector leftDecimals && right instanceof DecimalVector rightDecimals) {
             Decimal leftValue = new Decimal().loadRow(leftDecimals, leftRow);

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class AggregateEvaluator implements WindowEvaluator {
     private final RowCursor cursor;
-    private final Frame frame;
+    private final FrameRanges frame;
     private final Accumulator accumulator;
     private final MemoryReservation memory;
     private final @Nullable SlidingAggregate sliding;
@@ -30,7 +30,7 @@ final class AggregateEvaluator implements WindowEvaluator {
     private int[] groupStarts = {};
     private int[] groupEnds = {};
 
-    AggregateEvaluator(AggregateCall call, RowCursor cursor, Frame frame, Driver driver) {
+    AggregateEvaluator(AggregateCall call, RowCursor cursor, FrameRanges frame, Driver driver) {
         this.cursor = cursor;
         this.frame = frame;
         RowPages pages = cursor.rows.pages();
@@ -111,7 +111,7 @@ final class AggregateEvaluator implements WindowEvaluator {
     }
 
     private void addFrame(int group) {
-        for (int rangeIndex = 0; rangeIndex < Frame.RANGE_COUNT; rangeIndex++) {
+        for (int rangeIndex = 0; rangeIndex < FrameRanges.RANGE_COUNT; rangeIndex++) {
             if (tree == null) {
                 rowFeeder.addRange(group, frame.getStart(rangeIndex), frame.getEnd(rangeIndex));
             } else {

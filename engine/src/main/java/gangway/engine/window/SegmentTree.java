@@ -31,7 +31,7 @@ final class SegmentTree {
         }
     }
 
-    /** Queues one of the ranges of a {@link Frame} for {@code group}. */
+    /** Queues one of the ranges of a {@link FrameRanges} for {@code group}. */
     void addRange(int group, int rangeIndex, int rangeStart, int rangeEnd) {
         int start = rangeStart;
         int end = rangeEnd;
@@ -85,7 +85,7 @@ final class SegmentTree {
     }
 
     private RangeFeeder[] createFeeders(PagedRows states) {
-        RangeFeeder[] feeders = new RangeFeeder[Frame.RANGE_COUNT];
+        RangeFeeder[] feeders = new RangeFeeder[FrameRanges.RANGE_COUNT];
         Arrays.setAll(feeders, _ -> createFeeder(states));
         return feeders;
     }

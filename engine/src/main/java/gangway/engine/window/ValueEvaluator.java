@@ -19,14 +19,14 @@ final class ValueEvaluator implements WindowEvaluator {
 
     private final WindowCall.Builtin call;
     private final RowCursor cursor;
-    private final Frame frame;
+    private final FrameRanges frame;
     private final Gatherer[] gatherers;
     private final VectorBuilder results;
     private int[] positions = {};
     private int[] currentPositions = {};
     private boolean[] isMissing = {};
 
-    ValueEvaluator(WindowCall.Builtin call, RowCursor cursor, Frame frame) {
+    ValueEvaluator(WindowCall.Builtin call, RowCursor cursor, FrameRanges frame) {
         this.call = call;
         this.cursor = cursor;
         this.frame = frame;

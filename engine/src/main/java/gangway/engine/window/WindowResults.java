@@ -70,7 +70,7 @@ final class WindowResults {
     }
 
     private WindowEvaluator createEvaluator(WindowCall call, Driver driver) {
-        Frame frame = new Frame(call.frame(), node.orderBy(), cursor, driver.context());
+        FrameRanges frame = new FrameRanges(call.frame(), node.orderBy(), cursor, driver.context());
         return switch (call) {
             case WindowCall.Aggregated aggregated -> new AggregateEvaluator(aggregated.call(), cursor, frame, driver);
             case WindowCall.Builtin builtin ->

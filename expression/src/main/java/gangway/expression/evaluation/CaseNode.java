@@ -5,7 +5,7 @@ import gangway.columnar.DataType;
 import gangway.columnar.LongVector;
 import gangway.columnar.Vector;
 import gangway.expression.kernel.BranchSelector;
-import gangway.expression.kernel.Buffers;
+import gangway.expression.kernel.KernelBuffers;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -14,8 +14,8 @@ final class CaseNode implements Node {
     private final Operand[] conditions;
     private final Operand[] results;
     private final BranchSelector selector;
-    private final Buffers buffers = new Buffers();
-    private final Buffers conditionBuffers = new Buffers();
+    private final KernelBuffers buffers = new KernelBuffers();
+    private final KernelBuffers conditionBuffers = new KernelBuffers();
 
     CaseNode(Operand[] conditions, Operand[] results, DataType type) {
         this.conditions = conditions;
@@ -45,7 +45,7 @@ final class CaseNode implements Node {
                 : BranchSelector.excludeOthers(choices, branchIndex, excluded, batch.rowCount(), buffers);
         Vector result = operand.node().evaluate(batch, skipped);
         // The next branch overwrites the flags of skipped, so the result must not refer to them.
-        return Buffers.isSameArray(result.nulls(), skipped) ? result.withNulls(null) : result;
+        return KernelBuffers.isSameArray(result.nulls(), skipped) ? result.withNulls(null) : result;
     }
 
     /** Moves the rows that have reached {@code branchIndex} and fail its condition on to the next branch. */

@@ -5,14 +5,14 @@ import gangway.columnar.DataType;
 import gangway.columnar.Vector;
 import gangway.expression.kernel.BooleanKernels;
 import gangway.expression.kernel.BranchSelector;
-import gangway.expression.kernel.Buffers;
+import gangway.expression.kernel.KernelBuffers;
 import org.jspecify.annotations.Nullable;
 
 /** {@code COALESCE}. */
 final class CoalesceNode implements Node {
     private final Operand[] operands;
     private final BranchSelector selector;
-    private final Buffers buffers = new Buffers();
+    private final KernelBuffers buffers = new KernelBuffers();
 
     CoalesceNode(Operand[] operands, DataType type) {
         this.operands = operands;
@@ -22,7 +22,7 @@ final class CoalesceNode implements Node {
     @Override
     public Vector evaluate(Batch batch, boolean @Nullable [] excluded) {
         Vector first = operands[0].node().evaluate(batch, excluded);
-        if (first.nulls() == null || Buffers.isSameArray(first.nulls(), excluded) || operands.length == 1) {
+        if (first.nulls() == null || KernelBuffers.isSameArray(first.nulls(), excluded) || operands.length == 1) {
             return first;
         }
         int rowCount = batch.rowCount();
@@ -34,7 +34,7 @@ final class CoalesceNode implements Node {
                     ? excluded
                     : BranchSelector.excludeOthers(choices, index, excluded, rowCount, buffers);
             Vector result = operands[index].node().evaluate(batch, skipped);
-            boolean[] nulls = Buffers.isSameArray(result.nulls(), skipped) ? null : result.nulls();
+            boolean[] nulls = KernelBuffers.isSameArray(result.nulls(), skipped) ? null : result.nulls();
             boolean isLast = index == operands.length - 1;
             if (nulls != null && !isLast) {
                 advanceNullRows(nulls, index, choices, rowCount);

@@ -9,7 +9,7 @@ import gangway.columnar.TextVector;
 import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
 import gangway.expression.Expression.Constant;
-import gangway.expression.kernel.Buffers;
+import gangway.expression.kernel.KernelBuffers;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +26,7 @@ final class ConstantNode implements Node {
     @Override
     public Vector evaluate(Batch batch, boolean @Nullable [] excluded) {
         if (vector == null || capacity < batch.rowCount()) {
-            capacity = Buffers.getCapacity(batch.rowCount());
+            capacity = KernelBuffers.getCapacity(batch.rowCount());
             vector = repeatValue();
         }
         return vector;

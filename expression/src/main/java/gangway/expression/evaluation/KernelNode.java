@@ -2,8 +2,8 @@ package gangway.expression.evaluation;
 
 import gangway.columnar.Batch;
 import gangway.columnar.Vector;
-import gangway.expression.kernel.Buffers;
 import gangway.expression.kernel.Kernel;
+import gangway.expression.kernel.KernelBuffers;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates the arguments and applies a kernel. A strict kernel skips the rows in which an argument is NULL. */
@@ -12,7 +12,7 @@ final class KernelNode implements Node {
     private final boolean isStrict;
     private final Node[] arguments;
     private final Vector[] vectors;
-    private final Buffers buffers = new Buffers();
+    private final KernelBuffers buffers = new KernelBuffers();
 
     KernelNode(Kernel kernel, boolean isStrict, Node... arguments) {
         this.kernel = kernel;

@@ -5,7 +5,7 @@ import gangway.columnar.LongVector;
 import gangway.columnar.Vector;
 import gangway.expression.kernel.BooleanKernels;
 import gangway.expression.kernel.BranchSelector;
-import gangway.expression.kernel.Buffers;
+import gangway.expression.kernel.KernelBuffers;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -14,8 +14,8 @@ final class LogicalNode implements Node {
     private final boolean isConjunction;
     private final OperandOrder order;
     private final boolean isNullFalse;
-    private final Buffers resultBuffers = new Buffers();
-    private final Buffers operandBuffers = new Buffers();
+    private final KernelBuffers resultBuffers = new KernelBuffers();
+    private final KernelBuffers operandBuffers = new KernelBuffers();
 
     /** {@code isNullFalse} allows false in place of NULL, for a consumer that only tests for true. */
     LogicalNode(boolean isConjunction, OperandOrder order, boolean isNullFalse) {
@@ -39,7 +39,7 @@ final class LogicalNode implements Node {
                     ? excluded
                     : BranchSelector.excludeOthers(undecided, 1, excluded, rowCount, operandBuffers);
             LongVector operand = (LongVector) next.node().evaluate(batch, skipped);
-            boolean[] nulls = Buffers.isSameArray(operand.nulls(), skipped) ? null : operand.nulls();
+            boolean[] nulls = KernelBuffers.isSameArray(operand.nulls(), skipped) ? null : operand.nulls();
             long[] values = operandBuffers.replaceNulls(
                     operand.withNulls(nulls), isConjunction && !isNullFalse ? 1 : 0, rowCount);
             decideRows(values, isConjunction ? 0 : 1, undecided, rowCount);

@@ -16,8 +16,8 @@ import gangway.expression.EvaluationContext;
 import gangway.expression.Expression;
 import gangway.expression.Expressions;
 import gangway.expression.function.RowFailures;
-import gangway.expression.kernel.Buffers;
 import gangway.expression.kernel.Casts;
+import gangway.expression.kernel.KernelBuffers;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -56,8 +56,8 @@ final class MemoizingNode implements Node {
     private final EvaluationContext context;
     private final VectorBuilder missingKeys;
     private final Gatherer gatherer;
-    private final Buffers buffers = new Buffers();
-    private final Buffers missingBuffers = new Buffers();
+    private final KernelBuffers buffers = new KernelBuffers();
+    private final KernelBuffers missingBuffers = new KernelBuffers();
     private long reservedBytes = UNRESERVED_BYTES;
     private Memo memo;
 
@@ -67,14 +67,14 @@ final class MemoizingNode implements Node {
         final MemoizedResults results = new MemoizedResults(type);
 
         @Nullable
-        KeyIndex index;
+        MemoIndex index;
 
         /** The result for each code, if all are known and none is NULL or text. It saves one of a row's two lookups. */
         @Nullable
         Vector resultsByCode;
 
         long rowCount;
-        int nullKeyEntry = KeyIndex.MISSING;
+        int nullKeyEntry = MemoIndex.MISSING;
         boolean hasNullForValue;
         boolean isCompleted;
         boolean isAbandoned;
@@ -103,7 +103,7 @@ final class MemoizingNode implements Node {
     public Vector evaluate(Batch batch, boolean @Nullable [] excluded) {
         int rowCount = batch.rowCount();
         Vector keys = key.evaluate(batch, excluded);
-        KeyIndex index = prepareIndex(keys, rowCount);
+        MemoIndex index = prepareIndex(keys, rowCount);
         if (memo.resultsByCode != null
                 && keys instanceof DictionaryVector encoded
                 && (keys.nulls() == null || memo.nullKeyEntry == MemoizedResults.NULL_ENTRY)) {
@@ -124,7 +124,7 @@ final class MemoizingNode implements Node {
     }
 
     /** Returns null if this batch is to be evaluated by row. */
-    private @Nullable KeyIndex prepareIndex(Vector keys, int rowCount) {
+    private @Nullable MemoIndex prepareIndex(Vector keys, int rowCount) {
         Dictionary dictionary = keys instanceof DictionaryVector encoded ? encoded.dictionary() : null;
         if (dictionary == null && !(keys instanceof LongVector)) {
             return null;
@@ -140,7 +140,7 @@ final class MemoizingNode implements Node {
             return null;
         }
         if (memo.index == null) {
-            memo.index = dictionary == null ? new KeyIndex.OfLongs(maxKeyCount) : new KeyIndex.OfCodes(dictionary);
+            memo.index = dictionary == null ? new MemoIndex.OfLongs(maxKeyCount) : new MemoIndex.OfCodes(dictionary);
         }
         boolean isSmall = size <= rowCount / MIN_ROWS_PER_KEY;
         boolean needsStableDictionary = type.getRepresentation() == TypeKind.Representation.TEXT
@@ -153,7 +153,7 @@ final class MemoizingNode implements Node {
     }
 
     /** Writes each row's entry to {@link #buffers}, and returns whether none is missing. */
-    private boolean findEntries(KeyIndex index, Vector keys, boolean @Nullable [] excluded, int rowCount) {
+    private boolean findEntries(MemoIndex index, Vector keys, boolean @Nullable [] excluded, int rowCount) {
         int[] entries = buffers.getInts(rowCount);
         index.findEntries(keys, rowCount, entries);
         boolean[] keyNulls = keys.nulls();
@@ -163,20 +163,20 @@ final class MemoizingNode implements Node {
         if (excluded != null) {
             FlagLoops.replaceFlagged(entries, excluded, rowCount, MemoizedResults.NULL_ENTRY, entries);
         }
-        return ReductionLoops.findBounds(entries, rowCount).minimum() != KeyIndex.MISSING;
+        return ReductionLoops.findBounds(entries, rowCount).minimum() != MemoIndex.MISSING;
     }
 
     /** Completes the entries of {@link #findEntries}, or returns false if the index is full. */
-    private boolean addMissingKeys(KeyIndex index, Vector keys, boolean @Nullable [] excluded, int rowCount) {
+    private boolean addMissingKeys(MemoIndex index, Vector keys, boolean @Nullable [] excluded, int rowCount) {
         int[] entries = buffers.getInts(rowCount);
         int[] missingRows = missingBuffers.getInts(rowCount);
         int missingCount = 0;
         // A missing key has a provisional entry until its result is known, so a failure leaves the memo unusable.
         memo.isAbandoned = true;
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            if (entries[rowIndex] == KeyIndex.MISSING
+            if (entries[rowIndex] == MemoIndex.MISSING
                     && (keys.isNull(rowIndex) ? memo.nullKeyEntry : index.findEntry(keys, rowIndex))
-                            == KeyIndex.MISSING) {
+                            == MemoIndex.MISSING) {
                 if (index.isFull()) {
                     if (memo.rowCount - rowCount + rowIndex >= (long) MIN_ROWS_PER_KEY * maxKeyCount) {
                         memo = new Memo(null);
@@ -192,7 +192,7 @@ final class MemoizingNode implements Node {
     }
 
     /** Evaluates NULL and the unused entries too, so that no row misses and the result's dictionary stops changing. */
-    private void addAllEntries(KeyIndex index, Dictionary dictionary) {
+    private void addAllEntries(MemoIndex index, Dictionary dictionary) {
         int[] codes = new int[dictionary.getSize()];
         Arrays.setAll(codes, code -> code);
         Vector keys = new DictionaryVector(codes, dictionary, null);
@@ -203,7 +203,7 @@ final class MemoizingNode implements Node {
                 int missingCount = 0;
                 for (int code = start; code < end; code++) {
                     missingCodes[missingCount] = code;
-                    missingCount += index.findEntry(keys, code) == KeyIndex.MISSING ? 1 : 0;
+                    missingCount += index.findEntry(keys, code) == MemoIndex.MISSING ? 1 : 0;
                 }
                 computeResults(index, keys, missingCodes, missingCount);
             }
@@ -221,7 +221,7 @@ final class MemoizingNode implements Node {
         }
     }
 
-    private void computeResults(KeyIndex index, Vector keys, int[] rows, int count) {
+    private void computeResults(MemoIndex index, Vector keys, int[] rows, int count) {
         missingKeys.clear();
         missingKeys.appendSelected(keys, rows, 0, count);
         Vector results = function.evaluate(new Batch(count, missingKeys.build()), null);
@@ -238,7 +238,7 @@ final class MemoizingNode implements Node {
         memo.isAbandoned = retainedBytes > MAX_RESULT_BYTES;
     }
 
-    private void putEntry(KeyIndex index, Vector keys, int rowIndex, int entry) {
+    private void putEntry(MemoIndex index, Vector keys, int rowIndex, int entry) {
         if (keys.isNull(rowIndex)) {
             memo.nullKeyEntry = entry;
         } else {

@@ -15,7 +15,7 @@ public final class ArithmeticKernels {
 
     /** Creates a kernel for integers of {@code kind}, or for the unscaled values of numerics. */
     public static Kernel createLongKernel(ArithmeticOperator operator, TypeKind kind, Kernel fallback) {
-        Buffers buffers = new Buffers();
+        KernelBuffers buffers = new KernelBuffers();
         return (arguments, rowCount, nulls) -> {
             if (arguments[0] instanceof LongVector left && arguments[1] instanceof LongVector right) {
                 long[] results = buffers.getLongs(rowCount);
@@ -53,7 +53,7 @@ public final class ArithmeticKernels {
 
     /** Creates a kernel for {@code %} of integers, or of numerics with the same fixed scale. */
     public static Kernel createRemainderKernel(Kernel fallback) {
-        Buffers buffers = new Buffers();
+        KernelBuffers buffers = new KernelBuffers();
         return (arguments, rowCount, nulls) -> {
             long[] results = buffers.getLongs(rowCount);
             if (!(arguments[0] instanceof LongVector(long[] dividends, boolean[] _))
@@ -71,7 +71,7 @@ public final class ArithmeticKernels {
     }
 
     public static Kernel createFloatKernel(ArithmeticOperator operator, TypeKind kind) {
-        Buffers buffers = new Buffers();
+        KernelBuffers buffers = new KernelBuffers();
         return (arguments, rowCount, nulls) -> {
             double[] left = ((DoubleVector) arguments[0]).values();
             double[] right = ((DoubleVector) arguments[1]).values();
@@ -105,7 +105,7 @@ public final class ArithmeticKernels {
     }
 
     private static Kernel createFloatSignKernel(boolean isAbsolute) {
-        Buffers buffers = new Buffers();
+        KernelBuffers buffers = new KernelBuffers();
         return (arguments, rowCount, nulls) -> {
             double[] values = ((DoubleVector) arguments[0]).values();
             double[] results = buffers.getDoubles(rowCount);
@@ -118,7 +118,7 @@ public final class ArithmeticKernels {
 
     private static Kernel createLongSignKernel(boolean isAbsolute, TypeKind kind, Kernel fallback) {
         long max = Integers.getMaxValue(kind);
-        Buffers buffers = new Buffers();
+        KernelBuffers buffers = new KernelBuffers();
         return (arguments, rowCount, nulls) -> {
             if (!(arguments[0] instanceof LongVector(long[] values, boolean[] _))
                     || !LongLoops.areInRange(values, nulls, rowCount, -max, max)) {

@@ -11,7 +11,7 @@ public final class BooleanKernels {
     private BooleanKernels() {}
 
     public static Kernel createNot() {
-        Buffers buffers = new Buffers();
+        KernelBuffers buffers = new KernelBuffers();
         return (arguments, rowCount, nulls) -> {
             long[] results = buffers.getLongs(rowCount);
             invertValues(((LongVector) arguments[0]).values(), results, rowCount);
@@ -26,7 +26,7 @@ public final class BooleanKernels {
     }
 
     public static Kernel createIsNull() {
-        Buffers buffers = new Buffers();
+        KernelBuffers buffers = new KernelBuffers();
         return (arguments, rowCount, nulls) -> {
             long[] results = buffers.getLongs(rowCount);
             widenFlags(arguments[0].nulls(), results, rowCount);
@@ -45,7 +45,7 @@ public final class BooleanKernels {
 
     /** Creates the kernel of {@code IS [NOT] DISTINCT FROM}. */
     public static Kernel createDistinct(ComparisonOperator operator, ComparisonKernel comparison) {
-        Buffers buffers = new Buffers();
+        KernelBuffers buffers = new KernelBuffers();
         return (arguments, rowCount, nulls) -> {
             boolean[] skipped = buffers.mergeFlags(
                     buffers.mergeFlags(nulls, arguments[0].nulls(), rowCount), arguments[1].nulls(), rowCount);

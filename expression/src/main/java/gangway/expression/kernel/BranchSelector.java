@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 public final class BranchSelector {
     private final Vector[] branchResults;
     private final VectorBuilder builder;
-    private final Buffers buffers = new Buffers();
-    private final Buffers choiceBuffers = new Buffers();
+    private final KernelBuffers buffers = new KernelBuffers();
+    private final KernelBuffers choiceBuffers = new KernelBuffers();
     private final DictionaryMerger dictionaries = new DictionaryMerger();
     private DecimalVector decimals = DecimalVector.EMPTY;
 
@@ -31,7 +31,7 @@ public final class BranchSelector {
 
     /** Returns the flags of the rows that are in {@code excluded} or whose choice is not {@code branchIndex}. */
     public static boolean @Nullable [] excludeOthers(
-            long[] choices, int branchIndex, boolean @Nullable [] excluded, int rowCount, Buffers buffers) {
+            long[] choices, int branchIndex, boolean @Nullable [] excluded, int rowCount, KernelBuffers buffers) {
         boolean[] others = buffers.getFlags(rowCount);
         FlagLoops.flagEqual(choices, rowCount, branchIndex, others);
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {

@@ -43,8 +43,8 @@ public final class ChoiceKernels {
                 ComparisonOperator.EQUAL,
                 call.arguments().getFirst().type(),
                 call.arguments().getLast().type());
-        Buffers buffers = new Buffers();
-        Buffers resultBuffers = new Buffers();
+        KernelBuffers buffers = new KernelBuffers();
+        KernelBuffers resultBuffers = new KernelBuffers();
         return (arguments, rowCount, excluded) -> {
             boolean[] nulls = resultBuffers.getFlags(rowCount);
             FlagLoops.flagEqual(testRows(comparison, arguments, rowCount, excluded, buffers), rowCount, 1, nulls);
@@ -56,7 +56,7 @@ public final class ChoiceKernels {
     private static Kernel createExtremeOfTwo(DataType type, ComparisonOperator replacesResult) {
         ComparisonKernel comparison = new ComparisonKernel(replacesResult, type, type);
         BranchSelector selector = new BranchSelector(type, 2);
-        Buffers buffers = new Buffers();
+        KernelBuffers buffers = new KernelBuffers();
         return (arguments, rowCount, excluded) -> {
             long[] choices = testRows(comparison, arguments, rowCount, excluded, buffers);
             boolean[] resultNulls = arguments[1].nulls();
@@ -75,7 +75,7 @@ public final class ChoiceKernels {
             Vector[] operands,
             int rowCount,
             boolean @Nullable [] excluded,
-            Buffers buffers) {
+            KernelBuffers buffers) {
         boolean[] nulls = buffers.mergeFlags(
                 buffers.mergeFlags(excluded, operands[0].nulls(), rowCount), operands[1].nulls(), rowCount);
         return buffers.replaceNulls(comparison.apply(operands, rowCount, nulls), 0, rowCount);

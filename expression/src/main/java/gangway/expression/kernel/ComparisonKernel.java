@@ -23,7 +23,7 @@ public final class ComparisonKernel implements Kernel {
     /** Bits 0, 1 and 2 hold the results for less, equal and greater. */
     private final int resultBits;
 
-    private final Buffers buffers = new Buffers();
+    private final KernelBuffers buffers = new KernelBuffers();
     private @Nullable Kernel decimalKernel;
 
     public ComparisonKernel(ComparisonOperator operator, DataType leftType, DataType rightType) {

@@ -36,7 +36,7 @@ public final class DateTimeKernels {
 
     /** Creates a kernel for the microseconds of its second argument. It uses {@code fallback} for months and huge intervals. */
     public static Kernel createIntervalEpoch(Kernel fallback) {
-        Buffers buffers = new Buffers();
+        KernelBuffers buffers = new KernelBuffers();
         return (arguments, rowCount, nulls) -> {
             long[] results = buffers.getLongs(rowCount);
             return convertToMicros((IntervalVector) arguments[1], rowCount, results)
@@ -47,7 +47,7 @@ public final class DateTimeKernels {
 
     /** Creates a kernel that adds or subtracts intervals without months, in a zone whose days all have 24 hours. */
     public static Kernel createIntervalAddition(ArithmeticOperator operator, Kernel fallback) {
-        Buffers buffers = new Buffers();
+        KernelBuffers buffers = new KernelBuffers();
         return (arguments, rowCount, nulls) -> {
             long[] timestamps = ((LongVector) arguments[0]).values();
             long[] results = buffers.getLongs(rowCount);
@@ -66,7 +66,7 @@ public final class DateTimeKernels {
     }
 
     static Kernel createDateToTimestamp(Kernel fallback) {
-        Buffers buffers = new Buffers();
+        KernelBuffers buffers = new KernelBuffers();
         return (arguments, rowCount, nulls) -> {
             long[] dates = ((LongVector) arguments[0]).values();
             if (!LongLoops.areInRange(dates, nulls, rowCount, DateTimes.MIN_DATE, DateTimes.TIMESTAMP_END_DATE - 1)) {
@@ -79,7 +79,7 @@ public final class DateTimeKernels {
     }
 
     static Kernel createTimestampToDate() {
-        Buffers buffers = new Buffers();
+        KernelBuffers buffers = new KernelBuffers();
         return (arguments, rowCount, nulls) -> {
             long[] timestamps = ((LongVector) arguments[0]).values();
             long[] dates = buffers.getLongs(rowCount);

@@ -27,8 +27,8 @@ final class DecimalDivider implements DecimalKernel.BatchFunction {
 
     private static final long GROUP_BASE = 10_000;
 
-    private final Buffers dividendBuffers = new Buffers();
-    private final Buffers divisorBuffers = new Buffers();
+    private final KernelBuffers dividendBuffers = new KernelBuffers();
+    private final KernelBuffers divisorBuffers = new KernelBuffers();
 
     @Override
     public Coverage apply(DecimalVector first, DecimalVector second, int rowCount, DecimalVector results) {

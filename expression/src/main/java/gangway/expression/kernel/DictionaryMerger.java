@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class DictionaryMerger {
     private static final int MAX_DICTIONARY_BYTES = 16 << 10;
 
-    private final Buffers buffers = new Buffers();
+    private final KernelBuffers buffers = new KernelBuffers();
     private List<Dictionary> sources = List.of();
     private int[] firstCodes = {};
     private @Nullable Dictionary merged;

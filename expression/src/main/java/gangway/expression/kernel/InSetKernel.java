@@ -22,7 +22,7 @@ public final class InSetKernel implements Kernel {
 
     private final DataType type;
     private final Object[] members;
-    private final Buffers buffers = new Buffers();
+    private final KernelBuffers buffers = new KernelBuffers();
 
     /** Rejects most values before the binary search. */
     private final BitSet memberHashes = new BitSet();

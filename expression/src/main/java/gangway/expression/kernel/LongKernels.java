@@ -10,7 +10,7 @@ public final class LongKernels {
 
     /** Applies {@code operator} to the argument at {@code argumentIndex}; the other arguments are constants. */
     public static Kernel createUnary(int argumentIndex, LongUnaryOperator operator) {
-        Buffers buffers = new Buffers();
+        KernelBuffers buffers = new KernelBuffers();
         return (arguments, rowCount, nulls) -> {
             long[] values = ((LongVector) arguments[argumentIndex]).values();
             long[] results = buffers.getLongs(rowCount);
@@ -24,7 +24,7 @@ public final class LongKernels {
     }
 
     public static Kernel createBinary(LongBinaryOperator operator) {
-        Buffers buffers = new Buffers();
+        KernelBuffers buffers = new KernelBuffers();
         return (arguments, rowCount, nulls) -> {
             long[] left = ((LongVector) arguments[0]).values();
             long[] right = ((LongVector) arguments[1]).values();

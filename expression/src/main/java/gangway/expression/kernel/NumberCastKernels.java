@@ -68,7 +68,7 @@ final class NumberCastKernels {
     }
 
     private static Kernel createDecimalToDouble(Kernel fallback) {
-        Buffers buffers = new Buffers();
+        KernelBuffers buffers = new KernelBuffers();
         return (arguments, rowCount, nulls) -> {
             if (!(arguments[0] instanceof DecimalVector decimals)) {
                 return fallback.apply(arguments, rowCount, nulls);
@@ -129,7 +129,7 @@ final class NumberCastKernels {
         long max = isNumeric ? Numerics.getMaxUnscaledValue(target) : Integers.getMaxValue(target.kind());
         long min = isNumeric ? -max : Integers.getMinValue(target.kind());
         long factor = Numerics.getPowerOfTen(Math.abs(addedDigitCount));
-        Buffers buffers = new Buffers();
+        KernelBuffers buffers = new KernelBuffers();
         return (arguments, rowCount, nulls) -> {
             if (arguments[0] instanceof LongVector source) {
                 long[] results = buffers.getLongs(rowCount);
@@ -151,7 +151,7 @@ final class NumberCastKernels {
 
     private static Kernel createScaledToDouble(int scale, Kernel fallback) {
         double divisor = (double) Numerics.getPowerOfTen(scale);
-        Buffers buffers = new Buffers();
+        KernelBuffers buffers = new KernelBuffers();
         return (arguments, rowCount, nulls) -> {
             if (!(arguments[0] instanceof LongVector(long[] values, boolean[] _))
                     || (scale > 0

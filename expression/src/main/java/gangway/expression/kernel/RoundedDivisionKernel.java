@@ -30,7 +30,7 @@ public final class RoundedDivisionKernel implements Kernel {
     private final Kernel rounding;
     private final Decimal dividend = new Decimal();
     private final Decimal divisor = new Decimal();
-    private final Buffers buffers = new Buffers();
+    private final KernelBuffers buffers = new KernelBuffers();
 
     /** {@code cast} must satisfy {@link #canCompute}, and {@code division} is the kernel of its operand. */
     public RoundedDivisionKernel(Cast cast, Kernel division, EvaluationContext context) {

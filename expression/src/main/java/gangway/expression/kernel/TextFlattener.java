@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** Gives a kernel that scans all bytes of a batch at once the strings that it needs, contiguously. Not thread-safe. */
 final class TextFlattener {
     private final OutputBuffer output = new OutputBuffer();
-    private final Buffers buffers = new Buffers();
+    private final KernelBuffers buffers = new KernelBuffers();
     private final Row row;
 
     /** {@code row} accounts for the memory. */

@@ -19,7 +19,7 @@ public final class TextKernels {
 
     public static Kernel createLike(LikePattern pattern, Row row) {
         TextFlattener flattener = new TextFlattener(row);
-        Buffers buffers = new Buffers();
+        KernelBuffers buffers = new KernelBuffers();
         return (arguments, rowCount, nulls) -> {
             long[] results = buffers.getLongs(rowCount);
             Arrays.fill(results, 0, rowCount, 0);
@@ -39,7 +39,7 @@ public final class TextKernels {
         Supplier<Regex> compiled = Suppliers.memoize(compiler::get);
         TextFlattener flattener = new TextFlattener(row);
         CaseConverter converter = CaseConverter.createToLower();
-        Buffers buffers = new Buffers();
+        KernelBuffers buffers = new KernelBuffers();
         return (arguments, rowCount, nulls) -> {
             long[] results = buffers.getLongs(rowCount);
             if (IntStream.range(0, rowCount).allMatch(rowIndex -> nulls != null && nulls[rowIndex])) {
@@ -74,7 +74,7 @@ public final class TextKernels {
 
     /** Creates a kernel that turns indexes into a vector of {@code dictionary}'s entries. */
     public static Kernel createLookup(Dictionary dictionary) {
-        Buffers buffers = new Buffers();
+        KernelBuffers buffers = new KernelBuffers();
         return (arguments, rowCount, nulls) -> {
             long[] indexes = ((LongVector) arguments[0]).values();
             int[] codes = buffers.getInts(rowCount);

@@ -18,7 +18,7 @@ public final class UnboxedKernels {
     private UnboxedKernels() {}
 
     public static Kernel createLongKernel(Row row, ToLongFunction<Row> function) {
-        Buffers buffers = new Buffers();
+        KernelBuffers buffers = new KernelBuffers();
         return (arguments, rowCount, nulls) -> {
             row.setVectors(arguments);
             long[] results = buffers.getLongs(rowCount);
@@ -33,7 +33,7 @@ public final class UnboxedKernels {
     }
 
     public static Kernel createDoubleKernel(Row row, ToDoubleFunction<Row> function) {
-        Buffers buffers = new Buffers();
+        KernelBuffers buffers = new KernelBuffers();
         return (arguments, rowCount, nulls) -> {
             row.setVectors(arguments);
             double[] results = buffers.getDoubles(rowCount);
@@ -48,7 +48,7 @@ public final class UnboxedKernels {
     }
 
     public static Kernel createTextKernel(Row row, TextFunction function) {
-        Buffers buffers = new Buffers();
+        KernelBuffers buffers = new KernelBuffers();
         OutputBuffer output = new OutputBuffer();
         return (arguments, rowCount, nulls) -> {
             row.setVectors(arguments);

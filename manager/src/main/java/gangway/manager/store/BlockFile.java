@@ -6,7 +6,7 @@ import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import gangway.control.protocol.LogEntry;
-import gangway.rpc.node.StartupException;
+import gangway.node.options.StartupException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;

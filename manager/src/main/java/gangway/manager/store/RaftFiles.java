@@ -10,10 +10,10 @@ import gangway.manager.raft.RaftEntry;
 import gangway.manager.raft.RaftStorage;
 import gangway.manager.raft.Snapshot;
 import gangway.manager.raft.StoredState;
-import gangway.manager.store.LogRecord.Block;
-import gangway.manager.store.LogRecord.Entries;
-import gangway.manager.store.LogRecord.Header;
-import gangway.manager.store.LogRecord.StateChange;
+import gangway.manager.store.LogFileRecord.Block;
+import gangway.manager.store.LogFileRecord.Entries;
+import gangway.manager.store.LogFileRecord.Header;
+import gangway.manager.store.LogFileRecord.StateChange;
 import gangway.rpc.codec.Codec;
 import java.io.Closeable;
 import java.io.IOException;
@@ -43,7 +43,7 @@ public final class RaftFiles implements RaftStorage, Closeable {
     private final Path lengthFile;
     private final Path snapshotFile;
     private final List<String> members;
-    private final List<LogRecord> unflushedRecords = new ArrayList<>();
+    private final List<LogFileRecord> unflushedRecords = new ArrayList<>();
     private LogPosition snapshotPosition = LogPosition.START;
     private @Nullable BlockFile openLog;
     private @Nullable LengthFile openLength;
@@ -69,7 +69,7 @@ public final class RaftFiles implements RaftStorage, Closeable {
         HardState hardState = HardState.INITIAL;
         List<RaftEntry> entries = new ArrayList<>();
         for (byte[] payload : logBlocks.payloads()) {
-            for (LogRecord record : BLOCK_CODEC.decode(payload).records()) {
+            for (LogFileRecord record : BLOCK_CODEC.decode(payload).records()) {
                 switch (record) {
                     case Header storedHeader -> header = storedHeader;
                     case StateChange change -> hardState = change.hardState();

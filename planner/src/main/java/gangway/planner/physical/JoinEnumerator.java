@@ -8,7 +8,7 @@ import gangway.expression.Expression.ColumnReference;
 import gangway.planner.cost.Cardinality;
 import gangway.planner.cost.Costs;
 import gangway.planner.physical.JoinGraph.Edge;
-import gangway.planner.rewrite.Predicates;
+import gangway.sql.algebra.Predicates;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

@@ -9,7 +9,7 @@ import gangway.expression.Expression.Constant;
 import gangway.expression.kernel.CastKernels;
 import gangway.plan.node.AggregateCall;
 import gangway.plan.node.SortKey;
-import gangway.planner.algebra.AggregateComputation;
+import gangway.sql.algebra.AggregateComputation;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.function.UnaryOperator;

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Streams;
 import gangway.expression.Expression;
 import gangway.expression.Expression.ColumnReference;
-import gangway.planner.rewrite.Predicates;
+import gangway.sql.algebra.Predicates;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

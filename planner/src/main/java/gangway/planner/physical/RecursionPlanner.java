@@ -2,8 +2,8 @@ package gangway.planner.physical;
 
 import gangway.expression.Expression;
 import gangway.plan.node.PlanNode;
-import gangway.planner.algebra.QueryNode;
 import gangway.planner.cost.Costs;
+import gangway.sql.algebra.QueryNode;
 
 /**
  * Plans recursive unions. All iterations run in one task, so the resource vector does not depend on their number. The

@@ -2,14 +2,14 @@ package gangway.planner.rewrite;
 
 import gangway.expression.Expression;
 import gangway.expression.function.RowFailures;
-import gangway.planner.algebra.QueryNode;
-import gangway.planner.algebra.QueryNode.Extend;
-import gangway.planner.algebra.QueryNode.Filter;
-import gangway.planner.algebra.QueryNode.Join;
-import gangway.planner.algebra.QueryNode.Mark;
-import gangway.planner.algebra.QueryNode.Sort;
-import gangway.planner.algebra.QueryNodes;
-import gangway.planner.algebra.ViewBarriers;
+import gangway.sql.algebra.QueryNode;
+import gangway.sql.algebra.QueryNode.Extend;
+import gangway.sql.algebra.QueryNode.Filter;
+import gangway.sql.algebra.QueryNode.Join;
+import gangway.sql.algebra.QueryNode.Mark;
+import gangway.sql.algebra.QueryNode.Sort;
+import gangway.sql.algebra.QueryNodes;
+import gangway.sql.algebra.ViewBarriers;
 import java.util.List;
 import java.util.function.UnaryOperator;
 

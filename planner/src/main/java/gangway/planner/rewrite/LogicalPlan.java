@@ -1,8 +1,8 @@
 package gangway.planner.rewrite;
 
 import gangway.expression.Expression.ColumnReference;
-import gangway.planner.algebra.ColumnAllocator;
-import gangway.planner.algebra.QueryNode;
+import gangway.sql.algebra.ColumnAllocator;
+import gangway.sql.algebra.QueryNode;
 import java.util.List;
 import java.util.Map;
 

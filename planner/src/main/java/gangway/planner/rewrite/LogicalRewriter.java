@@ -1,9 +1,9 @@
 package gangway.planner.rewrite;
 
 import gangway.expression.Expression;
-import gangway.planner.algebra.ColumnAllocator;
-import gangway.planner.algebra.QueryNode;
-import gangway.planner.algebra.QueryNodes;
+import gangway.sql.algebra.ColumnAllocator;
+import gangway.sql.algebra.QueryNode;
+import gangway.sql.algebra.QueryNodes;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;

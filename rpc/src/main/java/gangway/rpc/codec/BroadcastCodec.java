@@ -6,12 +6,12 @@ import com.google.common.cache.LoadingCache;
 import java.util.Arrays;
 
 /** Encodes an immutable value that goes to many nodes only once, and keeps its bytes while the value is reachable. */
-final class BroadcastCodec implements ValueCodec {
-    private final ValueCodec delegate;
+final class BroadcastCodec implements TypeCodec {
+    private final TypeCodec delegate;
     private final LoadingCache<Object, byte[]> encodings =
             CacheBuilder.newBuilder().weakKeys().softValues().build(CacheLoader.from(this::encodeValue));
 
-    BroadcastCodec(ValueCodec delegate) {
+    BroadcastCodec(TypeCodec delegate) {
         this.delegate = delegate;
     }
 

@@ -6,11 +6,11 @@ import java.util.List;
 /** Encodes and decodes the values of one declared type. Thread-safe. */
 public final class Codec<T> {
     private final Class<T> type;
-    private final ValueCodec valueCodec;
+    private final TypeCodec valueCodec;
 
     private Codec(Class<T> type) {
         this.type = type;
-        valueCodec = ValueCodecs.getCodec(type);
+        valueCodec = TypeCodecs.getCodec(type);
     }
 
     /** Returns the codec of a record, sealed interface or enum. Nested records are inspected on first use. */

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class ContainerCodecs {
     private ContainerCodecs() {}
 
-    record CollectionCodec(ValueCodec elementCodec, boolean isSet) implements ValueCodec {
+    record CollectionCodec(TypeCodec elementCodec, boolean isSet) implements TypeCodec {
         @Override
         public void writeValue(ByteWriter writer, Object value) {
             Collection<?> elements = (Collection<?>) value;
@@ -44,7 +44,7 @@ final class ContainerCodecs {
         }
     }
 
-    record MapCodec(ValueCodec keyCodec, ValueCodec valueCodec) implements ValueCodec {
+    record MapCodec(TypeCodec keyCodec, TypeCodec valueCodec) implements TypeCodec {
         @Override
         public void writeValue(ByteWriter writer, Object value) {
             Map<?, ?> map = (Map<?, ?>) value;
@@ -71,7 +71,7 @@ final class ContainerCodecs {
         }
     }
 
-    record ArrayCodec(Class<?> elementType, ValueCodec elementCodec) implements ValueCodec {
+    record ArrayCodec(Class<?> elementType, TypeCodec elementCodec) implements TypeCodec {
         @Override
         public void writeValue(ByteWriter writer, Object value) {
             int length = Array.getLength(value);

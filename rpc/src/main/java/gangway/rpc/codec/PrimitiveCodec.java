@@ -1,7 +1,7 @@
 package gangway.rpc.codec;
 
 /** The codecs of primitive types, which have no encoding for null. */
-enum PrimitiveCodec implements ValueCodec {
+enum PrimitiveCodec implements TypeCodec {
     BOOLEAN,
     INT,
     LONG,

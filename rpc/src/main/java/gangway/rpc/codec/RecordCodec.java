@@ -4,8 +4,8 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes a record's fields, and decodes through its canonical constructor, so that its validation runs. */
-final class RecordCodec implements ValueCodec {
-    private record Layout(RecordAccessor accessor, ValueCodec[] codecs) {}
+final class RecordCodec implements TypeCodec {
+    private record Layout(RecordAccessor accessor, TypeCodec[] codecs) {}
 
     private final Class<?> type;
 
@@ -19,7 +19,7 @@ final class RecordCodec implements ValueCodec {
     @Override
     public void writeValue(ByteWriter writer, Object value) {
         Layout layout = getLayout();
-        ValueCodec[] codecs = layout.codecs();
+        TypeCodec[] codecs = layout.codecs();
         @Nullable Object[] components = layout.accessor().getComponents(value);
         writer.writeLength(codecs.length);
         for (int index = 0; index < codecs.length; index++) {
@@ -30,7 +30,7 @@ final class RecordCodec implements ValueCodec {
     @Override
     public Object readValue(ByteReader reader) {
         Layout layout = getLayout();
-        ValueCodec[] codecs = layout.codecs();
+        TypeCodec[] codecs = layout.codecs();
         int encodedCount = reader.readLength();
         if (encodedCount > codecs.length) {
             throw new CodecException("%s has %s components, but the input has %s; a newer version wrote it"
@@ -58,9 +58,9 @@ final class RecordCodec implements ValueCodec {
     }
 
     private Layout resolveLayout() {
-        ValueCodec[] codecs = Arrays.stream(type.getRecordComponents())
-                .map(component -> ValueCodecs.getCodec(component.getGenericType()))
-                .toArray(ValueCodec[]::new);
+        TypeCodec[] codecs = Arrays.stream(type.getRecordComponents())
+                .map(component -> TypeCodecs.getCodec(component.getGenericType()))
+                .toArray(TypeCodec[]::new);
         return new Layout(RecordAccessorGenerator.generateAccessor(type), codecs);
     }
 }

@@ -7,7 +7,7 @@ import java.math.BigInteger;
 import java.time.ZoneId;
 
 /** The codecs of reference types that contain no other references. */
-enum ScalarCodec implements ValueCodec {
+enum ScalarCodec implements TypeCodec {
     STRING,
     DECIMAL,
     ZONE_ID,

@@ -11,7 +11,7 @@ import java.util.List;
 final class UnionCodecs {
     private UnionCodecs() {}
 
-    static final class EnumCodec implements ValueCodec {
+    static final class EnumCodec implements TypeCodec {
         private final NameTags<Enum<?>> constants;
 
         EnumCodec(Class<?> type) {
@@ -29,15 +29,15 @@ final class UnionCodecs {
         }
     }
 
-    static final class SealedCodec implements ValueCodec {
-        private record Case(String name, ValueCodec codec) {}
+    static final class SealedCodec implements TypeCodec {
+        private record Case(String name, TypeCodec codec) {}
 
         private final IdentityHashMap<Class<?>, Case> casesByClass = new IdentityHashMap<>();
         private final NameTags<Case> cases;
 
         SealedCodec(Class<?> type) {
             for (Class<?> caseClass : Codec.listCases(type)) {
-                casesByClass.put(caseClass, new Case(caseClass.getSimpleName(), ValueCodecs.getCodec(caseClass)));
+                casesByClass.put(caseClass, new Case(caseClass.getSimpleName(), TypeCodecs.getCodec(caseClass)));
             }
             cases = new NameTags<>(type, List.copyOf(casesByClass.values()), Case::name);
         }
@@ -56,7 +56,7 @@ final class UnionCodecs {
     }
 
     /** A nullable wrapper of a primitive. */
-    record BoxedCodec(PrimitiveCodec primitive) implements ValueCodec {
+    record BoxedCodec(PrimitiveCodec primitive) implements TypeCodec {
         @Override
         public void writeValue(ByteWriter writer, Object value) {
             writer.writeByte(1);
@@ -71,7 +71,7 @@ final class UnionCodecs {
     }
 
     /** A component declared as {@code Object}, which holds a boxed SQL value. */
-    static final class SqlValueCodec implements ValueCodec {
+    static final class SqlValueCodec implements TypeCodec {
         /** A value's tag is its index here plus 1, so new classes are appended. */
         private static final List<Class<?>> CLASSES = List.of(
                 Long.class,
@@ -88,7 +88,7 @@ final class UnionCodecs {
             for (int index = 0; index < CLASSES.size(); index++) {
                 if (CLASSES.get(index).isInstance(value)) {
                     writer.writeByte(index + 1);
-                    ValueCodecs.getCodec(CLASSES.get(index)).writeValue(writer, value);
+                    TypeCodecs.getCodec(CLASSES.get(index)).writeValue(writer, value);
                     return;
                 }
             }
@@ -101,7 +101,7 @@ final class UnionCodecs {
             if (tag > CLASSES.size()) {
                 throw new CodecException("unknown SQL value tag " + tag);
             }
-            return ValueCodecs.getCodec(CLASSES.get(tag - 1)).readValue(reader);
+            return TypeCodecs.getCodec(CLASSES.get(tag - 1)).readValue(reader);
         }
     }
 }

@@ -2,6 +2,7 @@ package gangway.rpc.query;
 
 import gangway.control.protocol.ManagerMessage;
 import gangway.control.protocol.Timeouts;
+import gangway.node.NodeTimer;
 import gangway.rpc.RpcEndpoint;
 import gangway.transport.NodeAddress;
 import java.time.Duration;

@@ -2,7 +2,7 @@ package gangway.rpc.query;
 
 import gangway.control.query.FailureCause;
 import gangway.rpc.BulkMessage;
-import gangway.rpc.query.StreamMessage.StreamData;
+import gangway.rpc.stream.StreamMessage.StreamData;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

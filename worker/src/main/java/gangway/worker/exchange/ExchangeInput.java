@@ -2,12 +2,12 @@ package gangway.worker.exchange;
 
 import static java.util.Objects.requireNonNull;
 
-import gangway.rpc.query.InboundStream;
-import gangway.rpc.query.PageStore;
-import gangway.rpc.query.PageStore.StoredPage;
-import gangway.rpc.query.SpoolSpace;
-import gangway.rpc.query.StreamMessage.StreamData;
-import gangway.rpc.query.Waiter;
+import gangway.node.spool.PageStore;
+import gangway.node.spool.PageStore.StoredPage;
+import gangway.node.spool.SpoolSpace;
+import gangway.rpc.stream.InboundStream;
+import gangway.rpc.stream.StreamMessage.StreamData;
+import gangway.rpc.stream.Waiter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;

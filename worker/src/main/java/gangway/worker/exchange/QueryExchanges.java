@@ -2,16 +2,16 @@ package gangway.worker.exchange;
 
 import static java.util.Objects.requireNonNull;
 
-import gangway.rpc.query.InboundStream;
-import gangway.rpc.query.OutboundStream;
-import gangway.rpc.query.SpoolSpace;
-import gangway.rpc.query.StreamId;
-import gangway.rpc.query.StreamLink;
-import gangway.rpc.query.StreamMessage;
-import gangway.rpc.query.StreamMessage.StreamClose;
-import gangway.rpc.query.StreamMessage.StreamCredit;
-import gangway.rpc.query.StreamMessage.StreamData;
+import gangway.node.spool.SpoolSpace;
 import gangway.rpc.query.TaskAssignment;
+import gangway.rpc.stream.InboundStream;
+import gangway.rpc.stream.OutboundStream;
+import gangway.rpc.stream.StreamId;
+import gangway.rpc.stream.StreamLink;
+import gangway.rpc.stream.StreamMessage;
+import gangway.rpc.stream.StreamMessage.StreamClose;
+import gangway.rpc.stream.StreamMessage.StreamCredit;
+import gangway.rpc.stream.StreamMessage.StreamData;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -1,7 +1,7 @@
 package gangway.worker.query;
 
 import gangway.control.query.SilenceDetector;
-import gangway.rpc.query.StreamMessage;
+import gangway.rpc.stream.StreamMessage;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,7 +1,7 @@
 package gangway.worker.query;
 
 import gangway.engine.context.Quota;
-import gangway.rpc.quota.SharedResource;
+import gangway.node.quota.SharedResource;
 
 /** The space of one query's spill files, as the engine sees it. Thread-safe. */
 record QueryDisk(SharedResource.Account account) implements Quota {

@@ -15,6 +15,8 @@ import gangway.control.query.SilenceDetector;
 import gangway.control.ticket.WorkerGrant;
 import gangway.engine.MaterializedResults;
 import gangway.engine.context.Quota;
+import gangway.node.quota.ResourceOwner;
+import gangway.node.spool.SpoolSpace;
 import gangway.plan.node.PlanNode;
 import gangway.plan.node.PlanNodes;
 import gangway.rpc.RpcEndpoint;
@@ -23,22 +25,20 @@ import gangway.rpc.query.QueryMessage.StartQuery;
 import gangway.rpc.query.QueryProgress;
 import gangway.rpc.query.QueryReport;
 import gangway.rpc.query.SharedPlan;
-import gangway.rpc.query.SpoolSpace;
-import gangway.rpc.query.StreamId;
-import gangway.rpc.query.StreamLink;
-import gangway.rpc.query.StreamMessage;
-import gangway.rpc.query.StreamMessage.StreamData;
 import gangway.rpc.query.TaskAssignment;
 import gangway.rpc.query.TaskReport;
-import gangway.rpc.query.Waiter;
-import gangway.rpc.quota.ResourceOwner;
+import gangway.rpc.stream.StreamId;
+import gangway.rpc.stream.StreamLink;
+import gangway.rpc.stream.StreamMessage;
+import gangway.rpc.stream.StreamMessage.StreamData;
+import gangway.rpc.stream.Waiter;
 import gangway.storage.SegmentId;
 import gangway.storage.UnreadableSegmentException;
 import gangway.transport.NodeAddress;
 import gangway.worker.exchange.QueryExchanges;
 import gangway.worker.replica.UnwritableSegmentException;
 import gangway.worker.scheduler.CpuScheduler;
-import gangway.worker.task.Driver;
+import gangway.worker.task.DriverThread;
 import gangway.worker.task.MemoryPool;
 import gangway.worker.task.QueryContext;
 import gangway.worker.task.TaskRunner;
@@ -77,7 +77,7 @@ final class WorkerQuery implements QueryContext, StreamLink {
     private final MemoryPool.QueryMemory memory;
     private final SpoolSpace.Accounts space;
     private final SilenceDetector silenceDetector;
-    private final List<Driver> drivers = new ArrayList<>();
+    private final List<DriverThread> drivers = new ArrayList<>();
     private final List<TaskRunner> runningTasks = new ArrayList<>();
     private final List<TaskReport> taskReports = new ArrayList<>();
     private int currentPhase = Integer.MIN_VALUE;
@@ -183,7 +183,7 @@ final class WorkerQuery implements QueryContext, StreamLink {
         if (failure == null) {
             failure = cause;
             cpuAccount.expediteThreads();
-            drivers.forEach(Driver::wakeForFailure);
+            drivers.forEach(DriverThread::wakeForFailure);
         }
     }
 
@@ -314,7 +314,7 @@ final class WorkerQuery implements QueryContext, StreamLink {
                 "all %s permits of grant %s are in use",
                 grant.threadCount(),
                 grant.grantIndex());
-        Driver driver = new Driver(this, task, cpuAccount, self -> runDriver(task, self));
+        DriverThread driver = new DriverThread(this, task, cpuAccount, self -> runDriver(task, self));
         drivers.add(driver);
         peakDriverCount = Math.max(peakDriverCount, drivers.size());
         threads.recordDriverStart(grant);
@@ -339,7 +339,7 @@ final class WorkerQuery implements QueryContext, StreamLink {
         return !drivers.isEmpty();
     }
 
-    private void runDriver(TaskRunner task, Driver driver) {
+    private void runDriver(TaskRunner task, DriverThread driver) {
         try {
             task.runDriver(driver, report -> addTaskReport(task, report));
         } catch (RuntimeException | Error exception) {
@@ -358,7 +358,7 @@ final class WorkerQuery implements QueryContext, StreamLink {
     }
 
     /** Returns whether the query has ended. */
-    private synchronized boolean removeDriver(Driver driver) {
+    private synchronized boolean removeDriver(DriverThread driver) {
         drivers.remove(driver);
         return drivers.isEmpty() && (failure != null || !startNextPhase());
     }

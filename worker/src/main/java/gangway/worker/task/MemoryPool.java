@@ -2,8 +2,8 @@ package gangway.worker.task;
 
 import gangway.columnar.SqlState;
 import gangway.engine.context.Quota;
-import gangway.rpc.quota.ResourceOwner;
-import gangway.rpc.quota.SharedResource;
+import gangway.node.quota.ResourceOwner;
+import gangway.node.quota.SharedResource;
 
 /**
  * Divides a worker's query memory. Thread-safe.

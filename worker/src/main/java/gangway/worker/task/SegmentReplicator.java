@@ -26,7 +26,7 @@ final class SegmentReplicator {
 
     private record Copy(int workerIndex, CompletableFuture<List<SegmentId>> durableIds) {}
 
-    private final Driver driver;
+    private final DriverThread driver;
     private final QueryContext query;
     private final SegmentTransfer transfer;
     private final Map<Integer, int[]> replicasByShard;
@@ -36,7 +36,7 @@ final class SegmentReplicator {
     private long batchBytes;
 
     SegmentReplicator(
-            Driver driver, QueryContext query, SegmentTransfer transfer, Map<Integer, int[]> replicasByShard) {
+            DriverThread driver, QueryContext query, SegmentTransfer transfer, Map<Integer, int[]> replicasByShard) {
         this.driver = driver;
         this.query = query;
         this.transfer = transfer;

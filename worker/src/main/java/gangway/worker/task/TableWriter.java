@@ -106,7 +106,7 @@ final class TableWriter implements BatchSink, AutoCloseable {
     }
 
     /** Waits until each segment is durable here, and on each replica that is able to store it. */
-    TaskReport.Write finishWrite(Driver driver, Map<Integer, int[]> replicasByShard) {
+    TaskReport.Write finishWrite(DriverThread driver, Map<Integer, int[]> replicasByShard) {
         SegmentReplicator replicator = new SegmentReplicator(driver, query, services.transfer(), replicasByShard);
         for (ShardWriter writer : writersByShard.values()) {
             writer.finishFile(replicator);

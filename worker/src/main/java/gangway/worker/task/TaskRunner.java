@@ -8,9 +8,9 @@ import gangway.engine.context.Quota;
 import gangway.engine.context.TaskContext;
 import gangway.plan.ScanAssignment;
 import gangway.plan.node.PlanNode;
-import gangway.rpc.query.StreamId;
 import gangway.rpc.query.TaskAssignment;
 import gangway.rpc.query.TaskReport;
+import gangway.rpc.stream.StreamId;
 import gangway.worker.exchange.ExchangeOutput;
 import gangway.worker.exchange.QueryExchanges;
 import java.nio.file.Path;
@@ -47,7 +47,7 @@ public final class TaskRunner implements TaskContext {
     }
 
     /** Works on the task in {@code driver}'s thread. The last driver to leave passes the report to {@code onExited}. */
-    public void runDriver(Driver driver, Consumer<TaskReport> onExited) {
+    public void runDriver(DriverThread driver, Consumer<TaskReport> onExited) {
         try {
             query.throwIfFailed();
             PlanNode root = query.getPlan().stageRoots().get(assignment.stageId());
@@ -151,7 +151,7 @@ public final class TaskRunner implements TaskContext {
         return scan;
     }
 
-    private synchronized boolean recordExit(Driver driver) {
+    private synchronized boolean recordExit(DriverThread driver) {
         cpuNanos += driver.getCpuNanos();
         return ++exitedDriverCount == startedDriverCount;
     }

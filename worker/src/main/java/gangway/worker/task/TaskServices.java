@@ -1,6 +1,6 @@
 package gangway.worker.task;
 
-import gangway.rpc.query.SpoolSpace;
+import gangway.node.spool.SpoolSpace;
 import gangway.storage.SegmentStore;
 import gangway.worker.replica.ReplicaMaintenance;
 import gangway.worker.replica.SegmentTransfer;

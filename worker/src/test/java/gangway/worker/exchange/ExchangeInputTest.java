@@ -2,16 +2,16 @@ package gangway.worker.exchange;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gangway.rpc.query.InboundStream;
-import gangway.rpc.query.SpoolSpace;
-import gangway.rpc.query.StreamId;
-import gangway.rpc.query.StreamMessage;
-import gangway.rpc.query.StreamMessage.EndMarker;
-import gangway.rpc.query.StreamMessage.StreamClose;
-import gangway.rpc.query.StreamMessage.StreamCredit;
-import gangway.rpc.query.StreamMessage.StreamData;
-import gangway.rpc.query.Waiter;
-import gangway.rpc.quota.ResourceOwner;
+import gangway.node.quota.ResourceOwner;
+import gangway.node.spool.SpoolSpace;
+import gangway.rpc.stream.InboundStream;
+import gangway.rpc.stream.StreamId;
+import gangway.rpc.stream.StreamMessage;
+import gangway.rpc.stream.StreamMessage.EndMarker;
+import gangway.rpc.stream.StreamMessage.StreamClose;
+import gangway.rpc.stream.StreamMessage.StreamCredit;
+import gangway.rpc.stream.StreamMessage.StreamData;
+import gangway.rpc.stream.Waiter;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;

@@ -2,10 +2,10 @@ package gangway.worker.exchange;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gangway.rpc.query.OutboundStream;
-import gangway.rpc.query.SpoolSpace;
-import gangway.rpc.query.StreamId;
-import gangway.rpc.quota.ResourceOwner;
+import gangway.node.quota.ResourceOwner;
+import gangway.node.spool.SpoolSpace;
+import gangway.rpc.stream.OutboundStream;
+import gangway.rpc.stream.StreamId;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;

@@ -2,8 +2,8 @@ package gangway.worker.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gangway.rpc.query.StreamId;
-import gangway.rpc.query.StreamMessage;
+import gangway.rpc.stream.StreamId;
+import gangway.rpc.stream.StreamMessage;
 import org.junit.jupiter.api.Test;
 
 class EarlyMessagesTest {

@@ -3,7 +3,7 @@ package gangway.worker.task;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import gangway.rpc.quota.ResourceOwner;
+import gangway.node.quota.ResourceOwner;
 import org.junit.jupiter.api.Test;
 
 class MemoryPoolTest {

@@ -3,7 +3,7 @@ package gangway.tests.faults.injector;
 import gangway.cli.cluster.NodeRole;
 import gangway.coordinator.CoordinatorMain;
 import gangway.manager.ManagerMain;
-import gangway.rpc.node.CredentialsGenerator;
+import gangway.node.credentials.CredentialsGenerator;
 import gangway.tests.faults.workload.ClusterEndpoints;
 import gangway.tests.fixture.PortRange;
 import gangway.worker.WorkerMain;

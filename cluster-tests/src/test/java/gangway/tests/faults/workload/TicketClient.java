@@ -2,7 +2,7 @@ package gangway.tests.faults.workload;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import gangway.rpc.node.Credentials;
+import gangway.node.credentials.Credentials;
 import gangway.tests.faults.history.Call;
 import gangway.tests.faults.history.Event.Submission;
 import gangway.tests.faults.history.Event.TicketOutcome;

@@ -1,0 +1,118 @@
+package gangway.engine.join;
+
+import static java.util.Objects.requireNonNull;
+
+import gangway.columnar.Batch;
+import gangway.columnar.DataType;
+import gangway.columnar.KeyFilter;
+import gangway.columnar.LongVector;
+import gangway.columnar.TypeKind;
+import gangway.columnar.ValueDomain;
+import gangway.columnar.Values;
+import gangway.engine.key.BitmapKeyIndex;
+import gangway.engine.key.CodeRange;
+import gangway.plan.node.JoinInequality;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The build values of a join key, as filters for the scan of the probe side.
+ *
+ * @param domain contains every non-null value
+ * @param keyFilter contains them too; null if it would add nothing to {@code domain}
+ */
+public record BuildKeySummary(ValueDomain domain, @Nullable KeyFilter keyFilter) {
+    /** Text has no other filter. Up to this many values, storage can look each one up in its value index. */
+    private static final int MAX_LISTED_TEXT_COUNT = 256;
+
+    /** A scan cannot stop testing a list that rejects nothing, and tests a longer one more slowly than a {@link KeyFilter}. */
+    private static final int MAX_LISTED_ROW_COUNT = 32;
+
+    private static final int BOXED_VALUE_BYTES = 48;
+
+    /**
+     * Returns null if there is no useful summary.
+     *
+     * @param bitmap null, or the index of {@code keyColumn}
+     * @param isWholeTable whether {@code rows} are all rows of a stored table
+     */
+    static @Nullable BuildKeySummary summarizeColumn(
+            DataType type, BuildRows rows, int keyColumn, @Nullable BitmapKeyIndex bitmap, boolean isWholeTable) {
+        boolean isInteger = type.getRepresentation() == TypeKind.Representation.LONG;
+        boolean isText = type.getRepresentation() == TypeKind.Representation.TEXT;
+        int maxListedCount = isText && !isWholeTable ? MAX_LISTED_TEXT_COUNT : MAX_LISTED_ROW_COUNT;
+        if ((isInteger || isText) && rows.getRowCount() <= maxListedCount) {
+            return new BuildKeySummary(listMembers(type, rows.selectColumns(keyColumn)), null);
+        }
+        if (!isInteger) {
+            return null;
+        }
+        CodeRange range = requireNonNull(rows.getRange(keyColumn));
+        KeyFilter keyFilter = new KeyFilter(range.getMinimum(), range.getMaximum(), rows.getRowCount());
+        if (bitmap != null) {
+            bitmap.addKeysTo(keyFilter);
+        } else {
+            for (Batch batch : rows.selectColumns(keyColumn)) {
+                keyFilter.addKeys(((LongVector) batch.getColumn(0)).values(), batch.rowCount());
+            }
+        }
+        return new BuildKeySummary(
+                new ValueDomain.Range(
+                        Values.boxLong(type, range.getMinimum()), true, Values.boxLong(type, range.getMaximum()), true),
+                keyFilter);
+    }
+
+    /** Returns the probe values that can satisfy {@code inequality} with a build value in {@code range}, or null if unknown. */
+    static @Nullable BuildKeySummary summarizeBound(JoinInequality inequality, @Nullable CodeRange range) {
+        DataType type = inequality.build().type();
+        if (type.getRepresentation() != TypeKind.Representation.LONG
+                || range == null
+                || range.isEmpty()
+                || (inequality.acceptsNull() && range.isNullable())) {
+            return null;
+        }
+        return new BuildKeySummary(
+                inequality.isUpperBound()
+                        ? new ValueDomain.Range(null, false, Values.boxLong(type, range.getMaximum()), true)
+                        : new ValueDomain.Range(Values.boxLong(type, range.getMinimum()), true, null, false),
+                null);
+    }
+
+    long getRetainedBytes() {
+        return estimateBytes(domain) + (keyFilter == null ? 0 : keyFilter.getRetainedBytes());
+    }
+
+    static long estimateBytes(ValueDomain domain) {
+        return switch (domain) {
+            case ValueDomain.AnyOf anyOf ->
+                anyOf.members().stream()
+                        .mapToLong(BuildKeySummary::estimateValueBytes)
+                        .sum();
+            case ValueDomain.AnyRange anyRange ->
+                anyRange.ranges().stream()
+                        .mapToLong(BuildKeySummary::estimateBytes)
+                        .sum();
+            case ValueDomain.Range range -> estimateValueBytes(range.lower()) + estimateValueBytes(range.upper());
+            default -> BOXED_VALUE_BYTES;
+        };
+    }
+
+    private static long estimateValueBytes(@Nullable Object value) {
+        return BOXED_VALUE_BYTES + (value instanceof String text ? 2L * text.length() : 0);
+    }
+
+    private static ValueDomain listMembers(DataType type, List<Batch> batches) {
+        Set<Object> members = new HashSet<>();
+        for (Batch batch : batches) {
+            for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
+                Object member = Values.getValue(type, batch.getColumn(0), rowIndex);
+                if (member != null) {
+                    members.add(member);
+                }
+            }
+        }
+        return new ValueDomain.AnyOf(List.copyOf(members));
+    }
+}

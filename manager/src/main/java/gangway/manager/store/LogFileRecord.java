@@ -1,0 +1,20 @@
+package gangway.manager.store;
+
+import gangway.manager.raft.HardState;
+import gangway.manager.raft.LogPosition;
+import gangway.manager.raft.RaftEntry;
+import java.util.List;
+
+/** One write in the {@code log} file. */
+sealed interface LogFileRecord {
+    /** The records that one fsync made durable. */
+    record Block(List<LogFileRecord> records) {}
+
+    /** The first record: the group's addresses, the position that the first entry follows, and a random id of this file. */
+    record Header(List<String> members, LogPosition base, long logId) implements LogFileRecord {}
+
+    record StateChange(HardState hardState) implements LogFileRecord {}
+
+    /** Replaces all entries from {@code firstIndex} on. */
+    record Entries(long firstIndex, List<RaftEntry> entries) implements LogFileRecord {}
+}

@@ -1,0 +1,41 @@
+package gangway.node;
+
+import gangway.node.credentials.Credentials;
+import gangway.node.options.StartupException;
+import gangway.transport.NodeAddress;
+import java.net.InetAddress;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The settings that every node has.
+ *
+ * @param name the node's unique name, which is stable across restarts
+ * @param advertisedHost the host at which other nodes reach this one; also its failure domain
+ * @param port the port for other nodes; 0 selects a free port
+ * @param credentials null only if {@code listenAddress} is a loopback address
+ */
+public record NodeConfig(
+        String name,
+        Path dataDirectory,
+        List<NodeAddress> managers,
+        InetAddress listenAddress,
+        String advertisedHost,
+        int port,
+        @Nullable Credentials credentials) {
+
+    public NodeConfig {
+        if (credentials == null && !listenAddress.isLoopbackAddress()) {
+            throw new StartupException(
+                    "--listen %s is not a loopback address, so --credentials is required; create them with \"gangway credentials create\""
+                            .formatted(listenAddress.getHostAddress()));
+        }
+    }
+
+    /** Returns the settings of a node on loopback without credentials. */
+    public static NodeConfig createLocal(String name, Path dataDirectory, List<NodeAddress> managers, int port) {
+        InetAddress loopback = InetAddress.getLoopbackAddress();
+        return new NodeConfig(name, dataDirectory, managers, loopback, loopback.getHostAddress(), port, null);
+    }
+}

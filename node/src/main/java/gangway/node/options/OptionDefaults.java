@@ -1,0 +1,72 @@
+package gangway.node.options;
+
+import java.io.IOException;
+import java.io.StringReader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Properties;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.IDefaultValueProvider;
+import picocli.CommandLine.Model.ArgSpec;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.ParameterException;
+
+/**
+ * Supplies an option that is not on the command line, such as {@code --data-directory}: from the environment variable
+ * {@code GANGWAY_DATA_DIRECTORY}, or else from the key {@code data-directory} in the {@code --config} file.
+ */
+public final class OptionDefaults implements IDefaultValueProvider {
+    public static final String CONFIG_OPTION = "--config";
+    private static final String BYTE_ORDER_MARK = "\uFEFF";
+
+    private final Map<String, String> environment;
+    private @Nullable Properties fileValues;
+
+    public OptionDefaults(Map<String, String> environment) {
+        this.environment = environment;
+    }
+
+    @Override
+    public @Nullable String defaultValue(ArgSpec argument) {
+        if (!(argument instanceof OptionSpec option) || option.usageHelp() || option.versionHelp()) {
+            return null;
+        }
+        String key = option.longestName().substring("--".length());
+        String value = readEnvironment(key);
+        if (value != null) {
+            return value;
+        }
+        if (fileValues == null) {
+            fileValues = readFile(option.command());
+        }
+        return fileValues == null ? null : fileValues.getProperty(key);
+    }
+
+    private @Nullable String readEnvironment(String key) {
+        return environment.get("GANGWAY_" + key.toUpperCase(Locale.ROOT).replace('-', '_'));
+    }
+
+    private @Nullable Properties readFile(CommandSpec command) {
+        Path optionValue = command.findOption(CONFIG_OPTION).getValue();
+        String file = optionValue != null ? optionValue.toString() : readEnvironment("config");
+        if (file == null) {
+            return null;
+        }
+        Properties values = new Properties();
+        try {
+            values.load(new StringReader(Files.readString(Path.of(file)).replace(BYTE_ORDER_MARK, "")));
+        } catch (IOException exception) {
+            throw new ParameterException(command.commandLine(), "cannot read --config: " + exception, exception);
+        }
+        for (String key : values.stringPropertyNames()) {
+            if (command.findOption("--" + key) == null) {
+                throw new ParameterException(command.commandLine(), "unknown key \"%s\" in %s".formatted(key, file));
+            }
+            values.setProperty(key, values.getProperty(key).strip());
+        }
+        return values;
+    }
+}

@@ -1,4 +1,0 @@
-package gangway.planner.syntax;
-
-/** An {@code ORDER BY} item, with the default NULL placement applied. */
-public record SortItem(SqlExpression expression, boolean isDescending, boolean isNullsFirst) {}

@@ -1,5 +1,0 @@
-package gangway.planner.syntax;
-
-/** A parsed statement. */
-public sealed interface Statement
-        permits Query, DataStatement, SchemaStatement, SessionStatement, AdministrationStatement {}

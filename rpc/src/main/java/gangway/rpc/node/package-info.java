@@ -1,8 +1,0 @@
-/**
- * What the manager, coordinator and worker processes share: options, start-up and shutdown. The entry point is
- * {@link NodeCommand}.
- */
-@NullMarked
-package gangway.rpc.node;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,20 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>gangway</groupId>
+    <artifactId>gangway</artifactId>
+    <version>0.4.0</version>
+  </parent>
+
+  <artifactId>gangway-sql</artifactId>
+  <description>Translates SQL text into typed relational algebra.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>gangway</groupId>
+      <artifactId>gangway-plan</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

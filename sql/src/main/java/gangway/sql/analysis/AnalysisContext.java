@@ -1,0 +1,153 @@
+package gangway.sql.analysis;
+
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.expression.Checkpoints;
+import gangway.expression.Expression;
+import gangway.expression.Expressions;
+import gangway.expression.function.FunctionRegistry;
+import gangway.plan.catalog.QualifiedName;
+import gangway.plan.catalog.Relation;
+import gangway.sql.algebra.ColumnAllocator;
+import gangway.sql.algebra.Definition;
+import gangway.sql.subquery.DependentJoins;
+import gangway.sql.subquery.Subquery;
+import gangway.sql.syntax.QueryBody;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The mutable state of the analysis of one statement. */
+final class AnalysisContext {
+    /** Views and {@code WITH} items are expanded at each reference, so short text can stand for a huge statement. */
+    private static final int MAX_EXPRESSION_COUNT = 5_000_000;
+
+    private static final int MAX_QUERY_COUNT = 10_000;
+    private static final int MAX_QUERY_DEPTH = 200;
+
+    final ColumnAllocator allocator = new ColumnAllocator();
+    final DependentJoins joins = new DependentJoins(allocator);
+    /** The body whose select list is the result of the statement, if that is a query. */
+    final @Nullable QueryBody resultBody;
+
+    final Function<QualifiedName, @Nullable Relation> relations;
+    final ParameterCollector parameters;
+    final Set<Relation> readRelations = new LinkedHashSet<>();
+    /** By the id of each of their result columns. */
+    final Map<Integer, Subquery> subqueries = new HashMap<>();
+    /** The columns that are read directly from a stored table. */
+    final Map<Expression, OutputColumn> storedColumns = new HashMap<>();
+    /** The fields of each column that stands for the composite result of a function. */
+    final Map<Expression, List<Field>> compositeFields = new HashMap<>();
+
+    /** By column id, the names of the placeholders for columns that were dropped after a view was created. */
+    final Map<Integer, String> droppedColumnNames = new HashMap<>();
+
+    final ReferenceRecorder references = new ReferenceRecorder();
+    final ColumnNames columnNames = new ColumnNames();
+    final CommonTables commonTables = new CommonTables(this);
+
+    /** The number of {@code CASE} expressions that enclose the expression being analyzed. */
+    int caseDepth;
+
+    private int expressionCount;
+    private int queryCount;
+    private int queryDepth;
+
+    AnalysisContext(
+            @Nullable QueryBody resultBody,
+            Function<QualifiedName, @Nullable Relation> relations,
+            ParameterCollector parameters) {
+        this.resultBody = resultBody;
+        this.relations = relations;
+        this.parameters = parameters;
+    }
+
+    void countExpressions(int count) {
+        Checkpoints.passCheckpoint();
+        expressionCount += count;
+        checkLimit(expressionCount, MAX_EXPRESSION_COUNT, "expressions");
+    }
+
+    /** Counts one more use of {@code values}. Nested repetition multiplies the size of the tree. */
+    void countRepetition(List<Expression> values) {
+        values.forEach(value -> countExpressions(countNodes(value)));
+    }
+
+    private static int countNodes(Expression expression) {
+        int nodeCount = 1;
+        for (Expression child : Expressions.getChildren(expression)) {
+            nodeCount += countNodes(child);
+        }
+        return nodeCount;
+    }
+
+    /** Runs the analysis of one query body within the limits on their number and nesting. */
+    AnalyzedQuery analyzeNested(Supplier<AnalyzedQuery> analysis) {
+        checkLimit(++queryCount, MAX_QUERY_COUNT, "queries");
+        checkLimit(++queryDepth, MAX_QUERY_DEPTH, "levels of nested queries");
+        AnalyzedQuery result = analysis.get();
+        queryDepth--;
+        return result;
+    }
+
+    /** Returns an expression that can be used several times in a row and has the same value each time. */
+    Expression shareIfVolatile(Expression value) {
+        countRepetition(List.of(value));
+        return FunctionRegistry.isVolatile(value) ? shareValue(value) : value;
+    }
+
+    /** Returns a new column that holds {@code value}, and is computed where it is first used. */
+    Expression shareValue(Expression value) {
+        Definition<Expression> definition = allocator.defineColumn(value);
+        subqueries.put(definition.column().index(), new Subquery.SharedValue(definition));
+        return definition.column();
+    }
+
+    /** Returns the columns on which a column depends, directly or through subqueries. */
+    BitSet findUsedIds(int columnId) {
+        BitSet ids = new BitSet();
+        ids.set(columnId);
+        Subquery subquery = subqueries.get(columnId);
+        if (subquery != null) {
+            subquery.getFreeIds().stream().forEach(id -> ids.or(findUsedIds(id)));
+        }
+        return ids;
+    }
+
+    void rejectCompositeValues(Expression expression) {
+        if (!compositeFields.isEmpty() && Expressions.containsNode(expression, compositeFields::containsKey)) {
+            throw SqlException.createUnsupported("a function's composite result without a field selection");
+        }
+    }
+
+    boolean containsSubquery(Expression expression) {
+        return !subqueries.isEmpty()
+                && Expressions.getColumnIndexes(expression).stream().anyMatch(subqueries::containsKey);
+    }
+
+    private static void checkLimit(int count, int limit, String unit) {
+        if (count > limit) {
+            throw new SqlException(
+                    SqlState.STATEMENT_TOO_COMPLEX,
+                    "statement has more than %s %s after expanding views and WITH items".formatted(limit, unit));
+        }
+    }
+
+    /** Runs {@code analysis}, and gives {@code position} to an error that has none. */
+    static <T> T locateErrors(int position, Supplier<T> analysis) {
+        try {
+            return analysis.get();
+        } catch (SqlException exception) {
+            throw exception.getError().position() == 0
+                    ? new SqlException(exception.getError().withPosition(position), exception)
+                    : exception;
+        }
+    }
+}

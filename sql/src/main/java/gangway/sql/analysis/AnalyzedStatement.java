@@ -1,0 +1,64 @@
+package gangway.sql.analysis;
+
+import gangway.columnar.DataType;
+import gangway.expression.EvaluationContext;
+import gangway.expression.Expression;
+import gangway.expression.Expression.Constant;
+import gangway.expression.Expressions;
+import gangway.expression.evaluation.Evaluator;
+import gangway.plan.catalog.Relation;
+import gangway.plan.catalog.TableDefinition;
+import gangway.plan.node.PlanNode.TableWrite;
+import gangway.sql.algebra.QueryNode;
+import gangway.sql.algebra.QueryNodes;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A query or write with all names and types resolved. Immutable.
+ *
+ * @param outputs the result columns of a query; all columns of the table for {@code INSERT}; the columns of
+ *     {@code ColumnDefinition.ROW_ID} for {@code DELETE}; and those followed by all new columns for {@code UPDATE}.
+ *     {@code MERGE} adds whether the row is deleted, and its row id is NULL for an inserted row.
+ * @param columns the description of the result, which is empty for a write
+ * @param parameterTypes the types of {@code $1} to {@code $n}, which are the parameters with index 0 to n - 1
+ * @param literals the sources of the parameters from index n
+ * @param readRelations the relations for which the statement needs the {@code SELECT} privilege
+ */
+public record AnalyzedStatement(
+        QueryNode tree,
+        List<Expression> outputs,
+        List<OutputColumn> columns,
+        List<DataType> parameterTypes,
+        LiteralBindings literals,
+        List<Relation> readRelations,
+        @Nullable Write write) {
+
+    /**
+     * The target of a write.
+     *
+     * @param actions the operations whose privileges it needs: those in the clauses of a {@code MERGE}, or else its own
+     * @param mayRepeatRows whether a join can produce a row id more than once, in which case one of the rows counts
+     * @param mergeKeyColumnIds the columns that the condition of a {@code MERGE} equates with other values; otherwise null
+     */
+    public record Write(
+            TableDefinition table,
+            TableWrite.Operation operation,
+            Set<TableWrite.Operation> actions,
+            boolean mayRepeatRows,
+            @Nullable List<Integer> mergeKeyColumnIds) {}
+
+    /** Evaluates the session-dependent literals that are not parameters. The result must not be shared between sessions. */
+    public AnalyzedStatement bindLiterals(EvaluationContext context) {
+        QueryNode boundTree = QueryNodes.mapAllExpressions(
+                tree,
+                expression -> Expressions.rewriteBottomUp(
+                        expression,
+                        node -> node instanceof Expression.Cast(Constant literal, DataType type, boolean _)
+                                        && Literals.isUnknown(literal)
+                                ? new Constant(Evaluator.evaluateConstant(node, context), type)
+                                : node));
+        return new AnalyzedStatement(boundTree, outputs, columns, parameterTypes, literals, readRelations, write);
+    }
+}

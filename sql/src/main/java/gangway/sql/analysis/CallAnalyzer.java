@@ -1,0 +1,227 @@
+package gangway.sql.analysis;
+
+import gangway.columnar.DataType;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.expression.Expression;
+import gangway.expression.function.FunctionKind;
+import gangway.expression.function.FunctionRegistry;
+import gangway.expression.function.SpecialForms;
+import gangway.expression.function.TypeCoercion;
+import gangway.sql.syntax.SqlExpression;
+import gangway.sql.syntax.SqlExpression.FunctionCall;
+import gangway.sql.syntax.SqlExpression.Literal;
+import gangway.sql.syntax.SqlExpression.NamedArgument;
+import gangway.sql.syntax.SqlParser;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+
+/** Resolves function calls. A call that an operator must compute becomes a column of {@link DeferredCalls}. */
+final class CallAnalyzer {
+    private static final List<String> MAKE_INTERVAL_PARAMETERS =
+            List.of("years", "months", "weeks", "days", "hours", "mins", "secs");
+    private static final int MAX_GROUPING_ARGUMENT_COUNT = 31;
+
+    private final AnalysisContext context;
+    private final Scope scope;
+    private final ExpressionAnalyzer expressions;
+
+    CallAnalyzer(AnalysisContext context, Scope scope) {
+        this.context = context;
+        this.scope = scope;
+        this.expressions = new ExpressionAnalyzer(context, scope);
+    }
+
+    /** Returns the name in the registry. A schema other than a system schema stays in it, so that lookup fails. */
+    static String getFunctionName(FunctionCall call) {
+        String schema = call.name().getQualifier();
+        return "pg_catalog".equals(schema) || "information_schema".equals(schema)
+                ? call.name().getName()
+                : call.name().toString();
+    }
+
+    Expression analyzeCall(FunctionCall call) {
+        String name = getFunctionName(call);
+        FunctionKind kind = FunctionRegistry.findKind(name).orElse(FunctionKind.SCALAR);
+        if (JsonAnalyzer.buildsJson(name)) {
+            return new JsonAnalyzer(context, scope).analyzeCall(name, call);
+        }
+        if (name.startsWith("percentile_")
+                && call.isWithinGroup()
+                && call.arguments().size() == 1
+                && removeFloatCast(call.arguments().getFirst()) instanceof SqlExpression.ArrayValue fractions) {
+            return analyzePercentiles(call, fractions.elements());
+        }
+        if (call.window() != null || kind == FunctionKind.AGGREGATE) {
+            Scope argumentScope = call.window() == null ? scope : scope.withClause(Clause.WINDOW);
+            return TypeCoercion.removeLimits(
+                    deferCall(name, kind, call, new AggregateAnalyzer(context, argumentScope).analyzeArguments(call)));
+        }
+        if (kind == FunctionKind.WINDOW) {
+            throw call.isWithinGroup()
+                    ? SqlException.createUnsupported("the hypothetical-set aggregate " + name)
+                    : new SqlException(
+                            SqlState.WRONG_OBJECT_TYPE, "window function " + name + " requires an OVER clause");
+        }
+        Expression result = analyzeFunction(name, call);
+        rejectAggregateClauses(name, call);
+        return kind == FunctionKind.SET_RETURNING ? deferSetReturningCall(result) : result;
+    }
+
+    /** Registers a call of the aggregate or window function {@code name}, with the clauses of {@code call}. */
+    Expression deferCall(String name, FunctionKind kind, FunctionCall call, List<Expression> arguments) {
+        if (call.window() == null) {
+            return new AggregateAnalyzer(context, scope).analyzeAggregate(name, call, arguments);
+        }
+        scope.clause().checkAllowed(FunctionKind.WINDOW);
+        return new WindowAnalyzer(context, scope.withClause(Clause.WINDOW)).analyzeCall(name, kind, call, arguments);
+    }
+
+    static void rejectAggregateClauses(String name, FunctionCall call) {
+        if (call.isDistinct() || call.filter() != null || !call.orderBy().isEmpty() || call.window() != null) {
+            throw new SqlException(
+                    SqlState.WRONG_OBJECT_TYPE,
+                    "DISTINCT, ORDER BY, FILTER or OVER specified, but " + name + " is not an aggregate function");
+        }
+    }
+
+    private static SqlExpression removeFloatCast(SqlExpression expression) {
+        return expression instanceof SqlExpression.TypeCast cast
+                        && cast.type().name().equals("float8")
+                ? cast.operand()
+                : expression;
+    }
+
+    /** Returns the array of one percentile for each of {@code fractions}, which is NULL if there is no value. */
+    private Expression analyzePercentiles(FunctionCall call, List<SqlExpression> fractions) {
+        List<Expression> percentiles = fractions.stream()
+                .map(fraction -> analyzeCall(new FunctionCall(
+                        call.name(),
+                        List.of(fraction),
+                        call.isDistinct(),
+                        call.orderBy(),
+                        true,
+                        call.filter(),
+                        call.window())))
+                .toList();
+        checkArgumentCount(call.name().getName(), !percentiles.isEmpty());
+        Expression hasValues = new Expression.Not(new Expression.IsNull(SpecialForms.createCoalesce(percentiles)));
+        return SpecialForms.createCase(
+                List.of(new Expression.Case.Branch(hasValues, SpecialForms.createArray(percentiles))), null);
+    }
+
+    /** The function gets the type as that of a NULL argument. */
+    private Expression analyzeInputTest(String name, List<SqlExpression> arguments) {
+        checkArgumentCount(name, arguments.size() == 2);
+        if (!(arguments.getLast() instanceof SqlExpression.Literal typeName)
+                || typeName.kind() != SqlExpression.LiteralKind.STRING) {
+            throw SqlException.createUnsupported("a type name of " + name + " that is not a string literal");
+        }
+        DataType type = TypeNames.resolveType(SqlParser.parseTypeName(typeName.text()));
+        return FunctionRegistry.resolveFunction(
+                name,
+                List.of(expressions.analyzeExpression(arguments.getFirst()), new Expression.Constant(null, type)));
+    }
+
+    private Expression analyzeFunction(String name, FunctionCall call) {
+        if (name.equals("pg_input_is_valid")) {
+            return analyzeInputTest(name, call.arguments());
+        }
+        List<Expression> arguments = name.equals("make_interval")
+                ? analyzeIntervalFields(call.arguments())
+                : analyzeScalarArguments(name, call.arguments());
+        return switch (name) {
+            case "coalesce" -> {
+                checkArgumentCount(name, !arguments.isEmpty());
+                Expression result = SpecialForms.createCoalesce(arguments);
+                SubqueryGuards.guardSubqueries(context, result);
+                scope.calls().rejectCalls(result, "COALESCE", FunctionKind.SET_RETURNING);
+                yield result;
+            }
+            case "nullif" -> {
+                checkArgumentCount(name, arguments.size() == 2);
+                yield SpecialForms.createNullIf(context.shareIfVolatile(arguments.getFirst()), arguments.getLast());
+            }
+            case "grouping" -> {
+                checkArgumentCount(name, !arguments.isEmpty() && arguments.size() <= MAX_GROUPING_ARGUMENT_COUNT);
+                yield new AggregateAnalyzer(context, scope).analyzeGrouping(arguments);
+            }
+            case "_pg_expandarray" -> {
+                checkArgumentCount(name, arguments.size() == 1);
+                yield expandArray(arguments.getFirst());
+            }
+            case "pg_typeof" ->
+                arguments.size() == 1 && Literals.isUnknown(arguments.getFirst())
+                        ? new Expression.Constant("unknown", DataType.TEXT)
+                        : FunctionRegistry.resolveFunction(name, arguments);
+            default -> FunctionRegistry.resolveFunction(name, arguments);
+        };
+    }
+
+    /** A literal that fixes the scale of a numeric result stays a constant, so that the result is computed on longs. */
+    private List<Expression> analyzeScalarArguments(String name, List<SqlExpression> arguments) {
+        int scaleIndex = switch (name) {
+            case "extract" -> 0;
+            case "round", "trunc" -> 1;
+            default -> -1;
+        };
+        List<Expression> results = new ArrayList<>();
+        for (SqlExpression argument : arguments) {
+            results.add(
+                    results.size() == scaleIndex && argument instanceof Literal literal
+                            ? Literals.convertLiteral(literal)
+                            : expressions.analyzeExpression(argument));
+        }
+        return results;
+    }
+
+    private static void checkArgumentCount(String name, boolean isValid) {
+        if (!isValid) {
+            throw new SqlException(SqlState.SYNTAX_ERROR, "wrong number of arguments for " + name);
+        }
+    }
+
+    /** Returns all arguments of {@code make_interval}, which may be named and default to 0. */
+    private List<Expression> analyzeIntervalFields(List<SqlExpression> arguments) {
+        List<Expression> fields =
+                new ArrayList<>(Collections.nCopies(MAKE_INTERVAL_PARAMETERS.size(), Literals.createInteger(0)));
+        BitSet assigned = new BitSet();
+        for (int index = 0; index < arguments.size(); index++) {
+            SqlExpression argument = arguments.get(index);
+            int fieldIndex =
+                    argument instanceof NamedArgument named ? MAKE_INTERVAL_PARAMETERS.indexOf(named.name()) : index;
+            if (fieldIndex < 0 || fieldIndex >= fields.size() || assigned.get(fieldIndex)) {
+                throw new SqlException(
+                        SqlState.UNDEFINED_FUNCTION,
+                        "make_interval takes each of " + MAKE_INTERVAL_PARAMETERS + " at most once");
+            }
+            assigned.set(fieldIndex);
+            fields.set(
+                    fieldIndex,
+                    expressions.analyzeExpression(argument instanceof NamedArgument named ? named.value() : argument));
+        }
+        return fields;
+    }
+
+    /** Returns the record of each element {@code x} and its subscript {@code n}. */
+    private Expression expandArray(Expression array) {
+        Expression element = deferSetReturningCall(FunctionRegistry.resolveFunction("unnest", List.of(array)));
+        Expression subscript = deferSetReturningCall(createSubscripts(array));
+        // Any third column with the same rows can represent the record, because no expression may read it.
+        Expression record = deferSetReturningCall(FunctionRegistry.resolveOrdinality("unnest", List.of(array)));
+        context.compositeFields.put(record, List.of(new Field("x", element), new Field("n", subscript)));
+        return record;
+    }
+
+    static Expression createSubscripts(Expression array) {
+        return FunctionRegistry.resolveFunction("generate_subscripts", List.of(array, Literals.createInteger(1)));
+    }
+
+    private Expression deferSetReturningCall(Expression call) {
+        scope.clause().checkAllowed(FunctionKind.SET_RETURNING);
+        context.parameters.recordInferredTypes(call);
+        return scope.calls().setReturningCalls.computeIfAbsent(call, _ -> context.allocator.createColumn(call.type()));
+    }
+}

@@ -1,0 +1,138 @@
+package gangway.sql.analysis;
+
+import static java.util.Objects.requireNonNull;
+
+import gangway.columnar.SqlState;
+import gangway.sql.algebra.QueryNode;
+import gangway.sql.algebra.QueryNodes;
+import gangway.sql.algebra.Repeatability;
+import gangway.sql.syntax.Query.CommonTable;
+import gangway.sql.syntax.QueryBody;
+import gangway.sql.syntax.SqlText;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Expands the {@code WITH} items of one statement. Each reference gets its own copy of the item's query. Copies that could give
+ * different rows, or that cost more to compute than to store, are {@linkplain QueryNode.Shared shared}.
+ */
+final class CommonTables {
+    /** What is known about one item while its clause is being analyzed. */
+    private static final class Usage {
+        @Nullable
+        Scope clauseScope;
+
+        int referenceCount;
+        int sharedId;
+        boolean isWorthSharing;
+        boolean isShared;
+    }
+
+    private final IdentityHashMap<CommonTable, Usage> usages = new IdentityHashMap<>();
+
+    /** The items that are being expanded, by their bodies. */
+    private final IdentityHashMap<QueryBody, RecursionAnalyzer> recursions = new IdentityHashMap<>();
+
+    private final AnalysisContext context;
+    private int nextRecursionId;
+
+    CommonTables(AnalysisContext context) {
+        this.context = context;
+    }
+
+    /** Runs {@code analysis} in a scope that has {@code tables}. It may run twice. */
+    <T> T analyzeWith(List<CommonTable> tables, Scope outerScope, Function<Scope, T> analysis) {
+        Scope scope = outerScope;
+        Set<String> names = new HashSet<>();
+        for (CommonTable table : tables) {
+            if (!names.add(table.name())) {
+                throw SqlText.createError(
+                        SqlState.DUPLICATE_ALIAS,
+                        "WITH query name \"" + table.name() + "\" specified more than once",
+                        table.position());
+            }
+
+            scope = scope.addCommonTable(table);
+        }
+        for (CommonTable table : tables) {
+            getUsage(table).clauseScope = scope;
+            getUsage(table).referenceCount = 0;
+            getUsage(table).sharedId = context.allocator.createSharedId();
+        }
+        T result = analysis.apply(scope);
+        boolean mustRepeat = false;
+        for (CommonTable table : tables) {
+            Usage usage = getUsage(table);
+            if (usage.referenceCount > 1 && usage.isWorthSharing && !usage.isShared) {
+                usage.isShared = true;
+                mustRepeat = true;
+            }
+        }
+        if (mustRepeat) {
+            return analyzeWith(tables, outerScope, analysis);
+        }
+        for (CommonTable table : tables.reversed()) {
+            if (getUsage(table).referenceCount == 0) {
+                expandReference(table.name(), table.position(), scope); // Reports the errors of an unused item.
+            }
+        }
+        return result;
+    }
+
+    /** Returns the query of the visible item called {@code name}, or null if there is none. */
+    @Nullable
+    AnalyzedQuery expandReference(String name, int position, Scope scope) {
+        Scope owner = scope.findScope(candidate -> candidate.commonTable() != null
+                && candidate.commonTable().name().equals(name));
+        if (owner == null) {
+            return null;
+        }
+        CommonTable table = requireNonNull(owner.commonTable());
+        Usage usage = getUsage(table);
+        QueryBody body = table.query().body();
+        RecursionAnalyzer recursion = recursions.get(body);
+        if (recursion != null) {
+            AnalyzedQuery workTable = recursion.readWorkTable(position);
+            return new AnalyzedQuery(
+                    workTable.node(), Field.renameFields(workTable.fields(), table.columnNames(), name), List.of());
+        }
+        recursions.put(body, new RecursionAnalyzer(context, table, nextRecursionId++));
+        AnalyzedQuery result = new QueryAnalyzer(context)
+                .analyzeTypedQuery(
+                        table.query(), requireNonNull(table.isRecursive() ? usage.clauseScope : owner.parent()));
+        recursions.remove(body);
+        usage.referenceCount++;
+        usage.isWorthSharing = !Repeatability.isRepeatable(result.node())
+                || (collectsRows(result.node())
+                        && QueryNodes.getFreeIds(result.node()).isEmpty());
+        return new AnalyzedQuery(
+                usage.isShared ? new QueryNode.Shared(usage.sharedId, result.node()) : result.node(),
+                Field.renameFields(result.fields(), table.columnNames(), name),
+                result.ordering());
+    }
+
+    /** Returns the analyzer of {@code body} if it is the body of an item, and otherwise null. */
+    @Nullable
+    RecursionAnalyzer findRecursion(QueryBody body) {
+        return recursions.get(body);
+    }
+
+    /** Returns whether the rows of {@code node} come from an operator that holds them all anyway. */
+    private static boolean collectsRows(QueryNode node) {
+        return switch (node) {
+            case QueryNode.Aggregate _, QueryNode.Window _ -> true;
+            case QueryNode.Unary unary -> collectsRows(unary.input());
+            case QueryNode.Join join -> collectsRows(join.left());
+            case QueryNode.Union union -> union.inputs().stream().allMatch(CommonTables::collectsRows);
+            default -> false;
+        };
+    }
+
+    private Usage getUsage(CommonTable table) {
+        return usages.computeIfAbsent(table, _ -> new Usage());
+    }
+}

@@ -1,0 +1,92 @@
+package gangway.sql.analysis;
+
+import gangway.expression.Expression;
+import gangway.expression.function.FunctionKind;
+import gangway.sql.syntax.GroupingElement;
+import gangway.sql.syntax.QueryBody;
+import gangway.sql.syntax.SqlExpression;
+import gangway.sql.syntax.SqlExpression.ColumnName;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Set;
+
+/**
+ * Resolves the keys of one {@code GROUP BY}. Two result columns with equal values are different keys, so a grouping set
+ * may contain one and not the other.
+ */
+final class GroupKeyResolver {
+    private final AnalysisContext context;
+    private final Scope scope;
+    private final SelectList selectList;
+    private final IdentityHashMap<SqlExpression, Expression> itemValues;
+    private final List<Expression> fieldValues;
+    /** For each key, the index of the first result column through which it was named. */
+    private final Map<Expression, Integer> fieldIndexesByKey = new HashMap<>();
+
+    /** {@code itemValues} has the analyzed form of each item of {@code selectList}. */
+    GroupKeyResolver(
+            AnalysisContext context,
+            Scope scope,
+            SelectList selectList,
+            IdentityHashMap<SqlExpression, Expression> itemValues) {
+        this.context = context;
+        this.scope = scope;
+        this.selectList = selectList;
+        this.itemValues = itemValues;
+        fieldValues = new ArrayList<>(Field.getValues(selectList.fields()));
+    }
+
+    List<Set<Expression>> resolveSets(QueryBody.Select select) {
+        boolean hasOneSet = select.groupBy().stream().allMatch(GroupingElement.Keys.class::isInstance);
+        return new GroupingSets(item -> hasOneSet ? resolveKey(item) : resolveSeparateKey(item))
+                .expandClause(select.groupBy(), select.isGroupByDistinct());
+    }
+
+    /** Returns the result columns in terms of the resolved keys. */
+    SelectList getSelectList() {
+        return new SelectList(Field.replaceValues(selectList.fields(), fieldValues));
+    }
+
+    /** Unlike in {@code ORDER BY}, an input column takes precedence over a result column of the same name. */
+    private boolean isInputColumn(SqlExpression item) {
+        return item instanceof ColumnName column
+                && !Field.selectByName(
+                                scope.namespace().fields(), column.parts().getLast())
+                        .isEmpty();
+    }
+
+    private Expression resolveKey(SqlExpression item) {
+        ExpressionAnalyzer analyzer = new ExpressionAnalyzer(context, scope.withClause(Clause.GROUP_BY));
+        Expression key = itemValues.get(item);
+        if (key == null) {
+            key = isInputColumn(item)
+                    ? analyzer.analyzeExpression(item)
+                    : selectList.resolveItem("GROUP BY", item, analyzer);
+        }
+        scope.calls().rejectCalls(key, "GROUP BY", FunctionKind.AGGREGATE, FunctionKind.WINDOW);
+        return Literals.resolveUnknown(key);
+    }
+
+    /** Like {@link #resolveKey}, but copies a key that another result column already stands for. */
+    private Expression resolveSeparateKey(SqlExpression item) {
+        Expression key = resolveKey(item);
+        OptionalInt namedIndex = itemValues.containsKey(item) || isInputColumn(item)
+                ? OptionalInt.empty()
+                : selectList.findField("GROUP BY", item);
+        int fieldIndex =
+                namedIndex.orElseGet(() -> Field.getValues(selectList.fields()).indexOf(key));
+        if (fieldIndex < 0 || fieldIndexesByKey.computeIfAbsent(key, _ -> fieldIndex) == fieldIndex) {
+            return key;
+        }
+        if (fieldValues
+                .get(fieldIndex)
+                .equals(selectList.fields().get(fieldIndex).value())) {
+            fieldValues.set(fieldIndex, context.shareValue(key));
+        }
+        return fieldValues.get(fieldIndex);
+    }
+}

@@ -1,0 +1,40 @@
+package gangway.sql.analysis;
+
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.expression.Expression;
+import gangway.expression.Expression.ColumnReference;
+import gangway.expression.Expressions;
+import java.util.BitSet;
+import java.util.Map;
+
+/**
+ * Rewrites expressions over the input of an aggregation to use its keys, and rejects other input columns.
+ *
+ * @param inputIds the columns that the aggregation hides
+ */
+record GroupedColumns(Map<Expression, ColumnReference> keys, BitSet inputIds, Namespace namespace) {
+    Expression rewriteExpression(Expression expression) {
+        // A key without columns matches only as a whole, so that a constant argument stays constant.
+        ColumnReference key =
+                keys.get(Literals.isUnknown(expression) ? Literals.resolveUnknown(expression) : expression);
+        return key != null ? key : rewriteOuterReferences(expression);
+    }
+
+    Expression rewriteOuterReferences(Expression expression) {
+        if (!Expressions.getColumnIndexes(expression).intersects(inputIds)) {
+            return expression;
+        }
+        ColumnReference key = keys.get(expression);
+        if (key != null) {
+            return key;
+        }
+        if (expression instanceof ColumnReference) {
+            throw new SqlException(
+                    SqlState.GROUPING_ERROR,
+                    "column \"%s\" must appear in the GROUP BY clause or be used in an aggregate function"
+                            .formatted(namespace.findColumnName(Expressions.getColumnIndexes(expression))));
+        }
+        return Expressions.mapChildren(expression, this::rewriteOuterReferences);
+    }
+}

@@ -1,0 +1,109 @@
+package gangway.sql.analysis;
+
+import com.google.common.collect.Streams;
+import gangway.expression.Expression;
+import gangway.expression.Expression.Cast;
+import gangway.expression.Expressions;
+import gangway.plan.catalog.Relation;
+import gangway.plan.catalog.ViewDefinition;
+import gangway.sql.syntax.FromItem;
+import gangway.sql.syntax.SqlExpression;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Records what the names and literals of a text resolve to, for {@link StoredTexts}. It is idle until it is started. */
+final class ReferenceRecorder {
+    /** One expansion of a table reference in the text of {@code view}. {@code values} has the relation's current columns. */
+    record TableRead(
+            ViewDefinition view, FromItem.TableReference reference, Relation relation, List<Expression> values) {}
+
+    private final List<TableRead> tableReads = new ArrayList<>();
+    private final Set<List<Expression>> wholeRows = new HashSet<>();
+    private final Set<Expression> referencedValues = new HashSet<>();
+
+    /** Equal literals can get different types, so they are told apart by identity. */
+    private final IdentityHashMap<Expression, Integer> literalPositions = new IdentityHashMap<>();
+
+    private final Map<Integer, Cast> sessionLiterals = new HashMap<>();
+    private boolean isRecording;
+
+    void startRecording() {
+        isRecording = true;
+    }
+
+    void recordExpression(Scope scope, SqlExpression syntax, Expression value) {
+        if (isRecording) {
+            switch (syntax) {
+                case SqlExpression.ColumnName _ -> referencedValues.add(value);
+                case SqlExpression.Literal literal
+                when scope.view() == null -> literalPositions.put(value, literal.position());
+                default -> recordCoercions(value);
+            }
+        }
+    }
+
+    /** Records columns that the text reads without naming them, as through {@code *} or {@code USING}. */
+    void recordColumns(List<Expression> values) {
+        if (isRecording) {
+            referencedValues.addAll(values);
+        }
+    }
+
+    /** Finds the literals that coercion left unparsed, because their values depend on the session. */
+    void recordCoercions(Expression expression) {
+        if (isRecording) {
+            Expressions.visitNodes(expression, node -> {
+                if (node instanceof Cast cast
+                        && Literals.isUnknown(cast.operand())
+                        && literalPositions.containsKey(cast.operand())) {
+                    sessionLiterals.put(literalPositions.get(cast.operand()), cast);
+                }
+            });
+        }
+    }
+
+    void recordWholeRow(List<Expression> values) {
+        if (isRecording) {
+            wholeRows.add(values);
+        }
+    }
+
+    boolean readsWholeRow(TableRead read) {
+        return wholeRows.contains(read.values);
+    }
+
+    void recordTableRead(TableRead read) {
+        if (isRecording) {
+            tableReads.add(read);
+        }
+    }
+
+    List<TableRead> getTableReads(ViewDefinition view) {
+        return tableReads.stream().filter(read -> read.view.id() == view.id()).toList();
+    }
+
+    /** Returns the columns of {@code relation} that {@code view} reads. As in PostgreSQL, a whole-row reference adds none. */
+    Set<Integer> getReferencedColumnIds(ViewDefinition view, Relation relation) {
+        Set<Integer> columnIds = new HashSet<>();
+        for (TableRead read : getTableReads(view)) {
+            if (read.relation.name().equals(relation.name())) {
+                Streams.forEachPair(read.relation.columns().stream(), read.values.stream(), (column, value) -> {
+                    if (referencedValues.contains(value)) {
+                        columnIds.add(column.id());
+                    }
+                });
+            }
+        }
+        return columnIds;
+    }
+
+    /** Returns the session-dependent literals by position. */
+    Map<Integer, Cast> getSessionLiterals() {
+        return sessionLiterals;
+    }
+}

@@ -1,0 +1,144 @@
+package gangway.sql.analysis;
+
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.expression.Expression;
+import gangway.plan.catalog.ViewDefinition;
+import gangway.sql.syntax.Query;
+import gangway.sql.syntax.SqlExpression;
+import gangway.sql.syntax.WindowSpecification;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that a name can refer to at one point of a statement. Inner scopes hide outer ones.
+ *
+ * @param calls collects the aggregates and similar calls of the query to which {@code namespace} belongs
+ * @param commonTable the {@code WITH} item that this scope adds
+ * @param isStoredText whether the text comes from the catalog, as for a view or default, and not from the statement
+ * @param view the view whose query this scope is part of
+ */
+record Scope(
+        @Nullable Scope parent,
+        Namespace namespace,
+        Clause clause,
+        DeferredCalls calls,
+        Query.@Nullable CommonTable commonTable,
+        List<String> searchPath,
+        boolean isStoredText,
+        @Nullable ViewDefinition view) {
+    static Scope createRoot(List<String> searchPath, boolean isStoredText) {
+        return createRoot(searchPath, isStoredText, null);
+    }
+
+    static Scope createRoot(ViewDefinition view) {
+        return createRoot(view.searchPath(), true, view);
+    }
+
+    private static Scope createRoot(List<String> searchPath, boolean isStoredText, @Nullable ViewDefinition view) {
+        return new Scope(
+                null,
+                Namespace.EMPTY,
+                Clause.DEFAULT,
+                new DeferredCalls(Map.of()),
+                null,
+                searchPath,
+                isStoredText,
+                view);
+    }
+
+    Scope createChild(Namespace names, Clause childClause) {
+        return createChild(names, childClause, Map.of());
+    }
+
+    Scope createChild(Namespace names, Clause childClause, Map<String, WindowSpecification> windows) {
+        return new Scope(this, names, childClause, new DeferredCalls(windows), null, searchPath, isStoredText, view);
+    }
+
+    Scope addCommonTable(Query.CommonTable table) {
+        return new Scope(this, Namespace.EMPTY, clause, calls, table, searchPath, isStoredText, view);
+    }
+
+    Scope withClause(Clause newClause) {
+        return new Scope(parent, namespace, newClause, calls, commonTable, searchPath, isStoredText, view);
+    }
+
+    /** Returns the innermost scope that satisfies {@code predicate}, or null. */
+    @Nullable
+    Scope findScope(Predicate<Scope> predicate) {
+        Scope scope = this;
+        while (scope != null && !predicate.test(scope)) {
+            scope = scope.parent;
+        }
+        return scope;
+    }
+
+    Expression resolveColumn(List<String> parts) {
+        String name = parts.getLast();
+        List<Field> fields;
+        if (parts.size() > 1) {
+            fields = resolveTable(parts.subList(0, parts.size() - 1)).fields();
+        } else {
+            Scope owner = findColumnScope(name);
+            if (owner == null && !findTables(parts).isEmpty()) {
+                Namespace.Table table = resolveTable(parts);
+                if (table.isScalar()) {
+                    return table.fields().getFirst().value();
+                }
+                throw SqlException.createUnsupported("the whole-row reference \"" + name + "\"");
+            }
+            fields = owner == null ? List.of() : owner.namespace.fields();
+        }
+        List<Field> matches = Field.selectByName(fields, name);
+        if (matches.isEmpty()) {
+            throw new SqlException(
+                    SqlState.UNDEFINED_COLUMN,
+                    "column %s does not exist"
+                            .formatted(parts.size() > 1 ? String.join(".", parts) : '"' + name + '"'));
+        }
+        if (matches.size() > 1) {
+            throw new SqlException(SqlState.AMBIGUOUS_COLUMN, "column reference \"" + name + "\" is ambiguous");
+        }
+        return matches.getFirst().value();
+    }
+
+    /** Returns the table if {@code expression} is {@code table.*}, or a table name that no column hides. */
+    Namespace.@Nullable Table findWholeRow(SqlExpression expression) {
+        return switch (expression) {
+            case SqlExpression.Star star when !star.qualifier().isEmpty() -> resolveTable(star.qualifier());
+            case SqlExpression.ColumnName(List<String> parts, int _)
+            when parts.size() == 1
+                    && findColumnScope(parts.getFirst()) == null
+                    && findTables(parts).stream().anyMatch(table -> !table.isScalar()) -> resolveTable(parts);
+            default -> null;
+        };
+    }
+
+    private @Nullable Scope findColumnScope(String name) {
+        return findScope(
+                scope -> !Field.selectByName(scope.namespace.fields(), name).isEmpty());
+    }
+
+    Namespace.Table resolveTable(List<String> qualifier) {
+        List<Namespace.Table> matches = findTables(qualifier);
+        if (matches.isEmpty()) {
+            throw new SqlException(
+                    SqlState.UNDEFINED_TABLE, "missing FROM-clause entry for table \"" + qualifier.getLast() + "\"");
+        }
+        if (matches.size() > 1) {
+            throw new SqlException(
+                    SqlState.AMBIGUOUS_ALIAS, "table reference \"" + qualifier.getLast() + "\" is ambiguous");
+        }
+        return matches.getFirst();
+    }
+
+    private List<Namespace.Table> findTables(List<String> qualifier) {
+        Predicate<Namespace.Table> isMatch = table -> table.matchesQualifier(qualifier);
+        Scope owner = findScope(scope -> scope.namespace.tables().stream().anyMatch(isMatch));
+        return owner == null
+                ? List.of()
+                : owner.namespace.tables().stream().filter(isMatch).toList();
+    }
+}

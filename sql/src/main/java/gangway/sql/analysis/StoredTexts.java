@@ -1,0 +1,132 @@
+package gangway.sql.analysis;
+
+import static java.util.Objects.requireNonNull;
+
+import gangway.columnar.DataType;
+import gangway.columnar.SqlException;
+import gangway.expression.Expression;
+import gangway.expression.SessionValues;
+import gangway.expression.evaluation.Evaluator;
+import gangway.expression.function.CoercionContext;
+import gangway.expression.function.TypeCoercion;
+import gangway.plan.catalog.ColumnDefinition;
+import gangway.plan.catalog.QualifiedName;
+import gangway.plan.catalog.Relation;
+import gangway.plan.catalog.RelationResolver;
+import gangway.plan.catalog.ViewDefinition;
+import gangway.sql.algebra.QueryNode;
+import gangway.sql.algebra.QueryNodes;
+import gangway.sql.syntax.Query;
+import gangway.sql.syntax.SqlEditor;
+import gangway.sql.syntax.SqlExpression;
+import gangway.sql.syntax.SqlParser;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Binds the SQL texts that the catalog stores, which are the queries of views and the defaults of columns, so that they
+ * mean the same to every reader. Literals are bound in the text itself, and names by {@link ViewDefinition}.
+ */
+public final class StoredTexts {
+    private final AnalysisContext context;
+
+    private StoredTexts(Function<QualifiedName, @Nullable Relation> relations) {
+        context = new AnalysisContext(null, relations, new ParameterCollector(List.of(), null));
+        context.references.startRecording();
+    }
+
+    /** Returns {@code sql} with each literal that depends on the time or the time zone replaced by its value in {@code session}. */
+    public static String bindQuery(
+            String sql, RelationResolver relations, List<String> searchPath, SessionValues session) {
+        StoredTexts texts = new StoredTexts(relations::findRelation);
+        texts.analyzeQuery(sql, Scope.createRoot(searchPath, true));
+        return texts.replaceSessionLiterals(sql, session);
+    }
+
+    /** Validates the default of {@code column}, and returns the column with its literals bound as by {@link #bindQuery}. */
+    public static ColumnDefinition bindDefault(ColumnDefinition column, SessionValues session) {
+        if (column.defaultSql() == null) {
+            return column;
+        }
+        StoredTexts texts = new StoredTexts(_ -> null);
+        texts.context.references.recordCoercions(WriteAnalyzer.analyzeDefault(texts.context, column));
+        return column.withDefault(texts.replaceSessionLiterals(column.defaultSql(), session));
+    }
+
+    /** Returns the default of {@code column} in a form that keeps its type when the column's type changes. */
+    public static @Nullable String getTypedDefault(ColumnDefinition column) {
+        String sql = column.defaultSql();
+        if (sql != null
+                && SqlParser.parseExpression(sql) instanceof SqlExpression.Literal literal
+                && literal.kind() == SqlExpression.LiteralKind.STRING) {
+            // In a cast, "character" without a length means character(1).
+            return sql + "::"
+                    + TypeCoercion.removeModifiers(column.type()).toString().replaceFirst("^character(?! )", "bpchar");
+        }
+        return sql;
+    }
+
+    /** Returns the ids of the columns of {@code relation} that the query of {@code view} reads. */
+    public static Set<Integer> findReferencedColumnIds(
+            ViewDefinition view, Relation relation, Function<QualifiedName, @Nullable Relation> relations) {
+        StoredTexts texts = new StoredTexts(relations);
+        texts.analyzeView(view);
+        return texts.context.references.getReferencedColumnIds(view, relation);
+    }
+
+    /** Returns the result types of the view's query. They differ from its columns' if an earlier release had other type rules. */
+    public static List<DataType> deriveQueryTypes(
+            ViewDefinition view, Function<QualifiedName, @Nullable Relation> relations) {
+        return new StoredTexts(relations)
+                .analyzeView(view).fields().stream()
+                        .map(field -> field.value().type())
+                        .toList();
+    }
+
+    /** Returns a query that means now what the view's query meant when it was created. */
+    public static String formatCurrentQuery(
+            ViewDefinition view,
+            Function<QualifiedName, @Nullable Relation> relations,
+            UnaryOperator<String> identifierQuoter,
+            List<String> searchPath) {
+        ViewFormatter formatter = new ViewFormatter(view, identifierQuoter, searchPath);
+        if (view.dependencies().stream()
+                .map(relations)
+                .allMatch(relation -> relation == null || formatter.isUnchanged(relation))) {
+            return view.querySql();
+        }
+        StoredTexts texts = new StoredTexts(relations);
+        try {
+            texts.analyzeView(view);
+        } catch (SqlException _) {
+            // The owner of an invalid view needs its text to repair it.
+            return view.querySql();
+        }
+        return formatter.formatQuery(texts.context.references);
+    }
+
+    private AnalyzedQuery analyzeView(ViewDefinition view) {
+        return analyzeQuery(view.querySql(), Scope.createRoot(view));
+    }
+
+    private AnalyzedQuery analyzeQuery(String sql, Scope scope) {
+        AnalyzedQuery result =
+                new QueryAnalyzer(context).analyzeTypedQuery((Query) SqlParser.parseStatement(sql), scope);
+        for (QueryNode node : QueryNodes.listNodes(result.node())) {
+            QueryNodes.getExpressions(node).forEach(context.references::recordCoercions);
+        }
+        return result;
+    }
+
+    private String replaceSessionLiterals(String sql, SessionValues session) {
+        SqlEditor editor = new SqlEditor(sql);
+        context.references.getSessionLiterals().forEach((position, literal) -> {
+            Expression text = TypeCoercion.coerce(literal, DataType.TEXT, CoercionContext.EXPLICIT);
+            editor.replaceString(position, (String) requireNonNull(Evaluator.evaluateConstant(text, () -> session)));
+        });
+        return editor.buildText();
+    }
+}

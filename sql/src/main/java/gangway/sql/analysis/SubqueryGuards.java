@@ -1,0 +1,170 @@
+package gangway.sql.analysis;
+
+import gangway.columnar.DataType;
+import gangway.columnar.TypeKind;
+import gangway.expression.Expression;
+import gangway.expression.Expression.And;
+import gangway.expression.Expression.Case;
+import gangway.expression.Expression.Coalesce;
+import gangway.expression.Expression.ColumnReference;
+import gangway.expression.Expression.Constant;
+import gangway.expression.Expressions;
+import gangway.expression.function.FunctionRegistry;
+import gangway.sql.algebra.Definition;
+import gangway.sql.algebra.Predicates;
+import gangway.sql.algebra.QueryNode;
+import gangway.sql.algebra.QueryNodes;
+import gangway.sql.subquery.Subquery;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+
+/**
+ * Keeps a subquery in a {@code CASE} or {@code coalesce} from failing for a row that does not reach it. The subquery
+ * becomes a join, which runs for all outer rows, so each of its expressions that can fail is made to depend on a guard column.
+ */
+final class SubqueryGuards {
+    private final AnalysisContext context;
+
+    /** The columns of the operands so far. A subquery keeps the guard of its first use, which is the weakest. */
+    private final BitSet visitedIds = new BitSet();
+
+    private SubqueryGuards(AnalysisContext context) {
+        this.context = context;
+    }
+
+    /** Guards the subqueries that {@code conditional} evaluates only for some rows. */
+    static void guardSubqueries(AnalysisContext context, Expression conditional) {
+        if (!context.containsSubquery(conditional)) {
+            return;
+        }
+        SubqueryGuards guards = new SubqueryGuards(context);
+        List<Case.Branch> exits = new ArrayList<>();
+        if (conditional instanceof Case choice) {
+            for (Case.Branch branch : choice.branches()) {
+                guards.guardOperand(branch.condition(), exits, Constant.TRUE);
+                guards.guardOperand(branch.result(), exits, branch.condition());
+                exits.add(new Case.Branch(branch.condition(), Constant.FALSE));
+            }
+            guards.guardOperand(choice.otherwise(), exits, Constant.TRUE);
+        } else if (conditional instanceof Coalesce coalesce) {
+            for (Expression operand : coalesce.operands()) {
+                guards.guardOperand(operand, exits, Constant.TRUE);
+                exits.add(new Case.Branch(new Expression.Not(new Expression.IsNull(operand)), Constant.FALSE));
+            }
+        }
+    }
+
+    /** A row reaches {@code operand} if it takes none of {@code exits} and satisfies {@code condition}. */
+    private void guardOperand(Expression operand, List<Case.Branch> exits, Expression condition) {
+        BitSet ids = new BitSet();
+        Expressions.getColumnIndexes(operand).stream().forEach(id -> collectNewSubqueries(id, ids));
+        Expression isReached = exits.isEmpty() ? condition : new Case(List.copyOf(exits), condition, DataType.BOOLEAN);
+        if (ids.isEmpty() || isReached.equals(Constant.TRUE) || FunctionRegistry.isVolatile(isReached)) {
+            return;
+        }
+        Definition<Expression> guard = context.allocator.defineColumn(isReached);
+        context.subqueries.put(guard.column().index(), new Subquery.SharedValue(guard));
+        ids.stream()
+                .forEach(id -> context.subqueries.computeIfPresent(
+                        id, (_, subquery) -> new Guard(guard.column(), subquery.getFreeIds()).guardSubquery(subquery)));
+    }
+
+    private void collectNewSubqueries(int columnId, BitSet ids) {
+        Subquery subquery = context.subqueries.get(columnId);
+        if (subquery != null && !visitedIds.get(columnId)) {
+            visitedIds.set(columnId);
+            ids.set(columnId);
+            subquery.getFreeIds().stream().forEach(id -> collectNewSubqueries(id, ids));
+        }
+    }
+
+    /** Rewrites one subquery, whose correlated references are {@code outerIds}. */
+    private record Guard(ColumnReference isReached, BitSet outerIds) {
+        Subquery guardSubquery(Subquery subquery) {
+            return switch (subquery) {
+                case Subquery.SingleRow(QueryNode query) -> new Subquery.SingleRow(guardQuery(query));
+                case Subquery.AnyRow any ->
+                    new Subquery.AnyRow(guardQuery(any.query()), guardExpression(any.test(), false), any.result());
+                case Subquery.SharedValue _ -> subquery.mapExpressions(value -> guardExpression(value, false));
+            };
+        }
+
+        private QueryNode guardQuery(QueryNode query) {
+            if (!QueryNodes.getFreeIds(query).isEmpty()) {
+                return guardNode(query);
+            }
+            boolean canBeCorrelated = QueryNodes.listNodes(query).stream()
+                    .allMatch(node -> QueryNodes.isDeterministic(node) && !(node instanceof QueryNode.Recursion));
+            return canBeCorrelated ? guardUncorrelatedNode(query) : query;
+        }
+
+        /** A guard makes the query correlated, which costs time, so only the operations that commonly reject a value get one. */
+        private QueryNode guardUncorrelatedNode(QueryNode node) {
+            if (node instanceof QueryNode.Shared) {
+                return node;
+            }
+            UnaryOperator<Expression> mapper =
+                    value -> Expressions.containsNode(value, Guard::rejectsValues) ? addGuard(value) : value;
+            return QueryNodes.mapNode(node, this::guardUncorrelatedNode, value -> switch (node) {
+                case QueryNode.Generate _ ->
+                    Expressions.mapChildren(
+                            value, argument -> Predicates.isInvariant(argument) ? argument : addGuard(argument));
+                case QueryNode.Filter _ ->
+                    Expressions.combineConjuncts(Expressions.splitConjuncts(value).stream()
+                            .map(mapper)
+                            .toList());
+                case QueryNode.Extend _, QueryNode.Aggregate _ -> mapper.apply(value);
+                default -> value;
+            });
+        }
+
+        /** Returns whether {@code operation} divides by a column or parses one. */
+        private static boolean rejectsValues(Expression operation) {
+            return switch (operation) {
+                case Expression.Call call ->
+                    Set.of("/", "%").contains(call.getName())
+                            && !Predicates.isInvariant(call.arguments().getLast());
+                case Expression.Cast(Expression operand, DataType type, boolean _) ->
+                    operand.type().getRepresentation() == TypeKind.Representation.TEXT
+                            && type.getRepresentation() != TypeKind.Representation.TEXT
+                            && !Predicates.isInvariant(operand);
+                default -> false;
+            };
+        }
+
+        private QueryNode guardNode(QueryNode node) {
+            boolean hasCorrelatedInput = node instanceof QueryNode.Unary unary
+                    && QueryNodes.getFreeIds(unary.input()).intersects(outerIds);
+            UnaryOperator<Expression> mapper = value -> guardExpression(value, hasCorrelatedInput);
+            if (node instanceof QueryNode.Generate) {
+                // A set-returning function gives no rows for a NULL argument.
+                mapper = call -> Expressions.mapChildren(
+                        call,
+                        argument -> dependsOnOuterRow(argument, hasCorrelatedInput) ? addGuard(argument) : argument);
+            }
+            return QueryNodes.mapNode(node, this::guardNode, mapper);
+        }
+
+        private Expression guardExpression(Expression value, boolean hasCorrelatedInput) {
+            if (Predicates.cannotFail(value) || !dependsOnOuterRow(value, hasCorrelatedInput)) {
+                return value;
+            }
+            // Conjuncts and comparisons keep their form, so that they can still become join keys.
+            return value instanceof And || value instanceof Expression.Comparison
+                    ? Expressions.mapChildren(value, operand -> guardExpression(operand, hasCorrelatedInput))
+                    : addGuard(value);
+        }
+
+        private boolean dependsOnOuterRow(Expression value, boolean hasCorrelatedInput) {
+            BitSet ids = Expressions.getColumnIndexes(value);
+            return hasCorrelatedInput ? !ids.isEmpty() : ids.intersects(outerIds);
+        }
+
+        private Expression addGuard(Expression value) {
+            return new Case(List.of(new Case.Branch(isReached, value)), new Constant(null, value.type()), value.type());
+        }
+    }
+}

@@ -1,0 +1,259 @@
+package gangway.sql.analysis;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Streams;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.expression.Expression;
+import gangway.expression.Expression.Constant;
+import gangway.expression.Expressions;
+import gangway.expression.function.CoercionContext;
+import gangway.expression.function.TypeCoercion;
+import gangway.plan.catalog.ColumnDefinition;
+import gangway.plan.catalog.TableDefinition;
+import gangway.plan.node.PlanNode.TableWrite.Operation;
+import gangway.sql.algebra.QueryNode;
+import gangway.sql.algebra.QueryNodes;
+import gangway.sql.analysis.AnalyzedStatement.Write;
+import gangway.sql.analysis.FromAnalyzer.Source;
+import gangway.sql.syntax.DataStatement.Assignment;
+import gangway.sql.syntax.DataStatement.Delete;
+import gangway.sql.syntax.DataStatement.Insert;
+import gangway.sql.syntax.DataStatement.Update;
+import gangway.sql.syntax.FromItem;
+import gangway.sql.syntax.ObjectName;
+import gangway.sql.syntax.Query;
+import gangway.sql.syntax.QueryBody;
+import gangway.sql.syntax.SqlExpression;
+import gangway.sql.syntax.SqlParser;
+import gangway.sql.syntax.SqlText;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Analyzes {@code INSERT}, {@code UPDATE} and {@code DELETE} into the query that gives the rows to write. */
+final class WriteAnalyzer {
+    /** {@code outputs} is as in {@link AnalyzedStatement}. */
+    record Result(QueryNode node, List<Expression> outputs, Write write) {}
+
+    /** The rows that a statement may update or delete. */
+    record TargetScan(TableDefinition table, Source source, List<Expression> rowId) {
+        List<Expression> replaceValues(Map<String, Expression> newValuesByName) {
+            return source.namespace().fields().stream()
+                    .map(field -> newValuesByName.getOrDefault(field.name(), field.value()))
+                    .toList();
+        }
+    }
+
+    private final AnalysisContext context;
+    private final Scope scope;
+    private final TableDefinition table;
+
+    WriteAnalyzer(AnalysisContext context, Scope scope, ObjectName tableName) {
+        this.context = context;
+        this.scope = scope;
+        if (!(new TableAnalyzer(context, scope).resolveRelation(tableName) instanceof TableDefinition definition)) {
+            throw SqlText.createUnsupported(
+                    "writing to the view or system table \"" + tableName + "\"", tableName.position());
+        }
+        this.table = definition;
+    }
+
+    Result analyzeInsert(Insert insert) {
+        Write write = new Write(table, Operation.INSERT, Set.of(Operation.INSERT), false, null);
+        Query source = insert.source();
+        QueryBody.ValuesList values =
+                source == null ? new QueryBody.ValuesList(List.of(List.of())) : findPlainValues(source);
+        if (values != null) {
+            QueryAnalyzer.checkRowLengths(values);
+            ExpressionAnalyzer expressions =
+                    new ExpressionAnalyzer(context, scope.createChild(Namespace.EMPTY, Clause.VALUES));
+            List<Integer> valueIndexes = mapValueIndexes(
+                    insert.columnNames(), values.rows().getFirst().size());
+            AnalyzedQuery rows = new QueryAnalyzer(context)
+                    .createRows(values.rows().stream()
+                            .map(row -> analyzeInsertedRow(valueIndexes, row, expressions))
+                            .toList());
+            return new Result(rows.node(), Field.getValues(rows.fields()), write);
+        }
+        AnalyzedQuery query = new QueryAnalyzer(context).analyzeQuery(requireNonNull(source), scope);
+        List<Integer> valueIndexes =
+                mapValueIndexes(insert.columnNames(), query.fields().size());
+        return new Result(
+                query.node(),
+                completeRow(
+                        valueIndexes,
+                        (index, column) -> assignValue(query.fields().get(index).value(), column)),
+                write);
+    }
+
+    /** Returns the rows of a bare {@code VALUES}, in which each value is coerced to its column by itself. */
+    private static QueryBody.@Nullable ValuesList findPlainValues(Query query) {
+        boolean hasClauses = !query.commonTables().isEmpty()
+                || !query.orderBy().isEmpty()
+                || query.offset() != null
+                || query.limit() != null;
+        return !hasClauses && query.body() instanceof QueryBody.ValuesList values ? values : null;
+    }
+
+    /** Returns, for each column of the table, the index of its value, or -1 if it gets its default. */
+    List<Integer> mapValueIndexes(List<String> columnNames, int valueCount) {
+        List<ColumnDefinition> targets = columnNames.isEmpty()
+                ? table.columns()
+                : columnNames.stream().map(this::resolveColumn).toList();
+        Set<ColumnDefinition> distinctTargets = new HashSet<>();
+        for (ColumnDefinition target : targets) {
+            if (!distinctTargets.add(target)) {
+                throw new SqlException(
+                        SqlState.DUPLICATE_COLUMN, "column \"" + target.name() + "\" specified more than once");
+            }
+        }
+        int minimumCount = columnNames.size();
+        if (valueCount > targets.size() || valueCount < minimumCount) {
+            throw new SqlException(
+                    SqlState.SYNTAX_ERROR,
+                    valueCount < minimumCount
+                            ? "INSERT has more target columns than expressions"
+                            : "INSERT has more expressions than target columns");
+        }
+        return table.columns().stream()
+                .map(targets.subList(0, valueCount)::indexOf)
+                .toList();
+    }
+
+    List<Expression> analyzeInsertedRow(
+            List<Integer> valueIndexes, List<SqlExpression> row, ExpressionAnalyzer expressions) {
+        return completeRow(valueIndexes, (index, column) -> analyzeValue(row.get(index), column, expressions));
+    }
+
+    private List<Expression> completeRow(
+            List<Integer> valueIndexes, BiFunction<Integer, ColumnDefinition, Expression> values) {
+        List<Expression> row = new ArrayList<>(valueIndexes.size());
+        for (int valueIndex : valueIndexes) {
+            ColumnDefinition column = table.columns().get(row.size());
+            row.add(valueIndex < 0 ? analyzeDefault(context, column) : values.apply(valueIndex, column));
+        }
+        return row;
+    }
+
+    Result analyzeUpdate(Update update) {
+        return analyzeModification(
+                Operation.UPDATE, update.table(), update.from(), update.where(), update.assignments());
+    }
+
+    Result analyzeDelete(Delete delete) {
+        return analyzeModification(Operation.DELETE, delete.table(), delete.using(), delete.where(), List.of());
+    }
+
+    private Result analyzeModification(
+            Operation operation,
+            FromItem.TableReference reference,
+            List<FromItem> from,
+            @Nullable SqlExpression where,
+            List<Assignment> assignments) {
+        TargetScan target = scanTarget(reference);
+        Source source = new FromAnalyzer(context, scope).joinItems(target.source(), from);
+        NodeBuilder builder = new NodeBuilder(context, source.node());
+        builder.addFilter(new ExpressionAnalyzer(context, scope.createChild(source.namespace(), Clause.WHERE))
+                .analyzeCondition("WHERE", where));
+        List<Expression> outputs = new ArrayList<>(target.rowId());
+        BitSet readIds = new BitSet();
+        if (operation == Operation.UPDATE) {
+            Map<String, Expression> newValues = analyzeAssignments(
+                    assignments, new ExpressionAnalyzer(context, scope.createChild(source.namespace(), Clause.UPDATE)));
+            newValues.values().forEach(value -> readIds.or(Expressions.getColumnIndexes(value)));
+            outputs.addAll(builder.prepareExpressions(target.replaceValues(newValues)));
+        }
+        QueryNodes.listNodes(builder.getNode()).forEach(node -> readIds.or(QueryNodes.getUsedIds(node)));
+        if (readIds.intersects(QueryNodes.getOutputIds(target.source().node()))) {
+            context.readRelations.add(table);
+        }
+        return new Result(
+                builder.getNode(), outputs, new Write(table, operation, Set.of(operation), !from.isEmpty(), null));
+    }
+
+    TargetScan scanTarget(FromItem.TableReference reference) {
+        int columnCount = table.columns().size();
+        AnalyzedQuery scan = new TableAnalyzer(context, scope)
+                .createScan(table, QueryNodes.concatenate(table.columns(), ColumnDefinition.ROW_ID));
+        List<Field> fields = scan.fields().subList(0, columnCount);
+        Namespace names =
+                Namespace.ofTable(table.name().schema(), table.name().name(), fields, Constant.TRUE, reference.alias());
+        return new TargetScan(
+                table,
+                new Source(scan.node(), names, List.of()),
+                Field.getValues(scan.fields().subList(columnCount, scan.fields().size())));
+    }
+
+    /** Returns the assigned values by column name. */
+    Map<String, Expression> analyzeAssignments(List<Assignment> assignments, ExpressionAnalyzer expressions) {
+        Map<String, Expression> valuesByName = new HashMap<>();
+        for (Assignment assignment : assignments) {
+            List<Expression> values = AnalysisContext.locateErrors(
+                    assignment.position(), () -> analyzeAssignment(assignment, expressions));
+            Streams.forEachPair(assignment.columnNames().stream(), values.stream(), (name, value) -> {
+                if (valuesByName.put(name, value) != null) {
+                    throw new SqlException(
+                            SqlState.SYNTAX_ERROR, "multiple assignments to same column \"" + name + "\"");
+                }
+            });
+        }
+        return valuesByName;
+    }
+
+    private List<Expression> analyzeAssignment(Assignment assignment, ExpressionAnalyzer expressions) {
+        List<ColumnDefinition> columns =
+                assignment.columnNames().stream().map(this::resolveColumn).toList();
+        if (columns.size() == 1) {
+            return List.of(analyzeValue(assignment.value(), columns.getFirst(), expressions));
+        }
+        List<Expression> values = expressions.analyzeRowOrSubquery(assignment.value(), columns.size());
+        return Streams.zip(values.stream(), columns.stream(), WriteAnalyzer::assignValue)
+                .toList();
+    }
+
+    private ColumnDefinition resolveColumn(String name) {
+        int index = table.findColumnIndex(name);
+        if (index < 0) {
+            throw new SqlException(
+                    SqlState.UNDEFINED_COLUMN,
+                    "column \"%s\" of relation \"%s\" does not exist"
+                            .formatted(name, table.name().name()));
+        }
+        return table.columns().get(index);
+    }
+
+    private Expression analyzeValue(SqlExpression value, ColumnDefinition column, ExpressionAnalyzer expressions) {
+        if (value instanceof SqlExpression.DefaultValue) {
+            return analyzeDefault(context, column);
+        }
+        return AnalysisContext.locateErrors(
+                value.position(), () -> assignValue(expressions.analyzeExpression(value), column));
+    }
+
+    static Expression analyzeDefault(AnalysisContext context, ColumnDefinition column) {
+        if (column.defaultSql() == null) {
+            return new Constant(null, column.type());
+        }
+        ExpressionAnalyzer expressions = new ExpressionAnalyzer(context, Scope.createRoot(List.of(), true));
+        return assignValue(expressions.analyzeExpression(SqlParser.parseExpression(column.defaultSql())), column);
+    }
+
+    private static Expression assignValue(Expression value, ColumnDefinition column) {
+        if (!TypeCoercion.canCoerce(value.type(), column.type(), CoercionContext.ASSIGNMENT)) {
+            throw new SqlException(
+                    SqlState.DATATYPE_MISMATCH,
+                    "column \"%s\" is of type %s but expression is of type %s"
+                            .formatted(column.name(), column.type(), value.type()),
+                    "Rewrite or cast the expression.");
+        }
+        return TypeCoercion.coerce(value, column.type(), CoercionContext.ASSIGNMENT);
+    }
+}

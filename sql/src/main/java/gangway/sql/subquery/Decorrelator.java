@@ -1,0 +1,384 @@
+package gangway.sql.subquery;
+
+import static gangway.sql.algebra.QueryNodes.concatenate;
+
+import com.google.common.collect.Maps;
+import gangway.columnar.SqlException;
+import gangway.expression.ComparisonOperator;
+import gangway.expression.Expression;
+import gangway.expression.Expression.Coalesce;
+import gangway.expression.Expression.ColumnReference;
+import gangway.expression.Expression.Comparison;
+import gangway.expression.Expression.Constant;
+import gangway.expression.Expressions;
+import gangway.expression.function.FunctionRegistry;
+import gangway.sql.algebra.ColumnAllocator;
+import gangway.sql.algebra.Conjuncts;
+import gangway.sql.algebra.Definition;
+import gangway.sql.algebra.QueryNode;
+import gangway.sql.algebra.QueryNode.Aggregate;
+import gangway.sql.algebra.QueryNode.Expand;
+import gangway.sql.algebra.QueryNode.Extend;
+import gangway.sql.algebra.QueryNode.Filter;
+import gangway.sql.algebra.QueryNode.Generate;
+import gangway.sql.algebra.QueryNode.Join;
+import gangway.sql.algebra.QueryNode.Mark;
+import gangway.sql.algebra.QueryNode.Recursion;
+import gangway.sql.algebra.QueryNode.Rows;
+import gangway.sql.algebra.QueryNode.Scan;
+import gangway.sql.algebra.QueryNode.Shared;
+import gangway.sql.algebra.QueryNode.SharedScan;
+import gangway.sql.algebra.QueryNode.Sort;
+import gangway.sql.algebra.QueryNode.Union;
+import gangway.sql.algebra.QueryNode.Window;
+import gangway.sql.algebra.QueryNode.WorkTable;
+import gangway.sql.algebra.QueryNodes;
+import gangway.sql.algebra.RankFilters;
+import gangway.sql.algebra.Repeatability;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rewrites a query that uses the columns of an outer query into one that does not, and predicates that join the two.
+ *
+ * <p>It pulls correlated predicates upward for as long as it can, which reads no table twice. Only where an operator
+ * needs the outer values themselves does it join in their domain, the set of distinct outer values, as in Neumann and
+ * Kemper's general unnesting.
+ */
+final class Decorrelator {
+    /**
+     * For each outer row, the original query equals {@code node} filtered by {@code predicates}.
+     *
+     * @param bindings empty, or for each outer column a column of {@code node} that the predicates equate with it
+     */
+    record Result(QueryNode node, List<Expression> predicates, Map<ColumnReference, ColumnReference> bindings) {
+        static Result ofBound(QueryNode node, Map<ColumnReference, ColumnReference> bindings) {
+            List<Expression> predicates = new ArrayList<>();
+            bindings.forEach(
+                    (outer, inner) -> predicates.add(new Comparison(ComparisonOperator.NOT_DISTINCT, inner, outer)));
+            return new Result(node, predicates, bindings);
+        }
+
+        Result withNode(QueryNode replacement) {
+            return new Result(replacement, predicates, bindings);
+        }
+
+        Expression substituteBindings(Expression expression) {
+            return QueryNodes.substituteColumns(expression, bindings);
+        }
+
+        Expression combineWith(Expression condition) {
+            return Expressions.combineConjuncts(concatenate(predicates, Expressions.splitConjuncts(condition)));
+        }
+    }
+
+    private final ColumnAllocator allocator;
+    private final DependentJoins joins;
+
+    private final BitSet outerIds;
+    private final List<ColumnReference> outerColumns;
+    private final Map<Integer, Integer> rewrittenSharedIds = new HashMap<>();
+    private final Map<Integer, QueryNode> sharedByPlaceholderId = new HashMap<>();
+    private QueryNode outer;
+
+    Decorrelator(ColumnAllocator allocator, QueryNode outer, QueryNode query) {
+        BitSet ids = QueryNodes.getFreeIds(query);
+        ids.and(QueryNodes.getOutputIds(outer));
+        this.allocator = allocator;
+        this.joins = new DependentJoins(allocator);
+        List<ColumnReference> usedColumns = QueryNodes.getOutputColumns(outer).stream()
+                .filter(column -> ids.get(column.index()))
+                .toList();
+        // The query can tell equal values such as '1 month' and '30 days' apart, so a domain must keep both.
+        List<Definition<Expression>> texts = usedColumns.stream()
+                .filter(column -> Repeatability.hasDistinguishableEquals(column.type()))
+                .map(column -> allocator.defineColumn(FunctionRegistry.resolveFunction("output_text", List.of(column))))
+                .toList();
+        texts.forEach(text -> ids.set(text.column().index()));
+        this.outer = QueryNodes.addColumns(outer, texts);
+        this.outerIds = ids;
+        this.outerColumns = concatenate(usedColumns, Definition.getColumns(texts));
+    }
+
+    /** Returns the outer query to join with. Call it after rewriting, which may have made it shared. */
+    QueryNode getOuter() {
+        return outer;
+    }
+
+    Result rewriteQuery(QueryNode query) {
+        Result result = rewriteNode(decorrelateSharedQueries(query));
+        return result.withNode(replacePlaceholders(result.node()));
+    }
+
+    /** Rewrites an aggregate without keys. The result lacks the row for an empty input. */
+    Result rewriteGlobalAggregate(Aggregate aggregate) {
+        Result result = rewriteGroups((Aggregate) decorrelateSharedQueries(aggregate));
+        return result.withNode(replacePlaceholders(result.node()));
+    }
+
+    /**
+     * Makes each correlated shared query compute its rows for all outer values, from which its references then select. This
+     * comes first, because the other rewrites would treat its references differently.
+     */
+    private QueryNode decorrelateSharedQueries(QueryNode original) {
+        QueryNode node = QueryNodes.mapNode(original, this::decorrelateSharedQueries, UnaryOperator.identity());
+        if (!(node instanceof Shared(int id, QueryNode query)) || !isCorrelated(query)) {
+            return node;
+        }
+        Result bound = bindOuterColumns(rewriteNode(query));
+        int rewrittenId = rewrittenSharedIds.computeIfAbsent(id, _ -> allocator.createSharedId());
+        // The domain inside defines the outer columns again, so a leaf hides it from the search for correlated
+        // references.
+        WorkTable placeholder =
+                new WorkTable(-1 - allocator.createSharedId(), QueryNodes.getOutputColumns(bound.node()));
+        sharedByPlaceholderId.put(placeholder.recursionId(), new Shared(rewrittenId, bound.node()));
+        return QueryNodes.addFilter(placeholder, bound.predicates());
+    }
+
+    private QueryNode replacePlaceholders(QueryNode node) {
+        QueryNode replaced =
+                node instanceof WorkTable table ? sharedByPlaceholderId.getOrDefault(table.recursionId(), node) : node;
+        return QueryNodes.mapNode(replaced, this::replacePlaceholders, UnaryOperator.identity());
+    }
+
+    private Result rewriteNode(QueryNode node) {
+        if (!isCorrelated(node)) {
+            return new Result(node, List.of(), Map.of());
+        }
+        rejectVolatile(node);
+        return switch (node) {
+            case Scan _, WorkTable _, Shared _, SharedScan _ ->
+                throw new IllegalStateException("a scan or shared query is correlated");
+            case Rows _ -> evaluateForDomain(node);
+            case Aggregate aggregate -> aggregate.keys().isEmpty() ? evaluateForDomain(node) : rewriteGroups(aggregate);
+            case Filter filter -> addCondition(rewriteNode(filter.input()), filter.condition());
+            case Extend extend -> rewriteRowOperator(extend);
+            case Generate generate -> rewriteRowOperator(generate);
+            case Expand expand -> rewriteRowOperator(expand);
+            case Window window -> rewriteWindow(window);
+            case Sort sort -> rewriteNode(sort.isLimited() ? RankFilters.convertLimit(allocator, sort) : sort.input());
+            case Join join when join.kind() == Join.Kind.INNER -> rewriteInnerJoin(join);
+            case Join join when join.kind() == Join.Kind.FULL -> rewriteFullJoin(join);
+            case Join join -> {
+                Result left = rewritePreservedInput(join, join.left(), join.right());
+                yield left.withNode(joins.createJoin(
+                        join.kind(),
+                        left.node(),
+                        QueryNodes.mapAllExpressions(join.right(), left::substituteBindings),
+                        left.substituteBindings(join.condition())));
+            }
+            case Mark mark -> {
+                Result left = rewritePreservedInput(mark, mark.left(), mark.right());
+                yield left.withNode(joins.createMark(new Mark(
+                        left.node(),
+                        QueryNodes.mapAllExpressions(mark.right(), left::substituteBindings),
+                        left.substituteBindings(mark.condition()),
+                        QueryNodes.mapOptional(mark.membershipTest(), left::substituteBindings),
+                        mark.mark())));
+            }
+            case Union union -> rewriteUnion(union);
+            case Recursion recursion -> {
+                Result terms = rewriteUnion(
+                        (Union) decorrelateSharedQueries(correlateWorkTables(recursion.terms(), recursion.id())));
+                yield terms.withNode(new Recursion(recursion.id(), (Union) terms.node(), recursion.isDistinct()));
+            }
+        };
+    }
+
+    private Result rewriteGroups(Aggregate aggregate) {
+        rejectVolatile(aggregate);
+        Result input = rewritePartitionedInput(aggregate);
+        Map<Expression, ColumnReference> addedKeys = new LinkedHashMap<>();
+        Function<Expression, ColumnReference> keyColumns =
+                value -> addedKeys.computeIfAbsent(value, _ -> allocator.createColumn(value.type()));
+        List<Expression> predicates = new ArrayList<>();
+        for (Expression predicate : input.predicates()) {
+            Comparison key = findKeyComparison(predicate);
+            predicates.add(
+                    key == null
+                            ? predicate
+                            : new Comparison(key.operator(), keyColumns.apply(key.left()), key.right()));
+        }
+        Map<ColumnReference, ColumnReference> bindings = new LinkedHashMap<>();
+        input.bindings().forEach((outerColumn, column) -> bindings.put(outerColumn, keyColumns.apply(column)));
+        QueryNode grouped = new Aggregate(
+                input.node(), concatenate(aggregate.keys(), Definition.fromMap(addedKeys)), aggregate.aggregates());
+        return new Result(
+                QueryNodes.mapNode(grouped, UnaryOperator.identity(), input::substituteBindings), predicates, bindings);
+    }
+
+    private Result rewriteWindow(Window window) {
+        Result input = rewritePartitionedInput(window);
+        List<Expression> partitionBy = new ArrayList<>(window.partitionBy());
+        for (Expression predicate : input.predicates()) {
+            Comparison key = findKeyComparison(predicate);
+            if (key != null) {
+                partitionBy.add(key.left());
+            }
+        }
+        return applyOperator(new Window(input.node(), partitionBy, window.orderBy(), window.functions()), input);
+    }
+
+    /** Rewrites the input of {@code node} so that its predicates select one whole partition, or nothing. */
+    private Result rewritePartitionedInput(QueryNode.Unary node) {
+        Result input = rewriteNode(node.input());
+        boolean selectsPartition = input.predicates().stream()
+                .allMatch(predicate -> usesOnlyOuter(predicate) || findKeyComparison(predicate) != null);
+        return selectsPartition && !usesOuter(node) ? input : bindOuterColumns(input);
+    }
+
+    /** Returns {@code predicate} in the form {@code inner = outer}, or null if it has no such form. */
+    private @Nullable Comparison findKeyComparison(Expression predicate) {
+        if (usesOnlyOuter(predicate)
+                || !(predicate instanceof Comparison(ComparisonOperator operator, Expression left, Expression right))
+                || (operator != ComparisonOperator.EQUAL && operator != ComparisonOperator.NOT_DISTINCT)) {
+            return null;
+        }
+        Comparison key =
+                usesOuter(left) ? new Comparison(operator, right, left) : new Comparison(operator, left, right);
+        return !usesOuter(key.left()) && usesOnlyOuter(key.right()) ? key : null;
+    }
+
+    private Result rewriteRowOperator(QueryNode.Unary node) {
+        Result input = rewriteNode(node.input());
+        return applyOperator(node, usesOuter(node) ? bindOuterColumns(input) : input);
+    }
+
+    private static Result applyOperator(QueryNode.Unary node, Result input) {
+        return input.withNode(QueryNodes.mapNode(node, _ -> input.node(), input::substituteBindings));
+    }
+
+    private Result addCondition(Result input, Expression condition) {
+        List<Expression> local = new ArrayList<>();
+        List<Expression> predicates = new ArrayList<>(input.predicates());
+        for (Expression conjunct : Conjuncts.factorConjuncts(condition)) {
+            (usesOuter(conjunct) ? predicates : local).add(conjunct);
+        }
+        return new Result(QueryNodes.addFilter(input.node(), local), predicates, input.bindings());
+    }
+
+    private Result rewriteInnerJoin(Join join) {
+        Result left = rewriteNode(join.left());
+        Result right = rewriteNode(join.right());
+        Result product = new Result(
+                new Join(Join.Kind.INNER, left.node(), right.node(), Constant.TRUE),
+                concatenate(left.predicates(), right.predicates()),
+                left.bindings().isEmpty() ? right.bindings() : left.bindings());
+        return addCondition(product, join.condition());
+    }
+
+    private Result rewritePreservedInput(QueryNode join, QueryNode left, QueryNode right) {
+        Result result = rewriteNode(left);
+        return usesOuter(join) || isCorrelated(right) ? bindOuterColumns(result) : result;
+    }
+
+    private Result rewriteFullJoin(Join join) {
+        Result left = bindOuterColumns(rewriteNode(join.left()));
+        Result right = bindOuterColumns(rewriteNode(join.right()));
+        List<Expression> conjuncts = Expressions.splitConjuncts(left.substituteBindings(join.condition()));
+        List<Definition<Expression>> merged = new ArrayList<>();
+        Map<ColumnReference, ColumnReference> bindings = createBindings();
+        bindings.forEach((outerColumn, column) -> {
+            Expression leftValue = left.substituteBindings(outerColumn);
+            Expression rightValue = right.substituteBindings(outerColumn);
+            conjuncts.add(new Comparison(ComparisonOperator.NOT_DISTINCT, leftValue, rightValue));
+            merged.add(new Definition<>(column, new Coalesce(List.of(leftValue, rightValue), column.type())));
+        });
+        return Result.ofBound(
+                new Extend(
+                        new Join(Join.Kind.FULL, left.node(), right.node(), Expressions.combineConjuncts(conjuncts)),
+                        merged),
+                bindings);
+    }
+
+    private Result rewriteUnion(Union union) {
+        List<QueryNode> inputs = new ArrayList<>();
+        List<List<Expression>> rows = new ArrayList<>();
+        for (int index = 0; index < union.inputs().size(); index++) {
+            Result input = bindOuterColumns(rewriteNode(union.inputs().get(index)));
+            inputs.add(input.node());
+            rows.add(Stream.concat(union.rows().get(index).stream(), outerColumns.stream())
+                    .map(input::substituteBindings)
+                    .toList());
+        }
+        Map<ColumnReference, ColumnReference> bindings = createBindings();
+        return Result.ofBound(new Union(inputs, concatenate(union.columns(), bindings.values()), rows), bindings);
+    }
+
+    /** One recursion serves all outer rows, so its work table also holds the outer values to which each row belongs. */
+    private QueryNode correlateWorkTables(QueryNode node, int recursionId) {
+        if (!(node instanceof WorkTable table && table.recursionId() == recursionId)) {
+            return QueryNodes.mapNode(node, input -> correlateWorkTables(input, recursionId), UnaryOperator.identity());
+        }
+        Map<ColumnReference, ColumnReference> bindings = createBindings();
+        Result bound =
+                Result.ofBound(new WorkTable(recursionId, concatenate(table.columns(), bindings.values())), bindings);
+        return QueryNodes.addFilter(bound.node(), bound.predicates());
+    }
+
+    /** Returns an equivalent result that has bindings, and no predicates but theirs. */
+    private Result bindOuterColumns(Result result) {
+        Result bound = Result.ofBound(result.node(), result.bindings());
+        if (result.bindings().isEmpty()) {
+            Result domain = createDomain();
+            bound = domain.withNode(joins.joinLateral(domain.node(), result.node()));
+        }
+        List<Expression> remaining = new ArrayList<>(result.predicates());
+        remaining.removeAll(bound.predicates());
+        remaining.replaceAll(bound::substituteBindings);
+        return bound.withNode(QueryNodes.addFilter(bound.node(), remaining));
+    }
+
+    private Result evaluateForDomain(QueryNode node) {
+        Result domain = createDomain();
+        return domain.withNode(
+                joins.joinLateral(domain.node(), QueryNodes.mapAllExpressions(node, domain::substituteBindings)));
+    }
+
+    private Result createDomain() {
+        QueryNode source = DomainSources.findSource(outer, outerIds);
+        if (!Repeatability.isRepeatable(source)) {
+            outer = new Shared(allocator.createSharedId(), outer);
+            source = outer;
+        }
+        Map<ColumnReference, ColumnReference> bindings = createBindings();
+        List<Definition<Expression>> keys =
+                Definition.fromMap(new LinkedHashMap<Expression, ColumnReference>(bindings));
+        return Result.ofBound(new Aggregate(source, keys, List.of()), bindings);
+    }
+
+    private Map<ColumnReference, ColumnReference> createBindings() {
+        return Maps.toMap(outerColumns, column -> allocator.createColumn(column.type()));
+    }
+
+    /** The rewritten operator no longer runs once for each outer row, which a volatile function would reveal. */
+    private static void rejectVolatile(QueryNode node) {
+        if (QueryNodes.getExpressions(node).stream().anyMatch(FunctionRegistry::isVolatile)) {
+            throw SqlException.createUnsupported("a volatile function in this correlated subquery");
+        }
+    }
+
+    private boolean isCorrelated(QueryNode tree) {
+        return QueryNodes.getFreeIds(tree).intersects(outerIds);
+    }
+
+    private boolean usesOuter(QueryNode node) {
+        return QueryNodes.getUsedIds(node).intersects(outerIds);
+    }
+
+    private boolean usesOuter(Expression expression) {
+        return Expressions.getColumnIndexes(expression).intersects(outerIds);
+    }
+
+    private boolean usesOnlyOuter(Expression expression) {
+        return Conjuncts.usesOnly(expression, outerIds);
+    }
+}

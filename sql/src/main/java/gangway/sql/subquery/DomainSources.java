@@ -1,0 +1,87 @@
+package gangway.sql.subquery;
+
+import gangway.expression.Expressions;
+import gangway.expression.function.FunctionRegistry;
+import gangway.sql.algebra.Conjuncts;
+import gangway.sql.algebra.QueryNode;
+import gangway.sql.algebra.QueryNode.Aggregate;
+import gangway.sql.algebra.QueryNode.Expand;
+import gangway.sql.algebra.QueryNode.Extend;
+import gangway.sql.algebra.QueryNode.Filter;
+import gangway.sql.algebra.QueryNode.Generate;
+import gangway.sql.algebra.QueryNode.Join;
+import gangway.sql.algebra.QueryNode.Mark;
+import gangway.sql.algebra.QueryNode.Recursion;
+import gangway.sql.algebra.QueryNode.Rows;
+import gangway.sql.algebra.QueryNode.Scan;
+import gangway.sql.algebra.QueryNode.Shared;
+import gangway.sql.algebra.QueryNode.SharedScan;
+import gangway.sql.algebra.QueryNode.Sort;
+import gangway.sql.algebra.QueryNode.Union;
+import gangway.sql.algebra.QueryNode.Window;
+import gangway.sql.algebra.QueryNode.WorkTable;
+import gangway.sql.algebra.QueryNodes;
+import java.util.BitSet;
+
+/**
+ * Finds the part of an outer query from which to compute a subquery's domain. Any superset of the outer values is a
+ * valid domain, so joins that only add columns or remove rows are omitted. Otherwise each subquery would copy all
+ * earlier ones.
+ */
+final class DomainSources {
+    private DomainSources() {}
+
+    static QueryNode findSource(QueryNode outer, BitSet columnIds) {
+        return reduceNode(outer, columnIds);
+    }
+
+    private static QueryNode reduceNode(QueryNode node, BitSet ids) {
+        return switch (node) {
+            case Filter filter -> {
+                QueryNode input = reduceNode(filter.input(), ids);
+                BitSet availableIds = QueryNodes.getOutputIds(input);
+                yield QueryNodes.addFilter(
+                        input,
+                        Expressions.splitConjuncts(filter.condition()).stream()
+                                .filter(conjunct -> Conjuncts.usesOnly(conjunct, availableIds)
+                                        && !FunctionRegistry.isVolatile(conjunct))
+                                .toList());
+            }
+            case Extend extend -> {
+                Extend required = new Extend(
+                        extend.input(),
+                        extend.definitions().stream()
+                                .filter(definition ->
+                                        ids.get(definition.column().index()))
+                                .toList());
+                yield QueryNodes.addColumns(
+                        reduceNode(extend.input(), addUsedIds(ids, required)), required.definitions());
+            }
+            case Join join -> reduceJoin(join, ids);
+            case Sort sort -> sort.isLimited() && !QueryNodes.isVolatile(sort) ? sort : reduceNode(sort.input(), ids);
+            case Window _, Generate _, Expand _, Mark _ ->
+                QueryNodes.getDefinedColumns(node).stream().anyMatch(column -> ids.get(column.index()))
+                        ? node
+                        : reduceNode(QueryNodes.getInputs(node).getFirst(), ids);
+            case Scan _, Rows _, Aggregate _, Union _, Recursion _, WorkTable _, Shared _, SharedScan _ -> node;
+        };
+    }
+
+    private static QueryNode reduceJoin(Join join, BitSet ids) {
+        if (join.kind() != Join.Kind.FULL
+                && !QueryNodes.getOutputIds(join.right()).intersects(ids)) {
+            return reduceNode(join.left(), ids);
+        }
+        if (join.kind() == Join.Kind.INNER
+                && !QueryNodes.getOutputIds(join.left()).intersects(ids)) {
+            return reduceNode(join.right(), ids);
+        }
+        return join;
+    }
+
+    private static BitSet addUsedIds(BitSet ids, QueryNode node) {
+        BitSet result = QueryNodes.getUsedIds(node);
+        result.or(ids);
+        return result;
+    }
+}

@@ -1,0 +1,5 @@
+/** Replaces subqueries by joins. The entry point is {@link DependentJoins}. */
+@NullMarked
+package gangway.sql.subquery;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,32 @@
+package gangway.sql.syntax;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One change of an {@code ALTER} statement. */
+public sealed interface AlterAction {
+    record Rename(String newName) implements AlterAction {}
+
+    record SetSchema(String schema) implements AlterAction {}
+
+    record SetOwner(String owner) implements AlterAction {}
+
+    record AddColumn(SchemaStatement.ColumnSpecification column, boolean ifNotExists) implements AlterAction {}
+
+    record DropColumn(String columnName, boolean ifExists, boolean isCascade) implements AlterAction {}
+
+    record RenameColumn(String columnName, String newName) implements AlterAction {}
+
+    record SetColumnType(
+            String columnName, TypeName type, @Nullable String usingText) implements AlterAction {}
+
+    /** {@code SET DEFAULT} or, if {@code defaultText} is null, {@code DROP DEFAULT}. */
+    record SetDefault(String columnName, @Nullable String defaultText) implements AlterAction {}
+
+    record SetNotNull(String columnName, boolean isNotNull) implements AlterAction {}
+
+    /** {@code CLUSTER BY} or, without items, {@code SET WITHOUT CLUSTER}. */
+    record ClusterBy(List<SchemaStatement.ClusterItem> items) implements AlterAction {}
+
+    record AddConstraint(SchemaStatement.Constraint constraint) implements AlterAction {}
+}

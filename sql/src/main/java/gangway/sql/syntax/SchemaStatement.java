@@ -1,0 +1,100 @@
+package gangway.sql.syntax;
+
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A statement that defines schemas, tables or views. */
+public sealed interface SchemaStatement extends Statement {
+    /** {@code CREATE TABLE}. {@code constraints} includes those written on a column, other than {@code NOT NULL}. */
+    record CreateTable(
+            ObjectName name,
+            boolean isTemporary,
+            boolean ifNotExists,
+            List<ColumnSource> columns,
+            List<Constraint> constraints,
+            TableLayout layout)
+            implements SchemaStatement {}
+
+    record CreateTableAs(
+            ObjectName name,
+            boolean isTemporary,
+            boolean ifNotExists,
+            List<String> columnNames,
+            TableLayout layout,
+            NestedStatement query,
+            boolean withData)
+            implements SchemaStatement {}
+
+    record CreateView(
+            ObjectName name, boolean isTemporary, boolean orReplace, List<String> columnNames, NestedStatement query)
+            implements SchemaStatement {}
+
+    record CreateSchema(
+            String name, boolean ifNotExists, @Nullable String owner) implements SchemaStatement {}
+
+    record CreateIndex(@Nullable String name, boolean isUnique, ObjectName table, List<String> columnNames)
+            implements SchemaStatement {}
+
+    record Drop(ObjectKind kind, List<ObjectName> names, boolean ifExists, boolean isCascade)
+            implements SchemaStatement {}
+
+    /** {@code ALTER TABLE}, {@code ALTER VIEW} or {@code ALTER SCHEMA}. */
+    record Alter(ObjectKind kind, ObjectName name, boolean ifExists, List<AlterAction> actions)
+            implements SchemaStatement {}
+
+    record Truncate(List<ObjectName> tables) implements SchemaStatement {}
+
+    /** {@code COMMENT ON}. For a column, {@code name} is its table. A null {@code text} removes the comment. */
+    record Comment(
+            ObjectKind kind,
+            ObjectName name,
+            @Nullable String columnName,
+            @Nullable String text) implements SchemaStatement {}
+
+    /** {@code ANALYZE} or {@code VACUUM}, as {@code commandTag} says. The options include {@code analyze} and {@code full}. */
+    record Maintain(String commandTag, Set<String> options, List<ObjectName> tables) implements SchemaStatement {}
+
+    enum ObjectKind {
+        TABLE,
+        VIEW,
+        SCHEMA,
+        INDEX
+    }
+
+    /** An element of {@code CREATE TABLE} that adds columns. */
+    sealed interface ColumnSource {}
+
+    /** {@code LIKE relation}. */
+    record LikeClause(ObjectName relation, boolean includesDefaults) implements ColumnSource {}
+
+    /** A column definition. {@code defaultText} is the source text of its default expression. */
+    record ColumnSpecification(
+            String name,
+            TypeName type,
+            boolean isNotNull,
+            @Nullable String defaultText) implements ColumnSource {}
+
+    record Constraint(
+            ConstraintKind kind, @Nullable String name, List<String> columnNames, boolean isEnforced, int position) {}
+
+    enum ConstraintKind {
+        PRIMARY_KEY,
+        UNIQUE,
+        FOREIGN_KEY,
+        CHECK
+    }
+
+    /** The {@code WITH (...)}, {@code ON COMMIT}, {@code DISTRIBUTED} and {@code CLUSTER BY} clauses. Each is optional. */
+    record TableLayout(
+            List<Option> options,
+            boolean dropsOnCommit,
+            List<String> distributionColumns,
+            boolean isReplicated,
+            List<ClusterItem> clusterItems) {
+        static final TableLayout DEFAULT = new TableLayout(List.of(), false, List.of(), false, List.of());
+    }
+
+    /** A column, or {@code date_trunc(truncationUnit, column)}. */
+    record ClusterItem(String columnName, @Nullable String truncationUnit) {}
+}

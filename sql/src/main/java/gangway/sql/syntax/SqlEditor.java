@@ -1,0 +1,83 @@
+package gangway.sql.syntax;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Replaces tokens of a SQL text, and keeps its spacing and comments. */
+public final class SqlEditor {
+    private final String sql;
+    private final List<Token> tokens = new ArrayList<>();
+    private final Map<Integer, Integer> tokenIndexesByPosition = new HashMap<>();
+    private final Map<Integer, Replacement> replacementsByStart = new TreeMap<>();
+
+    private record Replacement(int end, String text) {}
+
+    public SqlEditor(String sql) {
+        this.sql = sql;
+        Lexer lexer = new Lexer(sql);
+        for (Token.Kind kind = lexer.scanToken(); kind != Token.Kind.END; kind = lexer.scanToken()) {
+            tokenIndexesByPosition.put(lexer.getPosition(), tokens.size());
+            tokens.add(new Token(kind, lexer.decodeValue(), lexer.getStart(), lexer.getEnd(), lexer.getPosition()));
+        }
+    }
+
+    /** Returns how often {@code value} occurs as an identifier, keyword or operator. */
+    public long countTokens(String value) {
+        return tokens.stream()
+                .filter(token ->
+                        token.kind() != Token.Kind.STRING && token.value().equals(value))
+                .count();
+    }
+
+    public void replaceString(int position, String value) {
+        int index = getTokenIndex(position);
+        replaceTokens(index, index, "'" + value.replace("'", "''") + "'");
+    }
+
+    /** Replaces a table's name by a {@code FROM} item, also in the forms that allow only a name. */
+    public void replaceTable(ObjectName name, String fromItem) {
+        int firstIndex = getTokenIndex(name.position());
+        int lastIndex = firstIndex + 2 * (name.parts().size() - 1);
+        if (tokens.get(firstIndex - 1).matches("only")) {
+            firstIndex--;
+        }
+        if (tokens.get(firstIndex - 1).matches("table")) {
+            replaceTokens(firstIndex - 1, lastIndex, "SELECT * FROM " + fromItem);
+        } else {
+            replaceTokens(firstIndex, lastIndex, fromItem);
+        }
+    }
+
+    /** Inserts {@code text} after the alias that follows a table's name. */
+    public void appendToAlias(ObjectName name, String text) {
+        int index = getTokenIndex(name.position()) + 2 * name.parts().size() - 1;
+        int end =
+                tokens.get(tokens.get(index).matches("as") ? index + 1 : index).end();
+        replacementsByStart.put(end, new Replacement(end, text));
+    }
+
+    public String buildText() {
+        StringBuilder text = new StringBuilder();
+        int copiedEnd = 0;
+        for (Map.Entry<Integer, Replacement> entry : replacementsByStart.entrySet()) {
+            text.append(sql, copiedEnd, entry.getKey()).append(entry.getValue().text);
+            copiedEnd = entry.getValue().end;
+        }
+        return text.append(sql, copiedEnd, sql.length()).toString();
+    }
+
+    private int getTokenIndex(int position) {
+        return requireNonNull(tokenIndexesByPosition.get(position));
+    }
+
+    private void replaceTokens(int firstIndex, int lastIndex, String text) {
+        replacementsByStart.put(
+                tokens.get(firstIndex).start(),
+                new Replacement(tokens.get(lastIndex).end(), text));
+    }
+}

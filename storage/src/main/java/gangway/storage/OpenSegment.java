@@ -1,0 +1,38 @@
+package gangway.storage;
+
+import gangway.columnar.RowIdSet;
+import java.util.ArrayList;
+import java.util.List;
+
+/** An open segment. Thread-safe. */
+record OpenSegment(SegmentFile file, List<RowGroup> rowGroups, Deletions deletions, RowLocator locator)
+        implements AutoCloseable {
+
+    /** Takes ownership of {@code file}. */
+    static OpenSegment open(SegmentFile file) {
+        SegmentFooter footer;
+        try {
+            footer = SegmentFooter.readFrom(file);
+        } catch (RuntimeException exception) {
+            file.close();
+            throw exception;
+        }
+        List<RowGroup> rowGroups = new ArrayList<>();
+        ShiftedTextCheck textCheck = footer.formatVersion() == 1 ? new ShiftedTextCheck(rowGroups) : null;
+        int firstRowIndex = 0;
+        for (SegmentFooter.RowGroupEntry entry : footer.rowGroups()) {
+            rowGroups.add(new RowGroup(file, footer.formatVersion(), firstRowIndex, entry, textCheck));
+            firstRowIndex += entry.rowCount();
+        }
+        return new OpenSegment(
+                file,
+                rowGroups,
+                new Deletions(RowIdSet.fromBitmaps(footer.deletionsByWriteId())),
+                new RowLocator(file.getId().writeId(), rowGroups));
+    }
+
+    @Override
+    public void close() {
+        file.close();
+    }
+}
