@@ -9,7 +9,6 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -17,12 +16,12 @@ import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
 
 /**
- * Compares seeded random queries with PostgreSQL on tables that are large enough for runtime filters, key slices,
- * partitioned tables and spilling. The system properties {@code gangway.large.rounds}, {@code .rows} and {@code .seed}
+ * Compares seeded random queries with PostgreSQL on tables that are large enough for clustering, runtime filters,
+ * key slices, partitioned tables and spilling. The system properties {@code gangway.large.rounds}, {@code .rows} and {@code .seed}
  * select a longer or different run.
  */
 final class LargeTableTest {
-    private static final int QUERIES_PER_ROUND = 20;
+    private static final int QUERIES_PER_ROUND = 30;
     private static final int QUERIES_PER_WRITE = 5;
     private static final int ROW_COUNT = Integer.getInteger("gangway.large.rows", 160_000);
     private static final String CHECKSUM_QUERY =
@@ -60,6 +59,7 @@ final class LargeTableTest {
             // With less memory, PostgreSQL runs an IN subquery of the select list once for each row.
             QueryOutcome.requireSuccess(oracle, "SET work_mem = '256MB'");
             QueryOutcome.requireSuccess(oracle, "SET enable_nestloop = off");
+            executeOnBoth(oracle, gangway, grammar.expandTemplate("SET TimeZone = <time_zone>"));
             createTable(oracle, gangway, grammar, "large", ROW_COUNT);
             createTable(oracle, gangway, grammar, "medium", ROW_COUNT / 2);
             createTable(oracle, gangway, grammar, "small", ROW_COUNT / 50);
@@ -68,6 +68,7 @@ final class LargeTableTest {
                     grammar.defineConstant("new_row_count", ROW_COUNT / queryNumber);
                     grammar.defineConstant("id_offset", ROW_COUNT * queryNumber / QUERIES_PER_WRITE);
                     executeOnBoth(oracle, gangway, grammar.expandTemplate("<write>"));
+                    QueryOutcome.requireSuccess(gangway, grammar.expandTemplate("<maintenance>"));
                 }
                 String sql = CHECKSUM_QUERY.formatted(grammar.expandTemplate("<query>"));
                 report.compareQuery(oracle, gangway, schema, sql, true);
@@ -84,14 +85,18 @@ final class LargeTableTest {
         SqlGrammar grammar = new SqlGrammar("large_tables.grammar", choices);
         grammar.defineConstant("rows", ROW_COUNT);
         grammar.defineRule("ordinal", choices.drawList(100, 100, () -> "" + choices.drawInteger(0, ROW_COUNT)));
-        List<String> comparisons = new ArrayList<>();
         for (String column : List.of("k0", "k1", "k2", "c0", "c1")) {
             String value = grammar.expandTemplate(column.equals("k0") ? "<bigint_value>" : "<value>");
             grammar.defineConstant(column + "_value", value.replace("#", column));
-            String ordinal = column.startsWith("k") ? "<ordinal:9>::bigint" : "(<ordinal:9>::bigint % 5)";
-            comparisons.add("%s <operator> (%s)".formatted(column, value.replace("#", ordinal)));
+            int maxOrdinal = column.startsWith("k") ? ROW_COUNT : 4;
+            grammar.defineRule(
+                    column + "_literal",
+                    choices.drawList(
+                            100,
+                            100,
+                            () -> "(%s)"
+                                    .formatted(value.replace("#", choices.drawInteger(0, maxOrdinal) + "::bigint"))));
         }
-        grammar.defineRule("comparison", comparisons);
         for (String column : List.of("p0", "p1", "p2")) {
             grammar.defineConstant(
                     column + "_value", grammar.expandTemplate("<payload_value>").replace("#", column));
@@ -104,10 +109,10 @@ final class LargeTableTest {
         grammar.defineConstant("new_row_count", rowCount);
         grammar.defineConstant("id_offset", 0);
         String query = grammar.expandTemplate("<new_rows>");
-        String distribution = grammar.expandTemplate("<distribution>");
+        String layout = grammar.expandTemplate("<layout>");
         QueryOutcome.requireSuccess(oracle, "CREATE UNLOGGED TABLE %s AS %s".formatted(name, query));
         QueryOutcome.requireSuccess(oracle, "ANALYZE " + name);
-        QueryOutcome.requireSuccess(gangway, "CREATE TABLE %s %s AS %s".formatted(name, distribution, query));
+        QueryOutcome.requireSuccess(gangway, "CREATE TABLE %s %s AS %s".formatted(name, layout, query));
     }
 
     private static void reloadTable(Connection gangway, String name, String format) throws IOException, SQLException {

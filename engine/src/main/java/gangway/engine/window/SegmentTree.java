@@ -31,7 +31,7 @@ final class SegmentTree {
         }
     }
 
-    /** Queues one of the ranges of a {@link FrameRanges} for {@code group}. */
+    /** Queues one of the {@link FrameRanges} for {@code group}. */
     void addRange(int group, int rangeIndex, int rangeStart, int rangeEnd) {
         int start = rangeStart;
         int end = rangeEnd;
