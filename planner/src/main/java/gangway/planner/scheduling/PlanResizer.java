@@ -15,7 +15,7 @@ public final class PlanResizer {
 
     /** Returns the most tasks that one worker has in one phase. */
     public static int countMinThreads(DistributedPlan plan) {
-        return Ints.max(sumByPhaseAndWorker(plan.stages(), plan.tasks(), getWorkerBound(plan), _ -> 1));
+        return groupTasks(plan.tasks(), plan.stages()).countMinThreads();
     }
 
     /** Returns the estimated bytes that one worker stores if every stage of {@code plan} has a phase of its own. */
@@ -43,7 +43,7 @@ public final class PlanResizer {
         List<Stage> stages = maxThreadCount < countMinThreads(plan) ? serializeStages(plan.stages()) : plan.stages();
         return new DistributedPlan(
                 stages,
-                scaleTasks(stages, plan.tasks(), getWorkerBound(plan), maxThreadCount),
+                groupTasks(plan.tasks(), stages).limitThreads(maxThreadCount).getTasks(),
                 plan.vector().limitThreads(maxThreadCount),
                 plan.tables(),
                 plan.skippedShards(),
@@ -56,39 +56,7 @@ public final class PlanResizer {
         return stages.stream().map(stage -> stage.withPhase(stage.id())).toList();
     }
 
-    /** Each task keeps one thread. The further threads of a worker's tasks in one phase are scaled down together. */
-    private static List<Task> scaleTasks(List<Stage> stages, List<Task> tasks, int workerBound, int maxThreadCount) {
-        int[] taskCounts = sumByPhaseAndWorker(stages, tasks, workerBound, _ -> 1);
-        int[] extraThreads = sumByPhaseAndWorker(stages, tasks, workerBound, task -> task.threadCount() - 1);
-        List<Task> scaledTasks = new ArrayList<>(tasks.size());
-        for (Task task : tasks) {
-            int index = computeIndex(stages, task, workerBound);
-            int availableThreads = maxThreadCount - taskCounts[index];
-            scaledTasks.add(
-                    extraThreads[index] <= availableThreads
-                            ? task
-                            : new Task(
-                                    task.stageId(),
-                                    task.worker(),
-                                    1 + (task.threadCount() - 1) * availableThreads / extraThreads[index],
-                                    task.scans()));
-        }
-        return scaledTasks;
-    }
-
-    private static int[] sumByPhaseAndWorker(
-            List<Stage> stages, List<Task> tasks, int workerBound, ToIntFunction<Task> term) {
-        int phaseCount = 1 + stages.stream().mapToInt(Stage::phase).max().orElseThrow();
-        int[] sums = new int[phaseCount * workerBound];
-        tasks.forEach(task -> sums[computeIndex(stages, task, workerBound)] += term.applyAsInt(task));
-        return sums;
-    }
-
-    private static int computeIndex(List<Stage> stages, Task task, int workerBound) {
-        return stages.get(task.stageId()).phase() * workerBound + task.worker();
-    }
-
-    private static int getWorkerBound(DistributedPlan plan) {
-        return plan.vector().runs().getLast().getEndWorker();
+    private static PhasedTasks groupTasks(List<Task> tasks, List<Stage> stages) {
+        return new PhasedTasks(tasks, stageId -> stages.get(stageId).phase());
     }
 }

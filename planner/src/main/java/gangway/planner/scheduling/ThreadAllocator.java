@@ -25,8 +25,6 @@ final class ThreadAllocator {
     private final DataLayout layout;
     private final int threadLimit;
 
-    private final int workerBound;
-
     /** Creates an allocator for {@code stages}, which are in order of their ids. */
     ThreadAllocator(List<StageDraft> stages, DataLayout layout, int threadLimit) {
         if (threadLimit < 1) {
@@ -38,12 +36,6 @@ final class ThreadAllocator {
         this.stages = stages;
         this.layout = layout;
         this.threadLimit = threadLimit;
-
-        int maxWorker = 0;
-        for (StageDraft stage : stages) {
-            maxWorker = Math.max(maxWorker, Ints.max(stage.workers));
-        }
-        workerBound = maxWorker + 1;
     }
 
     record Allocation(List<Task> tasks, ResourceVector vector) {}
@@ -51,19 +43,19 @@ final class ThreadAllocator {
     /** Sets the phase of each stage, and returns the tasks in order of stage id. */
     Allocation allocateThreads() {
         List<List<StageDraft>> phases = groupIntoPhases();
-        List<Task> tasks = new ArrayList<>();
-        int[] peakThreads = new int[workerBound];
         for (int phase = 0; phase < phases.size(); phase++) {
-            int[] phaseThreads = new int[workerBound];
-            for (Task task : createTasks(phases.get(phase))) {
-                stages.get(task.stageId()).phase = phase;
-                phaseThreads[task.worker()] += task.threadCount();
-                peakThreads[task.worker()] = Math.max(peakThreads[task.worker()], phaseThreads[task.worker()]);
-                tasks.add(task);
+            for (StageDraft stage : phases.get(phase)) {
+                stage.phase = phase;
             }
         }
-        tasks.sort(Comparator.comparingInt(Task::stageId));
-        return new Allocation(tasks, ResourceVector.of(peakThreads));
+        List<Task> preferredTasks = new ArrayList<>();
+        for (StageDraft stage : stages) {
+            for (int taskIndex = 0; taskIndex < stage.workers.length; taskIndex++) {
+                preferredTasks.add(new Task(stage.id, stage.workers[taskIndex], choosePreferredThreads(stage, taskIndex), stage.scansByTask.get(taskIndex)));
+            }
+        }
+        PhasedTasks tasks = new PhasedTasks(preferredTasks, stageId -> stages.get(stageId).phase).limitThreads(threadLimit);
+        return new Allocation(tasks.getTasks(), tasks.computeVector());
     }
 
     /**
@@ -96,31 +88,6 @@ final class ThreadAllocator {
                 ? 1
                 : stages.get(stage.consumerId).workers.length;
         return stage.template.rowCount() * stage.template.rowBytes() / receiverCount <= MAX_BUFFERED_BYTES;
-    }
-
-    /** Each task gets one thread. The further threads that a worker's tasks prefer are scaled down to fit the limit. */
-    private List<Task> createTasks(List<StageDraft> phaseStages) {
-        List<Task> tasks = new ArrayList<>();
-        int[] taskCounts = new int[workerBound];
-        int[] extraThreads = new int[workerBound];
-        for (StageDraft stage : phaseStages) {
-            for (int taskIndex = 0; taskIndex < stage.workers.length; taskIndex++) {
-                int worker = stage.workers[taskIndex];
-                int threadCount = choosePreferredThreads(stage, taskIndex);
-                tasks.add(new Task(stage.id, worker, threadCount, stage.scansByTask.get(taskIndex)));
-                taskCounts[worker]++;
-                extraThreads[worker] += threadCount - 1;
-            }
-        }
-        tasks.replaceAll(task -> {
-            int availableThreads = threadLimit - taskCounts[task.worker()];
-            if (extraThreads[task.worker()] <= availableThreads) {
-                return task;
-            }
-            int threadCount = 1 + (task.threadCount() - 1) * availableThreads / extraThreads[task.worker()];
-            return new Task(task.stageId(), task.worker(), threadCount, task.scans());
-        });
-        return tasks;
     }
 
     private int choosePreferredThreads(StageDraft stage, int taskIndex) {
