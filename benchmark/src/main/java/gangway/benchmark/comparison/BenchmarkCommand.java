@@ -24,6 +24,7 @@ public final class BenchmarkCommand implements Callable<Integer> {
         MONTH_END,
         LOOKUP,
         FLOOD,
+        WEIGHTS,
         COLD_START,
         LARGE_RESULT,
         TPCH,
@@ -60,7 +61,8 @@ public final class BenchmarkCommand implements Callable<Integer> {
                         ScriptedClose.measureClose("Telecom close", "telecom_close", options, results);
                     case MONTH_END -> getMonthEnd(results).measureClose();
                     case LOOKUP -> getMonthEnd(results).measureLookup();
-                    case FLOOD -> getMonthEnd(results).measureFlood();
+                    case FLOOD -> getMonthEnd(results).createIsolationMeasurements().measureFlood();
+case WEIGHTS -> getMonthEnd(results).createIsolationMeasurements().measureWeights();
                     case COLD_START -> getMonthEnd(results).measureColdStart();
                     case LARGE_RESULT -> LargeResultMeasurement.measureTransfer(options, results);
                     case TPCH -> TpchMeasurement.measureStreams(options, results);

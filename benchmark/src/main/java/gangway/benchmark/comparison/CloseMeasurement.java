@@ -11,6 +11,8 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.Predicate;
+import com.google.common.collect.Iterables;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -60,8 +62,12 @@ final class CloseMeasurement {
         });
     }
 
-    void runWarmRounds(Set<SystemName> systems, Testbed.SystemTask task) throws Exception {
+    /** Returns {@code queryCount} matching queries of the trace, which repeat if it has fewer. */
+    Iterable<TraceQuery> selectQueries(Predicate<TraceQuery> filter, int queryCount) {
+        return Iterables.limit(Iterables.cycle(Iterables.filter(trace, filter::test)), queryCount);
+    }
 
+    void runWarmRounds(Set<SystemName> systems, Testbed.SystemTask task) throws Exception {
         try (Testbed testbed = new Testbed(options, dataset, TrinoTuning.CONCURRENT)) {
             testbed.prepareSystems(systems, (_, database) -> database.replayTrace(warmUpTrace));
             testbed.runRounds(task);

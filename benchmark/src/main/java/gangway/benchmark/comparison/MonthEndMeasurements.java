@@ -21,14 +21,8 @@ import java.util.function.Predicate;
 
 /** The measurements on the month-end data. Each draws its queries from one trace, whose answers DuckDB computes once. */
 final class MonthEndMeasurements {
-    private static final ImmutableSet<SystemName> GANGWAY_VERSIONS =
-            ImmutableSet.of(SystemName.GANGWAY, SystemName.BASELINE);
     private static final int LOOKUP_COUNT = 300;
     private static final int LOOKUP_INTERVAL_MILLIS = 10;
-    private static final int BACKGROUND_QUERY_COUNT = 1000;
-    private static final int BACKGROUND_INTERVAL_MILLIS = 5;
-    private static final String FLOOD_TEAM = "flood";
-    private static final int FLOOD_QUERY_COUNT = 500;
 
     private final BenchmarkOptions options;
     private final Results results;
@@ -51,11 +45,11 @@ final class MonthEndMeasurements {
     /** One client sends four-key lookups, paced so that the cluster is idle between them. */
     void measureLookup() throws Exception {
         List<TraceQuery> lookups = new ArrayList<>();
-        for (TraceQuery query : selectQueries(
+        for (TraceQuery query : close.selectQueries(
                 candidate -> candidate.templateName().equals(QueryTemplate.SHIPMENT_LOOKUP.name()), LOOKUP_COUNT)) {
             lookups.add(query.withSender(0, "team_00", lookups.size() * LOOKUP_INTERVAL_MILLIS));
         }
-        close.runWarmRounds(GANGWAY_VERSIONS, (system, database) -> {
+        close.runWarmRounds(SystemName.GANGWAY_VERSIONS, (system, database) -> {
             Results.Recorder recorder = results.createRecorder("Idle cluster", system);
             ReplayReport report = close.checkOutcomes(database.replayTrace(lookups), recorder);
             recorder.recordValue("median lookup (ms)", report.getLatencyMillis(50, _ -> true));
@@ -63,32 +57,8 @@ final class MonthEndMeasurements {
         });
     }
 
-    /** The teams send all but giant queries at a fixed rate, first alone and then while one more team floods the cluster. */
-    void measureFlood() throws Exception {
-        List<TraceQuery> background = new ArrayList<>();
-        for (TraceQuery query :
-                selectQueries(candidate -> candidate.widthClass() != WidthClass.GIANT, BACKGROUND_QUERY_COUNT)) {
-            background.add(
-                    query.withSender(background.size(), query.team(), background.size() * BACKGROUND_INTERVAL_MILLIS));
-        }
-        List<TraceQuery> combined = new ArrayList<>(background);
-        for (TraceQuery query :
-                selectQueries(candidate -> candidate.widthClass() == WidthClass.GIANT, FLOOD_QUERY_COUNT)) {
-            combined.add(query.withSender(combined.size(), FLOOD_TEAM, 0));
-        }
-        close.runWarmRounds(GANGWAY_VERSIONS, (system, database) -> {
-            replayBackground(database, background, results.createRecorder("Without flood", system));
-            replayBackground(database, combined, results.createRecorder("With flood", system));
-        });
-    }
-
-    private void replayBackground(Database database, List<TraceQuery> queries, Results.Recorder recorder)
-            throws Exception {
-        ReplayReport report = close.checkOutcomes(database.replayTrace(queries), recorder);
-        Predicate<TraceQuery> isBackground = query -> !query.team().equals(FLOOD_TEAM);
-        recorder.recordValue("other teams' p50 (ms)", report.getLatencyMillis(50, isBackground));
-        recorder.recordValue("other teams' p99 (ms)", report.getLatencyMillis(99, isBackground));
-        recorder.recordValue("duration (s)", report.getElapsedSeconds());
+    IsolationMeasurements createIsolationMeasurements() {
+        return new IsolationMeasurements(results, close);
     }
 
     /** Each run starts a new cluster, loads CSV, replays the trace without a warm-up, and loads Parquet and CSV. */
@@ -96,7 +66,7 @@ final class MonthEndMeasurements {
         dataset.writeParquetFiles();
         Dataset csvFiles = dataset.writeCsvFiles();
         for (int round = 0; round < options.runCount; round++) {
-            for (SystemName system : Sets.intersection(GANGWAY_VERSIONS, options.systems)) {
+            for (SystemName system : Sets.intersection(SystemName.GANGWAY_VERSIONS, options.systems)) {
                 Results.Recorder recorder = results.createRecorder(options.formatMonthEndTitle("Cold start"), system);
                 try (Testbed testbed = new Testbed(options, dataset, TrinoTuning.CONCURRENT)) {
                     long startNanos = System.nanoTime();
@@ -148,10 +118,5 @@ final class MonthEndMeasurements {
                 statement.execute("DROP TABLE " + table.name());
             }
         }
-    }
-
-    /** Returns {@code queryCount} matching queries of the trace, which repeat if it has fewer. */
-    private Iterable<TraceQuery> selectQueries(Predicate<TraceQuery> filter, int queryCount) {
-        return Iterables.limit(Iterables.cycle(Iterables.filter(trace, filter::test)), queryCount);
     }
 }
