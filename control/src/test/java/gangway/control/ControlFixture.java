@@ -33,6 +33,8 @@ import java.util.function.Predicate;
 
 /** One manager and its coordinators, connected without delay or loss.  */
 final class ControlFixture {
+    static final long ATTEMPT_CPU_MILLIS = 25;
+
     static final SqlError CANCELLED = new SqlError(SqlState.QUERY_CANCELED, "cancelled");
     static final SqlError WORKER_LOST = new SqlError(SqlState.SERIALIZATION_FAILURE, "worker lost");
     private static final String MANAGER_ADDRESS = "manager";
@@ -196,7 +198,7 @@ final class ControlFixture {
                     Iterables.filter(effects.reversed(), CoordinatorEffect.TicketGranted.class),
                     effect -> effect.grant().ticketId() == ticketId);
             performEffects(controller.releaseGrant(
-                    granted.queryId(), granted.grant().grantIndex(), unconfirmedWorkers, 0, outcome));
+                    granted.queryId(), granted.grant(), unconfirmedWorkers, ATTEMPT_CPU_MILLIS, outcome));
         }
 
         /** Answers every outstanding request for a plan. */

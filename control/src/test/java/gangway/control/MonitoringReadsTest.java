@@ -13,6 +13,8 @@ import gangway.control.ticket.TicketState;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class MonitoringReadsTest {
     private final ControlFixture cluster = new ControlFixture(2, 10);
@@ -39,6 +41,24 @@ final class MonitoringReadsTest {
         coordinator.commitChange(new CatalogChange.DropTeam("a"));
         coordinator.createTeam("a", TeamOptions.NONE);
         assertThat(readUsage("a")).isEqualTo(TeamUsage.ZERO);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 300})
+    void addsCpuTimeOfRevokedGrantToItsFinishedTicket(int laterTicketCount) {
+        coordinator.createTeam("a", new TeamOptions(4, null, 2_000L, null, null, null));
+        long ticketId = coordinator.submitRead("a", 4);
+        cluster.advanceTime(2_000);
+        for (int count = 0; count < laterTicketCount; count++) {
+            coordinator.releaseTicket(coordinator.submitRead("a", 4));
+        }
+        assertThat(cluster.getTicket(ticketId).cpuMillis()).isZero();
+
+        coordinator.releaseTicket(ticketId);
+
+        assertThat(cluster.getState(ticketId)).isEqualTo(TicketState.FAILED);
+        assertThat(cluster.getTicket(ticketId).cpuMillis()).isEqualTo(ControlFixture.ATTEMPT_CPU_MILLIS);
+        assertThat(readUsage("a").cpuMillis()).isEqualTo((1 + laterTicketCount) * ControlFixture.ATTEMPT_CPU_MILLIS);
     }
 
     @Test

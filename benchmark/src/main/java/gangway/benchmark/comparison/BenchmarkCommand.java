@@ -61,8 +61,10 @@ public final class BenchmarkCommand implements Callable<Integer> {
                         ScriptedClose.measureClose("Telecom close", "telecom_close", options, results);
                     case MONTH_END -> getMonthEnd(results).measureClose();
                     case LOOKUP -> getMonthEnd(results).measureLookup();
-                    case FLOOD -> getMonthEnd(results).createIsolationMeasurements().measureFlood();
-case WEIGHTS -> getMonthEnd(results).createIsolationMeasurements().measureWeights();
+                    case FLOOD ->
+                        getMonthEnd(results).createIsolationMeasurements().measureFlood();
+                    case WEIGHTS ->
+                        getMonthEnd(results).createIsolationMeasurements().measureWeights();
                     case COLD_START -> getMonthEnd(results).measureColdStart();
                     case LARGE_RESULT -> LargeResultMeasurement.measureTransfer(options, results);
                     case TPCH -> TpchMeasurement.measureStreams(options, results);

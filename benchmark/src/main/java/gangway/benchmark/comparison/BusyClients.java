@@ -42,7 +42,8 @@ final class BusyClients {
             clients.start.countDown();
             value = task.call();
         } finally {
-            clients.stopClients(database, queries.stream().map(TraceQuery::team).distinct().toList());
+            clients.stopClients(
+                    database, queries.stream().map(TraceQuery::team).distinct().toList());
         }
         return new Result<>(value, List.copyOf(clients.outcomes));
     }

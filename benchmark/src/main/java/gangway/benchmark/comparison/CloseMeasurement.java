@@ -1,5 +1,6 @@
 package gangway.benchmark.comparison;
 
+import com.google.common.collect.Iterables;
 import gangway.benchmark.ProgressListener;
 import gangway.benchmark.monthend.AnswerChecker;
 import gangway.benchmark.monthend.QueryOutcome;
@@ -11,9 +12,8 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import java.util.function.Predicate;
-import com.google.common.collect.Iterables;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

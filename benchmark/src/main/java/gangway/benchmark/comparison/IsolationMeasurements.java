@@ -48,7 +48,8 @@ final class IsolationMeasurements {
     /** The teams send all but giant queries at a fixed rate, first alone and then while one more team floods the cluster. */
     void measureFlood() throws Exception {
         List<TraceQuery> samples = new ArrayList<>();
-        for (TraceQuery query : close.selectQueries(candidate -> candidate.widthClass() != WidthClass.GIANT, SAMPLE_COUNT)) {
+        for (TraceQuery query :
+                close.selectQueries(candidate -> candidate.widthClass() != WidthClass.GIANT, SAMPLE_COUNT)) {
             samples.add(query.withSender(
                     samples.size() % SAMPLE_CLIENT_COUNT, query.team(), samples.size() * SAMPLE_INTERVAL_MILLIS));
         }
@@ -67,7 +68,9 @@ final class IsolationMeasurements {
             Results.Recorder floodRecorder = results.createRecorder("Flooding team", system);
             floodRecorder.recordValue(
                     "finished queries",
-                    close.checkOutcomes(result.outcomes(), floodRecorder).outcomes().size());
+                    close.checkOutcomes(result.outcomes(), floodRecorder)
+                            .outcomes()
+                            .size());
         });
     }
 
@@ -110,11 +113,21 @@ final class IsolationMeasurements {
                 Thread.sleep(SHARE_DURATION);
                 return List.of(initialUsage, readUsage(statement, teamPrefix));
             });
-            recorder.recordValue("finished queries", close.checkOutcomes(result.outcomes(), recorder).outcomes().size());
+            recorder.recordValue(
+                    "finished queries",
+                    close.checkOutcomes(result.outcomes(), recorder).outcomes().size());
             List<Usage> start = result.value().getFirst();
             List<Usage> end = result.value().getLast();
-            recordShares("queries", weights, index -> end.get(index).succeededCount() - start.get(index).succeededCount(), recorder);
-            recordShares("CPU time", weights, index -> end.get(index).cpuMillis() - start.get(index).cpuMillis(), recorder);
+            recordShares(
+                    "queries",
+                    weights,
+                    index -> end.get(index).succeededCount() - start.get(index).succeededCount(),
+                    recorder);
+            recordShares(
+                    "CPU time",
+                    weights,
+                    index -> end.get(index).cpuMillis() - start.get(index).cpuMillis(),
+                    recorder);
         }
     }
 
@@ -132,10 +145,12 @@ final class IsolationMeasurements {
 
     /** Records the range of the teams' amounts, each divided by the team's weighted share of their sum. */
     private static void recordShares(
-            String subject, List<Integer> weights, IntToLongFunction amountByTeam, Results.Recorder recorder) throws IOException {
-        double amountPerWeight =
-                (double) IntStream.range(0, weights.size()).mapToLong(amountByTeam).sum()
-                        / weights.stream().mapToInt(Integer::intValue).sum();
+            String subject, List<Integer> weights, IntToLongFunction amountByTeam, Results.Recorder recorder)
+            throws IOException {
+        double amountPerWeight = (double) IntStream.range(0, weights.size())
+                        .mapToLong(amountByTeam)
+                        .sum()
+                / weights.stream().mapToInt(Integer::intValue).sum();
         DoubleSummaryStatistics ratios = IntStream.range(0, weights.size())
                 .mapToDouble(index -> amountByTeam.applyAsLong(index) / (amountPerWeight * weights.get(index)))
                 .summaryStatistics();

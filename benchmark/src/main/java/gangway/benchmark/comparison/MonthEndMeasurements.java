@@ -1,14 +1,11 @@
 package gangway.benchmark.comparison;
 
-import com.google.common.collect.ImmutableSet;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import gangway.benchmark.GeneratedTable;
 import gangway.benchmark.QueryResult;
 import gangway.benchmark.monthend.QueryTemplate;
 import gangway.benchmark.monthend.ReplayReport;
 import gangway.benchmark.monthend.TraceQuery;
-import gangway.benchmark.monthend.WidthClass;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -17,7 +14,6 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Predicate;
 
 /** The measurements on the month-end data. Each draws its queries from one trace, whose answers DuckDB computes once. */
 final class MonthEndMeasurements {

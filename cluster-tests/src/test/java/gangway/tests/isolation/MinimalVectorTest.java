@@ -47,7 +47,8 @@ class MinimalVectorTest {
 
     @Test
     void fallsBackToPreferredVectorIfStoredShuffleExceedsDiskLimit() throws Exception {
-        Future<List<String>> rows = failOnMinimalVector("spilling", "SELECT count(*) FROM (SELECT note FROM orders LIMIT 190000) t WHERE md5(note) <> ''");
+        Future<List<String>> rows = failOnMinimalVector(
+                "spilling", "SELECT count(*) FROM (SELECT note FROM orders LIMIT 190000) t WHERE md5(note) <> ''");
 
         cluster.executeSql("CANCEL TICKETS WHERE team = 'busy'");
 

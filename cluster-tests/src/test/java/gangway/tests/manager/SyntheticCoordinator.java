@@ -122,11 +122,7 @@ final class SyntheticCoordinator {
                     queries.get(accepted.queryId()).ticketId().complete(accepted.ticketId());
                 case CoordinatorEffect.TicketGranted granted -> {
                     performEffects(controller.releaseGrant(
-                            granted.queryId(),
-                            granted.grant().grantIndex(),
-                            List.of(),
-                            0,
-                            new Outcome.Succeeded(null)));
+                            granted.queryId(), granted.grant(), List.of(), 0, new Outcome.Succeeded(null)));
                     queries.remove(granted.queryId()).grant().complete(granted.grant());
                 }
                 case CoordinatorEffect.QueryEnded ended ->

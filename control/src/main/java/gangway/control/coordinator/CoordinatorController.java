@@ -119,8 +119,11 @@ public final class CoordinatorController {
      * @param unconfirmedWorkers the workers that were sent a start message and have not confirmed the grant
      */
     public List<CoordinatorEffect> releaseGrant(
-            long queryId, long grantIndex, List<Integer> unconfirmedWorkers, long cpuMillis, Outcome outcome) {
-        queries.releaseGrant(queryId, new Command.ReleaseGrant(grantIndex, unconfirmedWorkers, cpuMillis, outcome));
+            long queryId, Grant grant, List<Integer> unconfirmedWorkers, long cpuMillis, Outcome outcome) {
+        queries.releaseGrant(
+                queryId,
+                grant.ticketId(),
+                new Command.ReleaseGrant(grant.grantIndex(), unconfirmedWorkers, cpuMillis, outcome));
         return drainEffects();
     }
 

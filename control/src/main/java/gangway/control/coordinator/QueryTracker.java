@@ -91,9 +91,12 @@ final class QueryTracker {
         }
     }
 
-    void releaseGrant(long queryId, Command.ReleaseGrant release) {
+    void releaseGrant(long queryId, long ticketId, Command.ReleaseGrant release) {
         Query query = queriesById.get(queryId);
         if (query == null || query.grantIndex != release.grantIndex()) {
+            if (release.cpuMillis() > 0) {
+                channel.sendCommand(new Command.AddCpuTime(ticketId, release.cpuMillis()));
+            }
             return;
         }
         channel.sendCommand(release);

@@ -60,4 +60,7 @@ public sealed interface Command {
 
     /** Moves the queued detached tickets of the current boot of a coordinator to others, and gives it no further ones. */
     record DrainCoordinator(String name) implements Command {}
+
+    /** Adds the CPU time of an attempt whose grant the managers had revoked, so that no release carries it. */
+    record AddCpuTime(long ticketId, long cpuMillis) implements Command {}
 }

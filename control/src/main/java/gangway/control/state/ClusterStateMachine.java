@@ -247,6 +247,7 @@ public final class ClusterStateMachine {
             }
             case Command.UpdatePlan update -> tickets.updatePlan(coordinatorId, update);
             case Command.ReleaseGrant release -> tickets.releaseGrant(release);
+            case Command.AddCpuTime(long ticketId, long cpuMillis) -> tickets.addCpuTime(ticketId, cpuMillis);
             case Command.EndTicket(long ticketId, SqlError error) -> tickets.endTicket(ticketId, error);
             case Command.CommitTransaction commit -> commitTransaction(coordinatorId, commit);
             case Command.AbortWrites(List<Long> writeIds, SqlError error) -> tickets.closeWrites(writeIds, error);

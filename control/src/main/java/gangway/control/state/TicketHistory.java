@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -77,6 +78,20 @@ public final class TicketHistory {
             }
         }
         return null;
+    }
+
+    /** Replaces the retained ticket that has the id of {@code replacement}. */
+    void replaceTicket(Ticket replacement) {
+        UnaryOperator<Ticket> replacer = ticket -> ticket.ticketId() == replacement.ticketId() ? replacement : ticket;
+        newestTickets.replaceAll(replacer);
+        for (Map.Entry<Long, TicketBlock> entry : blocksByPosition.reversed().entrySet()) {
+            if (Longs.contains(entry.getValue().ticketIds(), replacement.ticketId())) {
+                entry.setValue(TicketBlock.encodeTickets(entry.getValue().decodeTickets(true).stream()
+                        .map(replacer)
+                        .toList()));
+                return;
+            }
+        }
     }
 
     /** Returns the cursor of the first page. A page has the tickets below a position, newest first. */

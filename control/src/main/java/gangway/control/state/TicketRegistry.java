@@ -190,6 +190,20 @@ public final class TicketRegistry {
         }
     }
 
+    void addCpuTime(long ticketId, long cpuMillis) {
+        LiveTicket ticket = ticketsById.get(ticketId);
+        if (ticket != null) {
+            ticket.cpuMillis += cpuMillis;
+            usage.addCpuTime(ticket.request.team(), cpuMillis);
+            return;
+        }
+        Ticket finished = history.findTicket(ticketId);
+        if (finished != null) {
+            history.replaceTicket(finished.withCpuMillis(finished.cpuMillis() + cpuMillis));
+            usage.addCpuTime(finished.team(), cpuMillis);
+        }
+    }
+
     void endTicket(long ticketId, SqlError error) {
         LiveTicket ticket = ticketsById.get(ticketId);
         if (ticket != null) {

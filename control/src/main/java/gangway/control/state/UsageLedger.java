@@ -65,6 +65,14 @@ final class UsageLedger {
         counters.reservedThreadMillis += reservedThreadMillis;
     }
 
+    /** Has no effect if the team has been dropped since its grant ended. */
+    void addCpuTime(String team, long cpuMillis) {
+        Counters counters = countersByTeam.get(team);
+        if (counters != null) {
+            counters.cpuMillis += cpuMillis;
+        }
+    }
+
     void recordFinish(String team, TicketState state) {
         Counters counters = getCounters(team);
         switch (state) {

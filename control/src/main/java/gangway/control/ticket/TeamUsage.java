@@ -10,7 +10,7 @@ import java.util.List;
  * @param waitMillis the time from submission to first admission, summed over the admitted tickets
  * @param waitBucketCounts the admitted tickets by wait. Element {@code i} counts those whose smallest sufficient bound
  *     is {@code WAIT_BOUNDS_MILLIS[i]}, and the last element those above every bound.
- * @param cpuMillis the workers' CPU time in the grants that a coordinator released
+ * @param cpuMillis the workers' CPU time in ended grants, except those of a coordinator that crashed
  * @param reservedThreadMillis threads times duration, summed over the ended grants
  */
 public record TeamUsage(

@@ -48,4 +48,32 @@ public record Ticket(
         // The stored tickets of release 0.2.0 have no runTime.
         runTime = Objects.requireNonNullElse(runTime, RunTime.ZERO);
     }
+
+    public Ticket withCpuMillis(long newCpuMillis) {
+        return new Ticket(
+                ticketId,
+                team,
+                userName,
+                applicationName,
+                backendPid,
+                requestId,
+                sql,
+                sequence,
+                state,
+                queueStatus,
+                admissionIndex,
+                attempt,
+                coordinator,
+                coordinatorAddress,
+                workerCount,
+                reservedThreads,
+                submittedAtMillis,
+                admittedAtMillis,
+                finishedAtMillis,
+                newCpuMillis,
+                error,
+                writtenRowCount,
+                isPrivileged,
+                runTime);
+    }
 }

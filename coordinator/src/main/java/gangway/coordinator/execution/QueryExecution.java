@@ -544,8 +544,8 @@ final class QueryExecution implements Attempt.Listener {
     }
 
     private void releaseGrant(Grant grant, List<Integer> unconfirmedWorkers, long cpuMillis, Outcome outcome) {
-        controlPlane.enqueueStep(controller ->
-                controller.releaseGrant(queryId, grant.grantIndex(), unconfirmedWorkers, cpuMillis, outcome));
+        controlPlane.enqueueStep(
+                controller -> controller.releaseGrant(queryId, grant, unconfirmedWorkers, cpuMillis, outcome));
         holdsGrant = false;
         if (outcome instanceof Outcome.Failed(SqlError error)) {
             failQuery(error);

@@ -1,13 +1,10 @@
 package gangway.planner.scheduling;
 
-import com.google.common.primitives.Ints;
 import gangway.plan.DistributedPlan;
 import gangway.plan.Partitioning;
 import gangway.plan.Stage;
 import gangway.plan.Task;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.ToIntFunction;
 
 /** Fits a scheduled plan into fewer threads on the same workers. */
 public final class PlanResizer {

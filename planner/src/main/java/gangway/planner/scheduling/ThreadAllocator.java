@@ -1,6 +1,5 @@
 package gangway.planner.scheduling;
 
-import com.google.common.primitives.Ints;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.plan.Partitioning;
@@ -10,7 +9,6 @@ import gangway.plan.Task;
 import gangway.plan.catalog.DataLayout;
 import gangway.planner.cost.Costs;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 
 /** Groups stages into phases, and gives each task as many threads as its work justifies and the limit allows. */
@@ -51,10 +49,15 @@ final class ThreadAllocator {
         List<Task> preferredTasks = new ArrayList<>();
         for (StageDraft stage : stages) {
             for (int taskIndex = 0; taskIndex < stage.workers.length; taskIndex++) {
-                preferredTasks.add(new Task(stage.id, stage.workers[taskIndex], choosePreferredThreads(stage, taskIndex), stage.scansByTask.get(taskIndex)));
+                preferredTasks.add(new Task(
+                        stage.id,
+                        stage.workers[taskIndex],
+                        choosePreferredThreads(stage, taskIndex),
+                        stage.scansByTask.get(taskIndex)));
             }
         }
-        PhasedTasks tasks = new PhasedTasks(preferredTasks, stageId -> stages.get(stageId).phase).limitThreads(threadLimit);
+        PhasedTasks tasks =
+                new PhasedTasks(preferredTasks, stageId -> stages.get(stageId).phase).limitThreads(threadLimit);
         return new Allocation(tasks.getTasks(), tasks.computeVector());
     }
 

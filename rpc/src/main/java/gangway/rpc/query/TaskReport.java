@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one task did.
  *
- * @param cpuNanos the time for which its drivers held cores
+ * @param cpuNanos the CPU time of its drivers
  * @param scans one element for each time that the task opened a scan
  * @param write the stored files, if the task is a table writer
  * @param operators one element for each node of the stage, parents first; none if the task has not started

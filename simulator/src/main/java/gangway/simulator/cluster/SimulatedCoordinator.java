@@ -322,7 +322,7 @@ final class SimulatedCoordinator extends SimulatedNode {
         if (!(outcome instanceof Outcome.Retry)) {
             queriesById.remove(query.queryId);
         }
-        performEffects(getController().releaseGrant(query.queryId, grant.grantIndex(), unconfirmedWorkers, 0, outcome));
+        performEffects(getController().releaseGrant(query.queryId, grant, unconfirmedWorkers, 0, outcome));
     }
 
     private void commitWrite(SimulatedAttempt attempt) {
