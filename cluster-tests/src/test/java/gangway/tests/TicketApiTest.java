@@ -214,6 +214,10 @@ final class TicketApiTest {
                         cluster.queryRows(
                                 "SELECT role, is_leader, count(*) FROM gangway.nodes WHERE state = 'live' GROUP BY 1, 2 ORDER BY 1"))
                 .containsExactly("coordinator|f|2", "manager|t|1", "worker|f|2");
+        assertThat(cluster.queryRows("SELECT DISTINCT version FROM gangway.nodes"))
+                .singleElement()
+                .asString()
+                .matches("\\d+\\.\\d+\\.\\d+");
         assertThat(
                         cluster.queryRows(
                                 "SELECT worker, state, sum(row_count) FROM gangway.shards WHERE table_name = 'items' GROUP BY 1, 2 ORDER BY 1"))

@@ -91,6 +91,11 @@ final class ControlFixture {
         }
     }
 
+    /** Advances the clock in one step, like a pause of all nodes. */
+    void skipTime(long durationMillis) {
+        nowMillis += durationMillis;
+    }
+
     Ticket getTicket(long ticketId) {
         return ((ReadResult.Tickets) manager.getState().readState(new ReadRequest.GetTicket(ticketId)))
                 .tickets()

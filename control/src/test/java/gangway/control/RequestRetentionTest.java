@@ -10,6 +10,7 @@ import gangway.control.ticket.QueryRequest;
 import gangway.control.ticket.RequestKey;
 import gangway.control.ticket.RequestRecord;
 import gangway.control.ticket.TicketState;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -51,6 +52,21 @@ class RequestRetentionTest {
         assertThat(commitRequest("a", largeId)).isEqualTo(SqlState.INSUFFICIENT_RESOURCES);
         assertThat(commitRequest("a", 0 + largeId)).isEqualTo(SqlState.UNIQUE_VIOLATION);
         assertThat(commitRequest("b", largeId)).isNull();
+    }
+
+    @Test
+    void forgetsAnIdAndFreesItsQuotaAfter24Hours() {
+        String largeId = "x".repeat(20 << 20);
+        assertThat(commitRequest("a", largeId)).isNull();
+        cluster.skipTime(Duration.ofHours(24).toMillis());
+        assertThat(commitRequest("a", "recent")).isNull();
+        cluster.manager.restoreSnapshot(cluster.manager.createSnapshot());
+        assertThat(commitRequest("a", largeId)).isEqualTo(SqlState.UNIQUE_VIOLATION);
+
+        cluster.skipTime(1);
+
+        assertThat(commitRequest("a", largeId)).isNull();
+        assertThat(commitRequest("a", "recent")).isEqualTo(SqlState.UNIQUE_VIOLATION);
     }
 
     private @Nullable SqlState commitRequest(String team, String requestId) {

@@ -2,10 +2,13 @@ package gangway.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.common.primitives.Longs;
+import gangway.columnar.SqlError;
+import gangway.columnar.SqlState;
 import gangway.control.catalog.Assignment;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
@@ -47,6 +50,8 @@ final class StorageProtocolTest {
     private static final int SHARD_COUNT = 4;
     /** Enough for several pages of each kind. */
     private static final int LARGE_TABLE_COUNT = 3_000;
+
+    private static final byte[] LARGE_ID_SET = new byte[4 << 20];
 
     private final ControlFixture fixture = new ControlFixture(0, 0);
     private ControlFixture.Coordinator coordinator;
@@ -173,6 +178,66 @@ final class StorageProtocolTest {
 
         assertThat(getCatalog().getReadableReplicas(1, 0)).isEmpty();
         assertThat(getCatalog().getReadableReplicas(2, 0)).containsExactlyInAnyOrder(0, 1, 2, 3);
+    }
+
+    @Test
+    void dropsAWorkerThatLacksAFileThatNoReplicaHas() {
+        createTables(2);
+        FileId destroyed = new FileId(1, 0, getCatalog().getTable(1).writes().getWriteIds(0)[0]);
+        getWorker(1).files.remove(destroyed);
+        getWorker(2).files.remove(destroyed);
+        StorageWorker lastHolder = fixture.storageWorkers.remove("worker-0");
+        fixture.advanceTime(15_000);
+        coordinator.commitChange(new CatalogChange.DropWorker("worker-0"));
+        assertThat(getLastError().state()).isEqualTo(SqlState.OBJECT_IN_USE);
+
+        lastHolder.files.remove(destroyed);
+        fixture.storageWorkers.put("worker-0", lastHolder);
+        fixture.advanceTime(15_000);
+        commitChanges(List.of(new CatalogChange.DropWorker("worker-0")), List.of());
+
+        assertThat(getCatalog().getReadableReplicas(1, 0)).isEmpty();
+        assertThat(getCatalog().getReadableReplicas(2, 0)).containsExactlyInAnyOrder(1, 2);
+    }
+
+    @Test
+    void refusesACommitThatIsTooLargeForTheLogAndAbortsItsWrites() {
+        createTables(1);
+        List<Long> writeIds =
+                LongStream.generate(this::openWrite).limit(70).boxed().toList();
+        List<CatalogChange> changes = Lists.transform(writeIds, writeId -> createLargeDeletion(1, writeId));
+
+        coordinator.performEffects(
+                coordinator.controller.commitTransaction(coordinator.controller.allocateId(), changes, writeIds));
+
+        assertThat(getLastError().state()).isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED);
+        assertThat(fixture.manager.getState().listOpenWriteIds()).isEmpty();
+    }
+
+    @Test
+    void boundsChunksAndEventBatchesByTheSizeOfDeletedIds() {
+        int tableCount = 5;
+        createTables(tableCount);
+        coordinator.performEffects(coordinator.controller.pinSnapshot(coordinator.controller.allocateId()));
+        ControlFixture.Coordinator lagging = fixture.startCoordinator("lagging");
+        lagging.canReceive = false;
+        for (long tableId = 1; tableId <= tableCount; tableId++) {
+            long writeId = openWrite();
+            commitChanges(List.of(createLargeDeletion(tableId, writeId)), List.of(writeId));
+        }
+        List<CoordinatorMessage> messages = new ArrayList<>();
+        fixture.isDropped = message -> !messages.add(message);
+        lagging.canReceive = true;
+        fixture.advanceTime(2_000);
+
+        assertThat(lagging.controller.getCatalog().version())
+                .isEqualTo(getCatalog().version());
+        assertThat(Iterables.filter(messages, CoordinatorMessage.EventBatch.class))
+                .extracting(batch -> batch.events().size())
+                .containsOnly(0, 1);
+        assertThat(CatalogChunk.splitCatalog(getCatalog()))
+                .extracting(chunk -> chunk.tables().size())
+                .containsOnly(0, 1);
     }
 
     @Test
@@ -353,11 +418,25 @@ final class StorageProtocolTest {
                 WriteFootprint.createWithoutDeletions(0, !isCompaction));
     }
 
+    private CatalogChange createLargeDeletion(long tableId, long writeId) {
+        return new CatalogChange.AppendWrite(
+                tableId,
+                0,
+                writeId,
+                false,
+                List.of(),
+                Map.of(),
+                new WriteFootprint(getCatalog().version(), Map.of(0, LARGE_ID_SET), false, null));
+    }
+
+    private SqlError getLastError() {
+        return coordinator.getLast(CoordinatorEffect.RequestCompleted.class).error();
+    }
+
     private void commitChanges(List<CatalogChange> changes, List<Long> writeIds) {
         coordinator.performEffects(
                 coordinator.controller.commitTransaction(coordinator.controller.allocateId(), changes, writeIds));
-        assertThat(coordinator.getLast(CoordinatorEffect.RequestCompleted.class).error())
-                .isNull();
+        assertThat(getLastError()).isNull();
     }
 
     private void assertStoredFilesExist() {

@@ -4,9 +4,9 @@ import com.google.common.collect.ImmutableList;
 import gangway.columnar.DataType;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.User;
 import gangway.control.catalog.Worker;
 import gangway.control.catalog.WorkerIdentity;
-import gangway.coordinator.security.Authenticator;
 import gangway.expression.SessionValues;
 import gangway.plan.catalog.ColumnDefinition;
 import gangway.plan.catalog.Distribution;
@@ -79,6 +79,6 @@ final class PlannerWarmUp {
     private static CatalogChange createTable(Catalog catalog, long id, String name, Distribution distribution) {
         return catalog.planTableCreation(
                 new TableDefinition(id, new QualifiedName("public", name), COLUMNS, distribution),
-                Authenticator.ADMINISTRATOR_NAME);
+                User.ADMINISTRATOR_NAME);
     }
 }

@@ -11,6 +11,7 @@ import gangway.control.catalog.ChangeQueue;
 import gangway.control.catalog.ObjectAttributes;
 import gangway.control.catalog.RewriteMarks;
 import gangway.control.catalog.Segment;
+import gangway.control.catalog.StorageUsage;
 import gangway.control.catalog.Table;
 import gangway.control.catalog.Team;
 import gangway.control.catalog.User;
@@ -48,7 +49,8 @@ final class CatalogConverter {
                         .toList(),
                 released.liveWorkers(),
                 new ChangeQueue(released.version(), Set.of()),
-                ViewIndex.EMPTY.addViews(views.values()));
+                ViewIndex.EMPTY.addViews(views.values()),
+                StorageUsage.fromTables(tables.values()));
     }
 
     private static Table convertTable(gangway.migration.v2.catalog.Table released, PlacementConverter placement) {

@@ -1,17 +1,21 @@
 package gangway.migration;
 
+import static gangway.control.catalog.User.ADMINISTRATOR_NAME;
 import static gangway.migration.Transcoder.transcodeRecord;
 
 import gangway.control.admission.AdmissionScheduler;
 import gangway.control.state.LiveTicket;
+import gangway.control.state.TicketHistory;
 import gangway.control.state.TicketRegistry;
+import gangway.control.ticket.Ticket;
+import gangway.control.ticket.TicketBlock;
 import gangway.migration.v2.catalog.Catalog;
 import gangway.migration.v2.catalog.User;
 import gangway.migration.v2.state.ClusterSnapshot;
+import java.util.List;
 
 /** Converts the queues and ticket history of release 0.2.0. Each unfinished ticket is queued, with no owner or plan. */
 final class TicketConverter {
-    private static final String ADMINISTRATOR_NAME = "admin";
 
     private TicketConverter() {}
 
@@ -21,15 +25,27 @@ final class TicketConverter {
 
     static TicketRegistry.Snapshot convertTickets(ClusterSnapshot released) {
         TicketRegistry.Snapshot tickets = transcodeRecord(released.tickets(), TicketRegistry.Snapshot.class);
+        TicketHistory.Snapshot history = new TicketHistory.Snapshot(
+                tickets.history().finishedCount(),
+                convertFinishedTickets(released.tickets().history().tickets()),
+                tickets.history().blocks());
         return new TicketRegistry.Snapshot(
                 tickets.lastTicketId(),
                 tickets.lastAdmissionIndex(),
                 tickets.liveTickets().stream()
                         .map(ticket -> addPrivileges(ticket, released.catalog()))
                         .toList(),
-                tickets.history(),
+                history,
                 tickets.usageByTeam(),
-                RequestConverter.convertRequests(tickets.history(), released.clusterTimeMillis()));
+                RequestConverter.convertRequests(history, released.clusterTimeMillis()));
+    }
+
+    /** Converts by way of a block, whose reader supplies the components that the release did not store. */
+    private static List<Ticket> convertFinishedTickets(List<gangway.migration.v2.state.Ticket> tickets) {
+        return tickets.isEmpty()
+                ? List.of()
+                : transcodeRecord(gangway.migration.v2.state.TicketBlock.encodeTickets(tickets), TicketBlock.class)
+                        .decodeTickets(/* includesTexts= */ true);
     }
 
     /** That release did not record privileges: an administrator had all of them, unless acting for another team. */

@@ -27,6 +27,23 @@ class StorageLimitTest extends ClientTestBase {
     }
 
     @Test
+    void storedBytesFollowOwnersTruncationsAndDrops() throws SQLException {
+        String sql = "SELECT stored_bytes > 0 FROM gangway.teams WHERE team IN ('giver', 'taker') ORDER BY team";
+        client.execute(
+                "CREATE TEAM giver",
+                "CREATE TEAM taker",
+                "CREATE TABLE given AS SELECT 1 AS id",
+                "ALTER TABLE given OWNER TO giver");
+        client.assertRows(sql, "t", "f");
+        client.execute("ALTER TABLE given OWNER TO taker");
+        client.assertRows(sql, "f", "t");
+        client.execute("TRUNCATE given");
+        client.assertRows(sql, "f", "f");
+        client.execute("INSERT INTO given VALUES (2)", "DROP TABLE given");
+        client.assertRows(sql, "f", "f");
+    }
+
+    @Test
     void forbidsTablesOfTeamWithLimitOfZero() throws SQLException {
         client.assertError("22023", "CREATE TEAM readers WITH (storage_limit = '-1')");
         client.execute("CREATE TEAM readers WITH (storage_limit = 0)");

@@ -39,7 +39,8 @@ public record Catalog(
         List<Worker> workers,
         int[] liveWorkers,
         ChangeQueue tableChanges,
-        ViewIndex viewIndex)
+        ViewIndex viewIndex,
+        StorageUsage usage)
         implements RelationResolver, DataLayout {
 
     /** The catalog of a new cluster: only the schema {@code public}, which anyone may use but only its owner change. */
@@ -47,7 +48,10 @@ public record Catalog(
             0,
             Map.of(
                     "public",
-                    new ObjectAttributes("admin", Map.of(ObjectAttributes.PUBLIC, Set.of(Privilege.USAGE)), Map.of())),
+                    new ObjectAttributes(
+                            User.ADMINISTRATOR_NAME,
+                            Map.of(ObjectAttributes.PUBLIC, Set.of(Privilege.USAGE)),
+                            Map.of())),
             Map.of(),
             Map.of(),
             Map.of(),
@@ -57,7 +61,8 @@ public record Catalog(
             List.of(),
             new int[0],
             ChangeQueue.EMPTY,
-            ViewIndex.EMPTY);
+            ViewIndex.EMPTY,
+            StorageUsage.EMPTY);
 
     public Catalog {
         schemas = PersistentMaps.toOrderedMap(schemas);
@@ -67,6 +72,8 @@ public record Catalog(
         views = PersistentMaps.toOrderedMap(views);
         teams = PersistentMaps.toOrderedMap(teams);
         users = PersistentMaps.toOrderedMap(users);
+        // A snapshot that was stored without this component decodes it as null.
+        usage = usage == null ? StorageUsage.fromTables(tables.values()) : usage;
     }
 
     /**
@@ -108,7 +115,8 @@ public record Catalog(
                 current.workers,
                 current.liveWorkers,
                 tableChanges,
-                viewIndex);
+                viewIndex,
+                usage);
     }
 
     public Worker getWorker(int workerIndex) {

@@ -130,6 +130,14 @@ public sealed interface CatalogChange {
     /** Marks a draining worker as drained, if it holds no shard. */
     record CompleteDrain(int workerIndex) implements MembershipChange {}
 
-    /** Removes a worker, if each of its shards has a complete replica elsewhere. */
-    record DropWorker(String name) implements MembershipChange {}
+    /**
+     * Removes a worker, if each of its shards has a complete replica elsewhere.
+     *
+     * @param ignoresLostFiles whether that replica may lack files that this worker lacks too; false only in logs of 0.3.0
+     */
+    record DropWorker(String name, boolean ignoresLostFiles) implements MembershipChange {
+        public DropWorker(String name) {
+            this(name, true);
+        }
+    }
 }

@@ -25,8 +25,6 @@ public record CatalogChunk(
         Map<Long, View> views,
         Map<String, User> users) {
     private static final long TARGET_BYTES = 1 << 20;
-    private static final long ENTRY_BYTES = 64;
-    private static final long STATISTICS_BYTES = 384;
 
     private CatalogChunk(@Nullable Catalog base) {
         this(
@@ -52,21 +50,15 @@ public record CatalogChunk(
                 catalog.workers(),
                 catalog.liveWorkers(),
                 catalog.tableChanges(),
-                ViewIndex.EMPTY);
+                ViewIndex.EMPTY,
+                catalog.usage());
         ChunkList list = new ChunkList(base);
         list.addEntries(catalog.schemas(), CatalogChunk::schemas, _ -> 0);
         list.addEntries(catalog.relationIds(), CatalogChunk::relationIds, _ -> 0);
-        list.addEntries(catalog.tables(), CatalogChunk::tables, CatalogChunk::estimateBytes);
-        list.addEntries(
-                catalog.groups(),
-                CatalogChunk::groups,
-                group -> ENTRY_BYTES * group.shards().size());
-        list.addEntries(
-                catalog.views(),
-                CatalogChunk::views,
-                view -> view.definition().querySql().length()
-                        + ENTRY_BYTES * view.definition().columns().size());
-        list.addEntries(catalog.users(), CatalogChunk::users, _ -> 2 * ENTRY_BYTES);
+        list.addEntries(catalog.tables(), CatalogChunk::tables, EncodedSizes::estimateTable);
+        list.addEntries(catalog.groups(), CatalogChunk::groups, EncodedSizes::estimateGroup);
+        list.addEntries(catalog.views(), CatalogChunk::views, view -> EncodedSizes.estimateView(view.definition()));
+        list.addEntries(catalog.users(), CatalogChunk::users, _ -> 2 * EncodedSizes.RECORD_BYTES);
         return list.chunks;
     }
 
@@ -85,16 +77,8 @@ public record CatalogChunk(
                 catalog.workers(),
                 catalog.liveWorkers(),
                 catalog.tableChanges(),
-                catalog.viewIndex().addViews(views.values()));
-    }
-
-    private static long estimateBytes(Table table) {
-        long byteCount = ENTRY_BYTES * table.definition().columns().size()
-                + STATISTICS_BYTES * table.statistics().size();
-        for (Write write : table.writes().getContents().writes()) {
-            byteCount += ENTRY_BYTES + write.counts().length;
-        }
-        return byteCount;
+                catalog.viewIndex().addViews(views.values()),
+                catalog.usage());
     }
 
     private static final class ChunkList {
@@ -113,7 +97,7 @@ public record CatalogChunk(
                     lastChunkBytes = 0;
                 }
                 getTarget.apply(chunks.getLast()).put(key, value);
-                lastChunkBytes += ENTRY_BYTES + estimateBytes.applyAsLong(value);
+                lastChunkBytes += EncodedSizes.RECORD_BYTES + estimateBytes.applyAsLong(value);
             });
         }
     }

@@ -22,6 +22,7 @@ final class CatalogDraft {
     private @Nullable List<Worker> changedWorkers;
     private ChangeQueue tableChanges;
     private ViewIndex viewIndex;
+    private StorageUsage usage;
 
     CatalogDraft(Catalog base) {
         this.base = base;
@@ -32,6 +33,7 @@ final class CatalogDraft {
         groups = new GroupsDraft(base.groups());
         tableChanges = base.tableChanges();
         viewIndex = base.viewIndex();
+        usage = base.usage();
         views = new MapDraft<>(base.views());
         teams = new MapDraft<>(base.teams());
         users = new MapDraft<>(base.users());
@@ -62,6 +64,8 @@ final class CatalogDraft {
     }
 
     void putTable(Table table) {
+        Table old = tables.get(table.getId());
+        usage = (old == null ? usage : usage.removeTable(old)).addTable(table);
         tables.put(table.getId(), table);
     }
 
@@ -83,6 +87,7 @@ final class CatalogDraft {
     void removeTable(long tableId) {
         Table table = requireTable(tableId);
         tables.remove(tableId);
+        usage = usage.removeTable(table);
         groups.removeTable(table);
         if (!table.writes().isEmpty()) {
             recordTableChange(tableId, /* removesFiles= */ true);
@@ -116,7 +121,8 @@ final class CatalogDraft {
                 List.copyOf(getWorkers()),
                 liveWorkers,
                 tableChanges,
-                viewIndex);
+                viewIndex,
+                usage);
     }
 
     static SqlException createConcurrentDropError(long relationId) {

@@ -2,8 +2,7 @@ package gangway.control.catalog;
 
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
-import java.util.Collection;
-import java.util.HashSet;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +15,7 @@ final class DurabilityRule {
     private final long writeId;
     private final List<Worker> workers;
     private final long activeWorkerCount;
+    private final BitSet reportedWorkers = new BitSet();
 
     DurabilityRule(Table table, long writeId, List<Worker> workers) {
         this.table = table;
@@ -29,16 +29,14 @@ final class DurabilityRule {
 
     /** Returns the workers of {@code placement} that lack {@code file}, including those assigned since its write began. */
     Set<Integer> findMissingWorkers(ShardWrite file, ShardPlacement placement) {
-        Collection<Integer> reportedWorkers = file.durableWorkers().size() > 2 * InitialPlacement.REPLICA_COUNT
-                ? new HashSet<>(file.durableWorkers())
-                : file.durableWorkers();
-        Set<Integer> missingWorkers = new HashSet<>();
+        reportedWorkers.clear();
+        file.durableWorkers().forEach(reportedWorkers::set);
+        Set<Integer> missingWorkers = Set.of();
         for (Assignment assignment : placement.assignments()) {
             int workerIndex = assignment.workerIndex();
             // A worker that has restarted since the write began may have lost its disk after the fsync.
-            if (!reportedWorkers.contains(workerIndex)
-                    || workers.get(workerIndex).registrationIndex() >= writeId) {
-                missingWorkers.add(workerIndex);
+            if (!reportedWorkers.get(workerIndex) || workers.get(workerIndex).registrationIndex() >= writeId) {
+                missingWorkers = PersistentMaps.toSortedSet(missingWorkers).plus(workerIndex);
             }
         }
         return missingWorkers;

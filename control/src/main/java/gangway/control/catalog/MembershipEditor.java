@@ -73,9 +73,9 @@ final class MembershipEditor {
                     updateWorker(worker, worker.isAlive(), Worker.Membership.DRAINED);
                 }
             }
-            case CatalogChange.DropWorker(String name) -> {
+            case CatalogChange.DropWorker(String name, boolean ignoresLostFiles) -> {
                 Worker worker = requireWorker(name);
-                new StorageEditor(draft).removeReplicas(worker);
+                new ReplicaRemoval(draft, worker, ignoresLostFiles).removeReplicas();
                 updateWorker(worker, false, Worker.Membership.DROPPED);
                 checkActiveWorkerRemains(name);
             }

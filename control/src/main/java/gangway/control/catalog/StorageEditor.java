@@ -3,7 +3,6 @@ package gangway.control.catalog;
 import com.google.common.collect.Iterables;
 import gangway.columnar.ColumnStatistics;
 import gangway.columnar.SqlException;
-import gangway.columnar.SqlState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -66,40 +65,6 @@ final class StorageEditor {
             }
             case CatalogChange.ReportFiles report -> new FileReportEditor(draft, report).applyReport();
         }
-    }
-
-    void removeReplicas(Worker worker) {
-        for (PlacementGroup group : draft.groups.asMap().values()) {
-            for (int shard = 0; shard < group.shards().size(); shard++) {
-                if (group.shards().get(shard).findAssignment(worker.index()) != null) {
-                    removeReplica(worker, group, shard);
-                }
-            }
-        }
-    }
-
-    private void removeReplica(Worker worker, PlacementGroup group, int shard) {
-        List<Assignment> others = group.shards().get(shard).assignments().stream()
-                .filter(assignment -> assignment.workerIndex() != worker.index())
-                .toList();
-        if (others.stream()
-                .noneMatch(other -> other.isComplete()
-                        && !other.isRetiring()
-                        && draft.getWorkers().get(other.workerIndex()).isAlive())) {
-            Table table = others.stream()
-                    .flatMap(other -> other.missingWriteIdsByTable().keySet().stream())
-                    .findFirst()
-                    .map(draft::requireTable)
-                    .orElseGet(() ->
-                            Iterables.find(draft.tables.asMap().values(), member -> member.groupId() == group.id()));
-            throw new SqlException(
-                    SqlState.OBJECT_IN_USE,
-                    "cannot drop worker \"%s\" because shard %s of table %s, or of a table co-located with it, has no other live, in-sync replica"
-                            .formatted(
-                                    worker.getName(), shard, table.definition().name()),
-                    "Drain it first with ALTER NODE ... DRAIN.");
-        }
-        draft.groups.mapShard(group.id(), shard, _ -> new ShardPlacement(others));
     }
 
     private void appendWrite(CatalogChange.AppendWrite write) {

@@ -12,14 +12,6 @@ import org.jspecify.annotations.Nullable;
 public final class StorageLimits {
     private StorageLimits() {}
 
-    /** Returns the bytes of one replica of the team's tables. */
-    public static long sumStoredBytes(Catalog catalog, String team) {
-        return catalog.tables().values().stream()
-                .filter(table -> table.attributes().owner().equals(team))
-                .mapToLong(table -> table.writes().getByteCount())
-                .sum();
-    }
-
     /**
      * Returns {@code base} with {@code changes} applied, or throws if they add a table or rows beyond a limit of
      * {@code base}. Deletions and compactions are always allowed, so that a team can free space.
@@ -56,8 +48,8 @@ public final class StorageLimits {
             return;
         }
         checkCanOwnTables(base, team);
-        long storedBytes = sumStoredBytes(result, team);
-        if (storedBytes > limitBytes && storedBytes > sumStoredBytes(base, team)) {
+        long storedBytes = result.usage().getByteCount(team);
+        if (storedBytes > limitBytes && storedBytes > base.usage().getByteCount(team)) {
             throw new SqlException(
                     SqlState.DISK_FULL,
                     "the tables of team \"%s\" would take %s bytes, but its storage_limit is %s bytes"

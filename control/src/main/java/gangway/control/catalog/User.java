@@ -19,6 +19,9 @@ public record User(
         boolean isAdministrator,
         long id,
         Map<String, String> settings) {
+    /** The built-in administrator, and its team. */
+    public static final String ADMINISTRATOR_NAME = "admin";
+
     /** Creates a user without a password who belongs to the team of the same name. */
     public User(String name, long id) {
         this(name, null, List.of(name), false, id, Map.of());

@@ -4,8 +4,10 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import gangway.columnar.SqlError;
+import gangway.columnar.SqlState;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.EncodedSizes;
 import gangway.control.protocol.Command;
 import gangway.control.protocol.CoordinatorIdentity;
 import gangway.control.protocol.CoordinatorMessage;
@@ -34,6 +36,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CoordinatorController {
     private static final int OBJECT_COUNTER_BITS = 32;
+
+    /** A commit is sent as one message. This limit of its estimated size leaves a margin below that of a frame. */
+    private static final long MAX_COMMIT_BYTES = 192 << 20;
 
     private final long bootId;
     private final List<CoordinatorEffect> effects = new ArrayList<>();
@@ -155,6 +160,16 @@ public final class CoordinatorController {
     /** Commits a transaction unless one of the ids of {@code request} has been committed. */
     public List<CoordinatorEffect> commitTransaction(
             long requestId, List<CatalogChange> changes, List<Long> writeIds, @Nullable RequestRecord request) {
+        long byteCount = EncodedSizes.estimateChanges(changes);
+        if (byteCount > MAX_COMMIT_BYTES) {
+            SqlError error = new SqlError(
+                            SqlState.PROGRAM_LIMIT_EXCEEDED,
+                            "the commit record of the transaction has %s MiB, but the limit is %s MiB"
+                                    .formatted(Math.ceilDiv(byteCount, 1 << 20), MAX_COMMIT_BYTES >> 20))
+                    .withHint("Divide its statements among several transactions.");
+            effects.add(new CoordinatorEffect.RequestCompleted(requestId, error));
+            return abortWrites(writeIds, error);
+        }
         requests.sendRequest(
                 requestId,
                 new Command.CommitTransaction(requestId, List.copyOf(changes), List.copyOf(writeIds), request));
@@ -205,7 +220,7 @@ public final class CoordinatorController {
 
             case CoordinatorMessage.CatalogReply reply -> onCatalogReply(reply, nowMillis);
             case CoordinatorMessage.RenewalReply reply -> {
-                channel.onRenewalReply(sender, reply.managerName(), nowMillis);
+                channel.onRenewalReply(sender, reply, nowMillis);
                 if (reply.health() != null) {
                     effects.add(new CoordinatorEffect.HealthUpdated(reply.health()));
                 }

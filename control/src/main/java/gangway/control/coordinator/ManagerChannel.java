@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class ManagerChannel {
     private static final long MANAGER_TIMEOUT_MILLIS = 4 * Timeouts.RENEWAL_INTERVAL_MILLIS;
 
-    private record Contact(String name, long heardAtMillis) {}
+    private record Contact(String name, @Nullable String version, long heardAtMillis) {}
 
     private final CoordinatorIdentity identity;
     private final List<String> managerAddresses;
@@ -122,8 +122,8 @@ final class ManagerChannel {
         return events;
     }
 
-    void onRenewalReply(String sender, String managerName, long nowMillis) {
-        contactsByAddress.put(sender, new Contact(managerName, nowMillis));
+    void onRenewalReply(String sender, CoordinatorMessage.RenewalReply reply, long nowMillis) {
+        contactsByAddress.put(sender, new Contact(reply.managerName(), reply.version(), nowMillis));
     }
 
     void onTick(long nowMillis) {
@@ -142,12 +142,13 @@ final class ManagerChannel {
         List<ManagerStatus> managers = new ArrayList<>();
         contactsByAddress.forEach((address, contact) -> {
             boolean isAlive = nowMillis - contact.heardAtMillis() < MANAGER_TIMEOUT_MILLIS;
-            managers.add(new ManagerStatus(contact.name(), address, isAlive, isAlive && address.equals(leaderAddress)));
+            managers.add(new ManagerStatus(
+                    contact.name(), address, isAlive, isAlive && address.equals(leaderAddress), contact.version()));
         });
         managerAddresses.stream()
                 .filter(address -> !contactsByAddress.containsKey(address))
                 .limit(Math.max(0, managerAddresses.size() - contactsByAddress.size()))
-                .forEach(address -> managers.add(new ManagerStatus(address, address, false, false)));
+                .forEach(address -> managers.add(new ManagerStatus(address, address, false, false, null)));
         return managers;
     }
 

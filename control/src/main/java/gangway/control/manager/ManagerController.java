@@ -3,6 +3,7 @@ package gangway.control.manager;
 import com.google.common.collect.Sets;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.ReleaseVersion;
 import gangway.control.health.HealthAggregator;
 import gangway.control.protocol.ClusterHealth;
 import gangway.control.protocol.Command;
@@ -85,7 +86,8 @@ public final class ManagerController {
                 }
             }
             case ManagerMessage.Renewal renewal -> {
-                var reply = new CoordinatorMessage.RenewalReply(name, context.isLeader() ? health : null);
+                var reply = new CoordinatorMessage.RenewalReply(
+                        name, ReleaseVersion.CURRENT, context.isLeader() ? health : null);
                 context.messages.add(new OutboundMessage.ToCoordinator(sender, reply));
                 coordinatorMonitor.onRenewal(renewal, timeMillis);
             }

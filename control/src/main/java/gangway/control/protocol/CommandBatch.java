@@ -1,5 +1,6 @@
 package gangway.control.protocol;
 
+import gangway.control.catalog.EncodedSizes;
 import java.util.List;
 
 /**
@@ -16,7 +17,6 @@ public record CommandBatch(
     public static final long TARGET_BYTES = 512 << 10;
 
     private static final int COMMAND_BYTES = 128;
-    private static final int CHANGE_BYTES = 16 << 10;
 
     public long estimateBytes() {
         long byteCount = 0;
@@ -31,8 +31,7 @@ public record CommandBatch(
         return COMMAND_BYTES
                 + switch (command) {
                     case Command.SubmitTicket submit -> submit.request().estimateBytes();
-                    case Command.CommitTransaction commit ->
-                        (long) CHANGE_BYTES * commit.changes().size();
+                    case Command.CommitTransaction commit -> EncodedSizes.estimateChanges(commit.changes());
                     default -> 0;
                 };
     }

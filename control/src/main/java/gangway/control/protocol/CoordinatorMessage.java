@@ -22,7 +22,10 @@ public sealed interface CoordinatorMessage {
             implements CoordinatorMessage {}
 
     /** Every manager's reply to a renewal. Only the leader's has {@code health}. */
-    record RenewalReply(String managerName, @Nullable ClusterHealth health) implements CoordinatorMessage {}
+    record RenewalReply(
+            String managerName,
+            @Nullable String version,
+            @Nullable ClusterHealth health) implements CoordinatorMessage {}
 
     record CatalogReply(
             long bootId, int coordinatorId, long version, int chunkIndex, boolean isLast, CatalogChunk chunk)

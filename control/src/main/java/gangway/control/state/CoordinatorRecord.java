@@ -1,5 +1,6 @@
 package gangway.control.state;
 
+import gangway.control.catalog.EncodedSizes;
 import gangway.control.protocol.Command;
 import gangway.control.protocol.CommandBatch;
 import gangway.control.protocol.CoordinatorIdentity;
@@ -71,10 +72,19 @@ public final class CoordinatorRecord {
         return acknowledgedEventNumber + outbox.size();
     }
 
-    /** Returns at most {@code maxCount} unacknowledged events, from {@code firstEventNumber}. */
+    /** Returns the unacknowledged events from {@code firstEventNumber} that fit one message, at most {@code maxCount}. */
     public List<Event> listEvents(long firstEventNumber, int maxCount) {
         int startIndex = (int) (firstEventNumber - acknowledgedEventNumber - 1);
-        return List.copyOf(outbox.subList(startIndex, Math.min(outbox.size(), startIndex + maxCount)));
+        int endIndex = startIndex;
+        long byteCount = 0;
+        while (endIndex < outbox.size() && endIndex - startIndex < maxCount && byteCount < CommandBatch.TARGET_BYTES) {
+            byteCount += switch (outbox.get(endIndex++)) {
+                case Event.CatalogChanged changed -> EncodedSizes.estimateChanges(changed.changes());
+                case Event.TicketAdopted adopted -> adopted.request().estimateBytes();
+                default -> 0;
+            };
+        }
+        return List.copyOf(outbox.subList(startIndex, endIndex));
     }
 
     boolean isDraining() {

@@ -1,7 +1,6 @@
 package gangway.control.ticket;
 
 import gangway.columnar.SqlError;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,12 +41,8 @@ public record Ticket(
         @Nullable SqlError error,
         @Nullable Long writtenRowCount,
         boolean isPrivileged,
-        RunTime runTime) {
 
-    public Ticket {
-        // The stored tickets of release 0.2.0 have no runTime.
-        runTime = Objects.requireNonNullElse(runTime, RunTime.ZERO);
-    }
+        RunTime runTime) {
 
     public Ticket withCpuMillis(long newCpuMillis) {
         return new Ticket(

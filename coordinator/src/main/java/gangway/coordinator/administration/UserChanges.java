@@ -38,7 +38,7 @@ final class UserChanges {
         access.requireAdministrator("create a user");
         String name = statement.name();
         TeamChanges.checkName(name);
-        if (name.equals(Authenticator.ADMINISTRATOR_NAME)) {
+        if (name.equals(User.ADMINISTRATOR_NAME)) {
             throw new SqlException(SqlState.DUPLICATE_OBJECT, "user \"%s\" already exists".formatted(name));
         }
         CatalogChange creation =
@@ -151,7 +151,7 @@ final class UserChanges {
     }
 
     private static void protectAdministrator(String name) {
-        if (name.equals(Authenticator.ADMINISTRATOR_NAME)) {
+        if (name.equals(User.ADMINISTRATOR_NAME)) {
             throw new SqlException(
                     SqlState.INSUFFICIENT_PRIVILEGE, "user \"%s\" must remain an administrator".formatted(name));
         }

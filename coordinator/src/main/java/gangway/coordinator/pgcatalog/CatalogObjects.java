@@ -7,8 +7,8 @@ import gangway.columnar.ValueDomain;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.ObjectAttributes;
 import gangway.control.catalog.Privilege;
+import gangway.control.catalog.User;
 import gangway.coordinator.local.ScanRequest;
-import gangway.coordinator.security.Authenticator;
 import gangway.coordinator.state.CatalogView;
 import gangway.coordinator.state.Setting;
 import gangway.coordinator.state.SettingValue;
@@ -26,8 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The relations, schemas and roles of one catalog version, as the system catalogs list them. */
 record CatalogObjects(ScanRequest request) {
-    private static final ObjectAttributes BUILT_IN =
-            new ObjectAttributes(Authenticator.ADMINISTRATOR_NAME, Map.of(), Map.of());
+    private static final ObjectAttributes BUILT_IN = new ObjectAttributes(User.ADMINISTRATOR_NAME, Map.of(), Map.of());
 
     /** A relation. Its name and columns are public; its size and query are shown only if {@code isReadable}. */
     record RelationEntry(Relation relation, int oid, ObjectAttributes attributes, boolean isReadable) {
@@ -108,7 +107,7 @@ record CatalogObjects(ScanRequest request) {
     /** A user and a team with the same name are one role. */
     Stream<String> listRoles() {
         return Streams.concat(
-                        Stream.of(Authenticator.ADMINISTRATOR_NAME),
+                        Stream.of(User.ADMINISTRATOR_NAME),
                         getCatalog().users().keySet().stream(),
                         getCatalog().teams().keySet().stream())
                 .distinct();

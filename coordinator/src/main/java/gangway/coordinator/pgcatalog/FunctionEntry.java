@@ -4,7 +4,7 @@ import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableBiMap;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Streams;
-import gangway.coordinator.security.Authenticator;
+import gangway.control.catalog.User;
 import gangway.coordinator.state.CatalogView;
 import gangway.expression.function.FunctionKind;
 import gangway.expression.function.FunctionRegistry;
@@ -98,7 +98,7 @@ record FunctionEntry(String name, FunctionSignature signature) {
                 .set("oid", oid)
                 .set("proname", name)
                 .set("pronamespace", Oids.getSchemaOid(CatalogView.SYSTEM_SCHEMA))
-                .set("proowner", Oids.getRoleOid(Authenticator.ADMINISTRATOR_NAME))
+                .set("proowner", Oids.getRoleOid(User.ADMINISTRATOR_NAME))
                 .set("prolang", Oids.INTERNAL_LANGUAGE)
                 .set("prosrc", name);
     }

@@ -10,7 +10,6 @@ import gangway.control.catalog.ObjectAttributes;
 import gangway.control.catalog.Privilege;
 import gangway.control.catalog.User;
 import gangway.coordinator.security.AccessControl;
-import gangway.coordinator.security.Authenticator;
 import gangway.coordinator.security.Identity;
 import java.util.function.BiPredicate;
 
@@ -38,7 +37,7 @@ record PrivilegeQuestion(AccessControl access, FunctionArguments arguments) {
             throw new SqlException(SqlState.UNDEFINED_OBJECT, "role \"%s\" does not exist".formatted(role));
         }
         Identity identity = user == null
-                ? new Identity(role, 0, role, role.equals(Authenticator.ADMINISTRATOR_NAME))
+                ? new Identity(role, 0, role, role.equals(User.ADMINISTRATOR_NAME))
                 : new Identity(role, user.id(), user.teams().getFirst(), user.isAdministrator());
         return new AccessControl(identity, caller.catalog(), caller.isLocalCluster());
     }

@@ -7,7 +7,6 @@ import gangway.columnar.TypeKind;
 import gangway.control.catalog.Catalog;
 import gangway.control.catalog.User;
 import gangway.coordinator.activity.SessionActivity;
-import gangway.coordinator.security.Authenticator;
 import gangway.coordinator.state.CatalogView;
 import gangway.coordinator.state.Setting;
 import gangway.expression.value.TimeZones;
@@ -25,7 +24,7 @@ final class ServerRows {
     static final int UTF8_ENCODING = 6;
 
     private static final int SYSTEM_SCHEMA_OID = Oids.getSchemaOid(CatalogView.SYSTEM_SCHEMA);
-    private static final int ADMINISTRATOR_OID = Oids.getRoleOid(Authenticator.ADMINISTRATOR_NAME);
+    private static final int ADMINISTRATOR_OID = Oids.getRoleOid(User.ADMINISTRATOR_NAME);
     private static final int UNLIMITED = -1;
 
     private ServerRows() {}
@@ -205,11 +204,11 @@ final class ServerRows {
     }
 
     private static boolean isUser(Catalog catalog, String name) {
-        return name.equals(Authenticator.ADMINISTRATOR_NAME) || catalog.users().containsKey(name);
+        return name.equals(User.ADMINISTRATOR_NAME) || catalog.users().containsKey(name);
     }
 
     private static boolean isAdministrator(Catalog catalog, String name) {
         User user = catalog.users().get(name);
-        return name.equals(Authenticator.ADMINISTRATOR_NAME) || (user != null && user.isAdministrator());
+        return name.equals(User.ADMINISTRATOR_NAME) || (user != null && user.isAdministrator());
     }
 }

@@ -8,6 +8,7 @@ import gangway.control.catalog.Catalog;
 import gangway.control.catalog.ObjectAttributes;
 import gangway.control.catalog.Privilege;
 import gangway.control.catalog.Team;
+import gangway.control.catalog.User;
 import gangway.plan.catalog.Relation;
 import gangway.plan.catalog.ViewDefinition;
 import gangway.plan.catalog.VirtualTableDefinition;
@@ -126,7 +127,7 @@ public record AccessControl(Identity identity, Catalog catalog, Catalog latestCa
 
     private void requireOwnerCanRead(ViewDefinition view, Set<Long> checkedViewIds) {
         String owner = getAttributes(view).owner();
-        if (!checkedViewIds.add(view.id()) || owner.equals(Authenticator.ADMINISTRATOR_NAME)) {
+        if (!checkedViewIds.add(view.id()) || owner.equals(User.ADMINISTRATOR_NAME)) {
             return;
         }
         AccessControl ownerAccess =

@@ -29,7 +29,6 @@ import org.jspecify.annotations.Nullable;
  * created with {@code CREATE USER} belongs to the team of the same name.
  */
 public final class Authenticator {
-    public static final String ADMINISTRATOR_NAME = "admin";
 
     static final int MAX_NAME_BYTES = 63;
 
@@ -145,7 +144,7 @@ public final class Authenticator {
 
     /** The views of team {@code admin} read every table, so acting for it amounts to being an administrator. */
     private static Identity createIdentity(User user, String team, boolean isAdministrator) {
-        if (team.equals(ADMINISTRATOR_NAME) && !user.isAdministrator()) {
+        if (team.equals(User.ADMINISTRATOR_NAME) && !user.isAdministrator()) {
             throw new SqlException(
                     SqlState.INSUFFICIENT_PRIVILEGE,
                     "user \"%s\" must be an administrator to act for team \"%s\"".formatted(user.name(), team),
@@ -160,7 +159,7 @@ public final class Authenticator {
         if (user != null) {
             return user;
         }
-        if (userName.equals(ADMINISTRATOR_NAME)) {
+        if (userName.equals(User.ADMINISTRATOR_NAME)) {
             return new User(userName, 0)
                     .withPassword(initialAdministratorVerifier)
                     .withAccess(List.of(userName), true);

@@ -7,9 +7,16 @@ import gangway.control.protocol.ReadResult;
 import gangway.coordinator.cluster.ControlPlane;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A row of {@code gangway.nodes}. */
-public record NodeStatus(String name, String role, String state, boolean isLeader, String address) {
+public record NodeStatus(
+        String name,
+        String role,
+        String state,
+        boolean isLeader,
+        String address,
+        @Nullable String version) {
     /** Lists the managers, the coordinators, and the workers in index order. */
     public static List<NodeStatus> listNodes(ControlPlane controlPlane, ReadResult.Coordinators coordinators) {
         List<NodeStatus> nodes = new ArrayList<>();
@@ -19,7 +26,8 @@ public record NodeStatus(String name, String role, String state, boolean isLeade
                     "manager",
                     formatLiveness(manager.isAlive()),
                     manager.isLeader(),
-                    manager.address()));
+                    manager.address(),
+                    manager.version()));
         }
         for (ReadResult.CoordinatorStatus coordinator : coordinators.coordinators()) {
             nodes.add(new NodeStatus(
@@ -29,14 +37,21 @@ public record NodeStatus(String name, String role, String state, boolean isLeade
                             ? "draining"
                             : formatLiveness(coordinator.hasLease()),
                     false,
-                    coordinator.identity().address()));
+                    coordinator.identity().address(),
+                    coordinator.identity().version()));
         }
         for (Worker worker : controlPlane.getCatalog().workers()) {
             if (worker.membership() != Worker.Membership.DROPPED) {
                 String state = worker.isAlive() && !worker.isActive()
                         ? Ascii.toLowerCase(worker.membership().name())
                         : formatLiveness(worker.isAlive());
-                nodes.add(new NodeStatus(worker.getName(), "worker", state, false, worker.getAddress()));
+                nodes.add(new NodeStatus(
+                        worker.getName(),
+                        "worker",
+                        state,
+                        false,
+                        worker.getAddress(),
+                        worker.identity().version()));
             }
         }
         return nodes;

@@ -8,7 +8,6 @@ import gangway.control.catalog.Privilege;
 import gangway.control.catalog.Replica;
 import gangway.control.catalog.Segment;
 import gangway.control.catalog.Shard;
-import gangway.control.catalog.StorageLimits;
 import gangway.control.catalog.Table;
 import gangway.control.catalog.Worker;
 import gangway.control.protocol.ReadRequest;
@@ -175,9 +174,10 @@ public final class SystemTables {
                 .withColumn(
                         "stored_bytes",
                         DataType.BIGINT,
-                        row -> StorageLimits.sumStoredBytes(
-                                queries.getControlPlane().getCatalog(),
-                                row.team().name()));
+                        row -> queries.getControlPlane()
+                                .getCatalog()
+                                .usage()
+                                .getByteCount(row.team().name()));
     }
 
     private VirtualTable<ReadResult.TeamActivity> createTeamUsage() {
@@ -213,7 +213,8 @@ public final class SystemTables {
                 .withColumn("role", DataType.TEXT, NodeStatus::role)
                 .withColumn("state", DataType.TEXT, NodeStatus::state)
                 .withColumn("is_leader", DataType.BOOLEAN, NodeStatus::isLeader)
-                .withColumn("address", DataType.TEXT, NodeStatus::address);
+                .withColumn("address", DataType.TEXT, NodeStatus::address)
+                .withColumn("version", DataType.TEXT, NodeStatus::version);
     }
 
     private VirtualTable<ShardRow> createShards() {

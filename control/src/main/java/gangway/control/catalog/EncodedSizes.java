@@ -1,0 +1,76 @@
+package gangway.control.catalog;
+
+import gangway.plan.catalog.ViewDefinition;
+import java.util.List;
+import java.util.Set;
+
+/** Estimates encoded sizes without encoding, so that messages and log entries can be bounded. */
+public final class EncodedSizes {
+    static final long RECORD_BYTES = 64;
+
+    private static final long STATISTICS_BYTES = 384;
+    private static final long SHARD_BYTES = 20;
+
+    private EncodedSizes() {}
+
+    public static long estimateChanges(List<CatalogChange> changes) {
+        long byteCount = 0;
+        for (CatalogChange change : changes) {
+            byteCount += RECORD_BYTES + estimateChange(change);
+        }
+        return byteCount;
+    }
+
+    static long estimateTable(Table table) {
+        long columnBytes = RECORD_BYTES * table.definition().columns().size();
+        long byteCount = columnBytes * (1 + table.history().insertions().size())
+                + table.history().deletionBytes()
+                + STATISTICS_BYTES * table.statistics().size();
+        for (Write write : table.writes().getContents().writes()) {
+            byteCount += RECORD_BYTES + write.counts().length;
+        }
+        return byteCount;
+    }
+
+    static long estimateGroup(PlacementGroup group) {
+        long missingFileCount = group.shards().stream()
+                .flatMap(shard -> shard.assignments().stream())
+                .flatMap(assignment -> assignment.missingWriteIdsByTable().values().stream())
+                .mapToLong(Set::size)
+                .sum();
+        return RECORD_BYTES * group.shards().size() + Long.BYTES * missingFileCount;
+    }
+
+    static long estimateView(ViewDefinition view) {
+        return view.querySql().length() + RECORD_BYTES * view.columns().size();
+    }
+
+    private static long estimateChange(CatalogChange change) {
+        return switch (change) {
+            case CatalogChange.AppendWrite write -> estimateWrite(write);
+            case CatalogChange.CreateTable create ->
+                RECORD_BYTES * create.definition().columns().size()
+                        + SHARD_BYTES / 2 * create.workersByShard().size();
+            case CatalogChange.AlterTable alter ->
+                RECORD_BYTES * alter.definition().columns().size();
+            case CatalogChange.CreateView create -> estimateView(create.definition());
+            case CatalogChange.AlterView alter -> estimateView(alter.definition());
+            case CatalogChange.SetStatistics analysis ->
+                STATISTICS_BYTES * analysis.statistics().size();
+            case CatalogChange.ReportFiles report -> SHARD_BYTES * report.getItemCount();
+            default -> 0;
+        };
+    }
+
+    private static long estimateWrite(CatalogChange.AppendWrite write) {
+        long replacedCount = write.isCompaction()
+                ? write.shards().stream()
+                        .mapToLong(file -> file.replacedWriteIds().size())
+                        .sum()
+                : 0;
+        return SHARD_BYTES * write.shards().size()
+                + Long.BYTES * replacedCount
+                + STATISTICS_BYTES * write.statistics().size()
+                + WriteFootprint.countBytes(write.footprint().deletedIdsByShard());
+    }
+}
