@@ -15,11 +15,14 @@ import gangway.engine.pipeline.RangeReader;
 import gangway.engine.vector.BatchGatherer;
 import gangway.engine.vector.BatchSizes;
 import gangway.engine.vector.Columns;
+import gangway.engine.vector.Selections;
 import gangway.expression.text.TextRows;
 import gangway.plan.node.SortKey;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Computes the stable sort order of one batch of any size, a key at a time. The rows that tie in all keys so far form runs,
@@ -28,42 +31,32 @@ import java.util.function.IntToLongFunction;
  */
 public final class BatchSorter {
     /** The memory that sorting needs for each row, beside the batch. */
-    public static final int BYTES_PER_ROW = 56;
+    public static final int BYTES_PER_ROW = 40;
     /** Strings that tie in this many images are compared directly, which bounds the recursion depth. */
     private static final int MAX_TEXT_DEPTH = 16;
-    /** Up to this many needless images cost less than a separate loop for the next run. */
-    private static final int MAX_GAP = 16;
+    
 
     private static final int NO_DIFFERENCE = Integer.MAX_VALUE;
 
-    /** Tells which runs need sorting. If it rejects a run, it must reject every part of it. */
-    @FunctionalInterface
-    interface RunFilter {
-        RunFilter ALL = (_, _) -> true;
-
-        boolean needsSorting(int start, int end);
-    }
+    /** Restricts a sort to the runs that overlap a range of positions, and have more than {@code maxSkippedLength} rows. */
+    record Scope(int startPosition, int endPosition, int maxSkippedLength) {}
 
     private final List<DataType> types;
     private final Batch batch;
     private final int[] rows;
     private final int count;
-    private final RunFilter filter;
+    private final Scope scope;
     private final Runnable checkpoint;
     private final long[] images;
     private final RadixSorter radixSorter;
-    /** Has one more element for the end of the last run. */
-    private final boolean[] isRunStart;
-    /** The start and the end of each run that the current key must sort. */
-    private final int[] runBounds;
-
-    private int boundCount;
+    private final ShortRunSorter shortRuns;
+    private final TiedRuns runs;
     private int comparisonCount;
 
     /** Creates a sorter of the first {@code count} elements of {@code rows}, which are row indexes of {@code batch}. */
     public BatchSorter(
             List<DataType> types, Batch batch, int[] rows, int count, SortBuffers buffers, Runnable checkpoint) {
-        this(types, batch, rows, count, RunFilter.ALL, buffers, checkpoint);
+        this(types, batch, rows, count, new Scope(0, count, 0), buffers, checkpoint);
     }
 
     BatchSorter(
@@ -71,23 +64,19 @@ public final class BatchSorter {
             Batch batch,
             int[] rows,
             int count,
-            RunFilter filter,
-            SortBuffers buffers,
+            Scope scope, SortBuffers buffers,
             Runnable checkpoint) {
         this.types = types;
         this.batch = batch;
         this.rows = rows;
         this.count = count;
-        this.filter = filter;
+        this.scope = scope;
         this.checkpoint = checkpoint;
         buffers.images = Longs.ensureCapacity(buffers.images, count, count / 16);
-        buffers.runBounds = Ints.ensureCapacity(buffers.runBounds, count + 1, count / 16);
         images = buffers.images;
-        runBounds = buffers.runBounds;
         radixSorter = new RadixSorter(images, rows, buffers, checkpoint);
-        isRunStart = new boolean[count + 1];
-        isRunStart[0] = true;
-        isRunStart[count] = true;
+        shortRuns = buffers.shortRuns;
+        runs = new TiedRuns(count);
     }
 
     /** Returns the rows of {@code batch} in the order of {@code keys}. */
@@ -117,76 +106,44 @@ public final class BatchSorter {
     /** Sorts the rows that tie in the keys of earlier calls. */
     public void sortByKeys(List<SortKey> keys) {
         for (SortKey key : keys) {
-            listRuns();
-            if (boundCount == 0) {
+            if (runs.findTie(0) >= count) {
                 return;
             }
             Vector column = batch.getColumn(key.column());
             boolean[] nulls = column.nulls();
             if (nulls != null) {
-                separateNulls(nulls, key.isNullsFirst());
+                separateNulls(nulls, key.isNullsFirst() ? -1 : 0);
             }
             sortValues(key, column);
         }
     }
 
-    /** Returns a flag for each position whose row differs from its predecessor in the keys so far, and for the end. */
-    public boolean[] getRunStarts() {
-        return isRunStart;
+    /** Returns each position whose row differs from its predecessor in the keys so far, and the position count. */
+    public BitSet getRunStarts() {
+        return runs.getStarts();
     }
 
-    private void listRuns() {
-        // A run of several rows begins where the flags fall, and ends where they rise.
-        int listedCount = 0;
-        for (int index = 0, flag = 1; index < count; index++) {
-            int nextFlag = isRunStart[index + 1] ? 1 : 0;
-            runBounds[listedCount] = index + nextFlag;
-            listedCount += flag ^ nextFlag;
-            flag = nextFlag;
-        }
-        boundCount = 0;
-        for (int index = 0; index < listedCount; index += 2) {
-            if (filter.needsSorting(runBounds[index], runBounds[index + 1])) {
-                runBounds[boundCount++] = runBounds[index];
-                runBounds[boundCount++] = runBounds[index + 1];
-            }
-        }
+    /** Declares that the rows before {@code position} precede all others. */
+    void startRun(int position) {
+        runs.startRun(position);
     }
 
-    /** Stably moves the NULLs of each run to one end, and narrows the run to its other rows. */
-    private void separateNulls(boolean[] nulls, boolean isNullsFirst) {
-        for (int boundIndex = 0; boundIndex < boundCount; boundIndex += 2) {
-            int start = runBounds[boundIndex];
-            int frontEnd = start;
-            int backCount = 0;
-            for (int index = start; index < runBounds[boundIndex + 1]; index++) {
-                int row = rows[index];
-                int isFront = nulls[row] == isNullsFirst ? 1 : 0;
-                rows[frontEnd] = row;
-                images[start + backCount] = row;
-                frontEnd += isFront;
-                backCount += 1 - isFront;
+    private void separateNulls(boolean[] nulls, long inversion) {
+        sortByImages(null, (start, end) -> {
+            for (int index = start; index < end; index++) {
+                images[index] = Selections.getValueMask(nulls[rows[index]]) ^ inversion;
             }
-            for (int index = 0; index < backCount; index++) {
-                rows[frontEnd + index] = (int) images[start + index];
-            }
-            isRunStart[frontEnd] = true;
-            runBounds[boundIndex + (isNullsFirst ? 0 : 1)] = frontEnd;
-        }
+        });
     }
 
     private void sortValues(SortKey key, Vector column) {
-        int tiedCount = 0;
-        for (int index = 0; index < boundCount; index += 2) {
-            tiedCount += runBounds[index + 1] - runBounds[index];
-        }
         long inversion = KeyImages.getInversion(key);
         if (column instanceof LongVector || column instanceof DoubleVector) {
-            sortByImages((start, end) -> KeyImages.computeImages(column, rows, start, end, 0, inversion, images));
-        } else if (column instanceof DictionaryVector(int[] codes, Dictionary dictionary, boolean[] _)
-                && dictionary.getSize() <= tiedCount / 2) {
+            sortByImages(column.nulls(), (start, end) -> KeyImages.computeImages(column, rows, start, end, 0, inversion, images));
+        } else if (column instanceof DictionaryVector(int[] codes, Dictionary dictionary, boolean[] nulls)
+                && dictionary.getSize() <= (count - runs.getStarts().cardinality()) / 2) {
             int[] ranks = rankEntries(dictionary);
-            sortByImages((start, end) -> {
+            sortByImages(nulls, (start, end) -> {
                 for (int index = start; index < end; index++) {
                     images[index] = ranks[codes[rows[index]]] ^ inversion;
                 }
@@ -194,30 +151,40 @@ public final class BatchSorter {
         } else if (!trySortByWideImages(column, inversion)) {
             TextRows text =
                     column instanceof TextVector || column instanceof DictionaryVector ? TextRows.of(column) : null;
-            for (int index = 0; index < boundCount; index += 2) {
+            for (int start = findFirstTie(), end; start < scope.endPosition; start = runs.findTie(end)) {
+                end = runs.findNextStart(start + 1);
+                if (column.isNull(rows[start]) || !isInScope(start, end)) {
+                    continue;
+                }
                 if (text == null) {
-                    sortByComparison(key, runBounds[index], runBounds[index + 1]);
+                    sortByComparison(key, start, end);
                 } else {
-                    sortText(key, text, runBounds[index], runBounds[index + 1], 0, 0);
+                    sortText(key, text, start, end, 0, 0);
                 }
             }
         }
+    }
+
+    private int findFirstTie() {
+        return runs.findTie(runs.findStart(scope.startPosition));
+    }
+
+    private boolean isInScope(int start, int end) {
+        return start < scope.endPosition && end > scope.startPosition && end - start > scope.maxSkippedLength;
     }
 
     private boolean trySortByWideImages(Vector column, long inversion) {
         WideImages wide = WideImages.createIfPossible(column, rows, count);
         if (wide != null) {
             sortByWord(wide.upperWord(), inversion);
-            listRuns();
+            
             sortByWord(wide.lowerWord(), inversion);
         }
         return wide != null;
     }
 
     private void sortByWord(IntToLongFunction wordOfRow, long inversion) {
-        sortByImages((start, end) -> {
-            for (int index = start; index < end; index++) {
-                images[index] = wordOfRow.applyAsLong(rows[index]) ^ inversion;
+        sortByImages(null, (start, end) -> { for (int index = start; index < end; index++) { images[index] = wordOfRow.applyAsLong(rows[index]) ^ inversion;
             }
         });
     }
@@ -226,27 +193,28 @@ public final class BatchSorter {
         void writeImages(int start, int end);
     }
 
-    /** Sorts each run by images that are equal only for equal values. */
-    private void sortByImages(ImageWriter writer) {
-        for (int first = 0, last; first < boundCount; first = last + 1) {
-            last = first + 1;
-            while (last + 1 < boundCount
-                    && runBounds[last + 1] - runBounds[last] < MAX_GAP
-                    && runBounds[last] - runBounds[first] < Batch.MAX_ROW_COUNT) {
-                last += 2;
+    /** Sorts each run by images that are equal only for equal values. The rows that {@code nulls} flags all tie. */
+    private void sortByImages(boolean @Nullable [] nulls, ImageWriter writer) {
+        int scopeEnd = runs.findNextStart(scope.endPosition);
+        for (int start = findFirstTie(), end; start < scopeEnd; start = runs.findTie(end)) {
+            end = scope.maxSkippedLength == 0 ? Math.min(scopeEnd, runs.findShortRunsEnd(start)) : start;
+            boolean hasShortRuns = end > start;
+            end = hasShortRuns ? end : runs.findNextStart(start + 1);
+            if (!isInScope(start, end)) {
+                continue;
             }
-            writer.writeImages(runBounds[first], runBounds[last]);
-            for (int index = first; index < last; index += 2) {
-                radixSorter.sortRange(runBounds[index], runBounds[index + 1]);
-                markChanges(runBounds[index], runBounds[index + 1]);
+            writer.writeImages(start, end);
+            for (int index = start; nulls != null && index < end; index++) {
+                images[index] &= Selections.getValueMask(nulls[rows[index]]);
             }
-        }
-    }
-
-    private void markChanges(int start, int end) {
-        for (int index = start + 1; index < end; index++) {
-            long difference = images[index] ^ images[index - 1];
-            isRunStart[index] = (int) ((difference | -difference) >>> 63) != 0;
+            if (hasShortRuns) {
+                shortRuns.loadBlock(images, rows, start, end);
+                shortRuns.defineRuns(runs, start);
+                shortRuns.storeSorted(images, rows, start);
+            } else {
+                radixSorter.sortRange(start, end);
+            }
+            runs.splitRuns(images, start, end);
         }
     }
 
@@ -262,8 +230,9 @@ public final class BatchSorter {
                 checkpoint);
         sorter.sortByKeys(List.of(new SortKey(0, false, false)));
         int[] ranks = new int[order.length];
+        BitSet runStarts = sorter.getRunStarts();
         for (int index = 0, rank = 0; index < order.length; index++) {
-            rank += sorter.isRunStart[index] ? 1 : 0;
+            rank += runStarts.get(index) ? 1 : 0;
             ranks[order[index]] = rank;
         }
         return ranks;
@@ -271,7 +240,7 @@ public final class BatchSorter {
 
     /** Sorts a run of non-null strings that are equal in their first {@code textOffset} bytes. */
     private void sortText(SortKey key, TextRows text, int start, int end, int textOffset, int depth) {
-        if (end - start < 2 || !filter.needsSorting(start, end)) {
+        if (!isInScope(start, end)) {
             return;
         }
         if (depth == MAX_TEXT_DEPTH) {
@@ -285,13 +254,10 @@ public final class BatchSorter {
         long inversion = KeyImages.getInversion(key);
         KeyImages.computeTextImages(text, rows, start, end, imageOffset, inversion, images);
         radixSorter.sortRange(start, end);
-        markChanges(start, end);
-        for (int runStart = start, runEnd; runStart < end; runStart = runEnd) {
-            runEnd = runStart + 1;
-            while (!isRunStart[runEnd]) {
-                runEnd++;
-            }
-            if (runEnd - runStart > 1 && KeyImages.hasMoreText(images[runStart] ^ inversion)) {
+        runs.splitRuns(images, start, end);
+        for (int runStart = runs.findTie(start), runEnd; runStart < end; runStart = runs.findTie(runEnd)) {
+            runEnd = runs.findNextStart(runStart + 1);
+            if (KeyImages.hasMoreText(images[runStart] ^ inversion)) {
                 sortText(key, text, runStart, runEnd, imageOffset + KeyImages.TEXT_BYTE_COUNT, depth + 1);
             }
         }
@@ -325,7 +291,9 @@ public final class BatchSorter {
             return comparator.compareRows(batch, left, batch, right);
         });
         for (int index = start + 1; index < end; index++) {
-            isRunStart[index] = comparator.compareRows(batch, rows[index - 1], batch, rows[index]) != 0;
+            if (comparator.compareRows(batch, rows[index - 1], batch, rows[index]) != 0) {
+                runs.startRun(index);
+            }
         }
     }
 }

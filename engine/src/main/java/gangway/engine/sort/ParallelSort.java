@@ -7,6 +7,7 @@ import gangway.engine.pipeline.Driver;
 import gangway.engine.vector.Columns;
 import gangway.plan.node.SortKey;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -23,7 +24,7 @@ final class ParallelSort {
     private final int startPosition;
     private final int endPosition;
     private final int[] order;
-    private final boolean[] isRunStart;
+    private final BitSet runStarts;
     private int claimedEnd;
 
     /** Runs the first part of a sort whose caller needs the rows from {@code offset} up to {@code rowLimit}. */
@@ -50,11 +51,11 @@ final class ParallelSort {
                 batch,
                 order,
                 rowCount,
-                (start, end) -> end - start > rangeRowCount && isRequested(start, end),
+                new BatchSorter.Scope(startPosition, endPosition, rangeRowCount),
                 new SortBuffers(),
                 driver::checkpoint);
         sorter.sortByKeys(keys);
-        isRunStart = sorter.getRunStarts();
+        runStarts = sorter.getRunStarts();
         claimedEnd = rangeRowCount == 0 ? rowCount : 0;
     }
 
@@ -73,10 +74,7 @@ final class ParallelSort {
                     return;
                 }
                 start = claimedEnd;
-                end = Math.min(order.length, start + MIN_RANGE_ROW_COUNT / 2);
-                while (!isRunStart[end]) {
-                    end++;
-                }
+                end = runStarts.nextSetBit(Math.min(order.length, start + MIN_RANGE_ROW_COUNT / 2));
                 claimedEnd = end;
             }
             sortRange(start, end, buffers, driver);
@@ -95,15 +93,13 @@ final class ParallelSort {
                 batch,
                 rows,
                 rows.length,
-                (start, end) -> isRequested(rangeStart + start, rangeStart + end),
+                new BatchSorter.Scope(Math.clamp((long) startPosition - rangeStart, 0, rows.length), Math.clamp((long) endPosition - rangeStart, 0, rows.length), 0),
                 buffers,
                 driver::checkpoint);
-        System.arraycopy(isRunStart, rangeStart, sorter.getRunStarts(), 0, rows.length);
+        runStarts.get(rangeStart, rangeEnd).stream().forEach(sorter::startRun);
         sorter.sortByKeys(keys);
         System.arraycopy(rows, 0, order, rangeStart, rows.length);
     }
 
-    private boolean isRequested(int start, int end) {
-        return start < endPosition && end > startPosition;
-    }
+    
 }

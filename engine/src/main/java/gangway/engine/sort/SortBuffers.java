@@ -2,9 +2,9 @@ package gangway.engine.sort;
 
 /** The scratch arrays of a sort. Consecutive sorts that share them find them in the CPU cache. Not thread-safe. */
 public final class SortBuffers {
-    final WordSorter wordSorter = new WordSorter();
+    final ShortRunSorter shortRuns = new ShortRunSorter();
     long[] images = {};
-    int[] runBounds = {};
-    long[] words = {};
-    int[] sortedRows = {};
+    long[] scatteredKeys = {};
+    int[] scatteredRows = {};
+    int[] bucketEnds = {};
 }

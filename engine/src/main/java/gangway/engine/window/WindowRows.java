@@ -5,7 +5,6 @@ import gangway.columnar.Batch;
 import gangway.columnar.DataType;
 import gangway.columnar.LongVector;
 import gangway.columnar.Vector;
-import gangway.columnar.simd.FlagLoops;
 import gangway.engine.context.BatchReader;
 import gangway.engine.key.KeyTable;
 import gangway.engine.pipeline.Driver;
@@ -46,9 +45,9 @@ record WindowRows(RowPages pages, BitSet partitionStarts, BitSet peerStarts) {
         if (partitionKeys != null) {
             sorter.sortByKeys(List.of(new SortKey(types.size(), false, false)));
         }
-        BitSet partitionStarts = packFlags(sorter.getRunStarts());
+        BitSet partitionStarts = sorter.getRunStarts();
         sorter.sortByKeys(node.orderBy());
-        return new WindowRows(new ResidentRows(types, batch, order), partitionStarts, packFlags(sorter.getRunStarts()));
+        return new WindowRows(new ResidentRows(types, batch, order), partitionStarts, sorter.getRunStarts());
     }
 
     /** Sorts rows that may exceed the memory. */
@@ -107,11 +106,7 @@ record WindowRows(RowPages pages, BitSet partitionStarts, BitSet peerStarts) {
         return new LongVector(partitionIds, null);
     }
 
-    private static BitSet packFlags(boolean[] flags) {
-        byte[] bytes = new byte[Math.ceilDiv(flags.length, Byte.SIZE)];
-        FlagLoops.packFlags(flags, flags.length, bytes, 0);
-        return BitSet.valueOf(bytes);
-    }
+    
 
     /** Marks the position that each row of {@code batch} is about to take, if the row differs from its predecessor. */
     private void markChanges(RowComparator order, @Nullable Batch previousRow, Batch batch, BitSet starts) {
