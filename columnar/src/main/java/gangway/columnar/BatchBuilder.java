@@ -55,6 +55,15 @@ public class BatchBuilder {
         return retainedBytes;
     }
 
+    /** Returns the part of {@link #getRetainedBytes} that belongs to dictionaries of the sources. */
+    public long getSharedBytes() {
+        long sharedBytes = 0;
+        for (ColumnBuffer column : columns) {
+            sharedBytes += column.getSharedBytes();
+        }
+        return sharedBytes;
+    }
+
     protected long getTextBytes() {
         long textBytes = 0;
         for (ColumnBuffer column : columns) {

@@ -53,6 +53,9 @@ public final class BatchDecoder {
 
         Vector readColumn(ByteBuffer input, int rowCount) {
             byte tag = input.get();
+            if (tag == BatchEncoder.NULL_LONGS || tag == BatchEncoder.NULL_TEXT) {
+                return ConstantVectors.getNulls(tag == BatchEncoder.NULL_TEXT ? DataType.TEXT : DataType.BIGINT);
+            }
             boolean[] flags = input.get() == 0 ? null : readNulls(input, rowCount);
             return switch (tag) {
                 case BatchEncoder.LONGS -> new LongVector(readLongs(input, rowCount), flags);

@@ -2,6 +2,7 @@ package gangway.columnar;
 
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
+import gangway.columnar.simd.CopyLoops;
 import gangway.columnar.simd.FlagLoops;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -14,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * batch      = rowCount:i32 columnCount:i32 column*
- * column     = tag:u8 hasNulls:u8 [one bit per row] (longs | doubles | text | dictionary | objects | decimals | intervals)
+ * column     = tag:u8 [hasNulls:u8 [one bit per row] values]
+ * values     = longs | doubles | text | dictionary | objects | decimals | intervals
  * longs      = base:i64 fieldCount:u8 word*
  * text       = lengths:longs byte*
  * dictionary = size:i32 byteCount:i32 entries:text codes:longs
@@ -33,8 +35,21 @@ public final class BatchEncoder {
     static final byte DECIMALS = 5;
     static final byte INTERVALS = 6;
 
+    /** A column of only NULLs is just one of these tags. */
+    static final byte NULL_LONGS = 7;
+
+    static final byte NULL_TEXT = 8;
+
+    /** A larger dictionary would need a large map, and few of a batch's rows share an entry. */
+    private static final int MAX_COMPACTED_ENTRIES_PER_ROW = 32;
+
+    /** A dictionary this small is written whole, so that consecutive batches decode to the same one. */
+    private static final int MIN_ROWS_PER_WHOLE_ENTRY = 2;
+
     private ByteBuffer buffer = ByteBuffer.allocate(512).order(ByteOrder.LITTLE_ENDIAN);
     private long[] integers = {};
+    private int[] textOffsets = {};
+    private final DictionaryCompactor compactor = new DictionaryCompactor();
 
     /** Returns a new array that holds {@code batch}. */
     public byte[] encodeBatch(Batch batch) {
@@ -47,7 +62,10 @@ public final class BatchEncoder {
 
     private void writeColumn(Vector column, int rowCount) {
         boolean[] nulls = column.nulls();
+        boolean isAllNull = nulls != null && ConstantVectors.areAllSet(nulls, rowCount);
         switch (column) {
+            case LongVector _ when isAllNull -> writeTag(NULL_LONGS);
+            case TextVector _, DictionaryVector _ when isAllNull -> writeTag(NULL_TEXT);
             case LongVector vector -> {
                 writeHeader(LONGS, nulls, rowCount);
                 writeLongs(vector.values(), rowCount);
@@ -62,15 +80,7 @@ public final class BatchEncoder {
                 writeHeader(TEXT, nulls, rowCount);
                 writeText(vector, rowCount);
             }
-            case DictionaryVector vector
-            when vector.dictionary().getSize() < rowCount -> {
-                writeHeader(DICTIONARY, nulls, rowCount);
-                writeDictionary(vector, rowCount);
-            }
-            case DictionaryVector vector -> {
-                writeHeader(TEXT, nulls, rowCount);
-                writeDecodedText(vector, rowCount);
-            }
+            case DictionaryVector vector -> writeEncodedText(vector, rowCount);
             case DecimalVector vector -> {
                 writeHeader(DECIMALS, nulls, rowCount);
                 writeDecimals(vector, rowCount);
@@ -86,6 +96,11 @@ public final class BatchEncoder {
                 writeObjects(vector, rowCount);
             }
         }
+    }
+
+    private void writeTag(byte tag) {
+        reserveBytes(1);
+        buffer.put(tag);
     }
 
     private void writeHeader(byte tag, boolean @Nullable [] nulls, int rowCount) {
@@ -144,29 +159,50 @@ public final class BatchEncoder {
         writeBytes(vector.bytes(), offsets[0], offsets[rowCount] - offsets[0]);
     }
 
-    private void writeDecodedText(DictionaryVector vector, int rowCount) {
+    /** Writes the whole dictionary, the entries that the rows use, or plain text if few rows share one. */
+    private void writeEncodedText(DictionaryVector vector, int rowCount) {
         TextVector entries = vector.dictionary().getEntries();
-        int[] codes = vector.codes();
-        long[] lengths = reserveIntegers(rowCount);
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            lengths[rowIndex] = entries.getLength(codes[rowIndex]);
+        int size = vector.dictionary().getSize();
+        if (size <= rowCount / MIN_ROWS_PER_WHOLE_ENTRY) {
+            writeDictionary(vector, rowCount, size, () -> writeText(entries, size), vector.codes());
+            return;
         }
-        writeLongs(lengths, rowCount);
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            writeBytes(entries.bytes(), entries.offsets()[codes[rowIndex]], (int) lengths[rowIndex]);
+        int usedCount = size / MAX_COMPACTED_ENTRIES_PER_ROW < rowCount ? compactor.compactCodes(vector, rowCount) : rowCount;
+        if (usedCount < rowCount - rowCount / 4) {
+            writeDictionary(
+                    vector, rowCount, usedCount,
+                    () -> writeSelectedText(entries, compactor.getUsedEntries(), usedCount),
+                    compactor.getCodes());
+        } else {
+            writeHeader(TEXT, vector.nulls(), rowCount);
+            writeSelectedText(entries, vector.codes(), rowCount);
         }
     }
 
-    private void writeDictionary(DictionaryVector vector, int rowCount) {
-        Dictionary dictionary = vector.dictionary();
+    private void writeSelectedText(TextVector vector, int[] rows, int count) {
+        long[] lengths = reserveIntegers(count);
+        long byteCount = 0;
+        for (int index = 0; index < count; index++) {
+            lengths[index] = vector.getLength(rows[index]);
+            byteCount += lengths[index];
+        }
+        writeLongs(lengths, count);
+        reserveBytes(Math.toIntExact(byteCount));
+        textOffsets = Buffers.ensureCapacity(textOffsets, count + 1);
+        textOffsets[0] = buffer.position();
+        CopyLoops.appendRows(vector.bytes(), vector.offsets(), rows, 0, count, buffer.array(), textOffsets, 0);
+        buffer.position(textOffsets[count]);
+    }
+
+    private void writeDictionary(Vector column, int rowCount, int size, Runnable entryWriter, int[] codes) {
+        writeHeader(DICTIONARY, column.nulls(), rowCount);
         reserveBytes(2 * Integer.BYTES);
-        buffer.putInt(dictionary.getSize()).putInt(0);
+        buffer.putInt(size).putInt(0);
         int entriesOffset = buffer.position();
-        writeText(dictionary.getEntries(), dictionary.getSize());
+        entryWriter.run();
         buffer.putInt(entriesOffset - Integer.BYTES, buffer.position() - entriesOffset);
-        long[] codes = reserveIntegers(rowCount);
-        Codes.widenCodes(vector.codes(), 0, rowCount, codes);
-        writePacked(codes, rowCount, 0, dictionary.getSize() - 1L);
+        Codes.widenCodes(codes, 0, rowCount, reserveIntegers(rowCount));
+        writePacked(integers, rowCount, 0, size - 1L);
     }
 
     private void writeObjects(ObjectVector vector, int rowCount) {

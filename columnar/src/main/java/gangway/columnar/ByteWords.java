@@ -3,7 +3,6 @@ package gangway.columnar;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.util.Arrays;
 
 /** Processes short byte ranges as little-endian 64-bit words, which avoids a branch for each byte. */
 public final class ByteWords {
@@ -12,7 +11,9 @@ public final class ByteWords {
 
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-    private ByteWords() {}
+    private static final int BLOCK_BYTES = 4 * Long.BYTES;
+
+private ByteWords() {}
 
     /** Returns the eight bytes from {@code offset}, with zero for those beyond the end of the array. */
     public static long readWord(byte[] bytes, int offset) {
@@ -34,50 +35,34 @@ public final class ByteWords {
      * {@link KeyHash} it has no branch on the exact length.
      */
     public static long hashRange(byte[] bytes, int offset, int length) {
+        return mixWords(compressRange(bytes, offset, length), 0);
+    }
+
+    /** It and its callees are short enough for the JIT to inline them under the workers' {@code FreqInlineSize}. */
+    private static long compressRange(byte[] bytes, int offset, int length) {
         if (length < Long.BYTES) {
-            return KeyHash.hashLong(readPartialWord(bytes, offset, length));
+            return mixWords(readPartialWord(bytes, offset, length), length);
         }
-        long hash = length;
         int last = offset + length - Long.BYTES;
-        for (int start = offset; start < offset + length; start += 4 * Long.BYTES) {
-            hash = mixWords(hash ^ readBefore(bytes, start, last), readBefore(bytes, start + Long.BYTES, last))
-                    + Long.rotateLeft(
-                            mixWords(
-                                    readBefore(bytes, start + 2 * Long.BYTES, last),
-                                    readBefore(bytes, start + 3 * Long.BYTES, last)),
-                            23);
-        }
-        return mixWords(hash, 0);
+        long hash = hashBlock(length, bytes, offset, last);
+        return length > BLOCK_BYTES ? hashRemainingBlocks(hash, bytes, offset + BLOCK_BYTES, last) : hash;
     }
 
-    /** Compares two ranges of {@code length} bytes, with the reads of {@link #hashRange}. */
-    static boolean areRangesEqual(byte[] left, int leftOffset, byte[] right, int rightOffset, int length) {
-        if (length < Long.BYTES) {
-            return readPartialWord(left, leftOffset, length) == readPartialWord(right, rightOffset, length);
+    
+
+    private static long hashRemainingBlocks(long firstHash, byte[] bytes, int offset, int last) {
+        long hash = firstHash;
+        for (int start = offset; start < last + Long.BYTES; start += BLOCK_BYTES) {
+            hash = hashBlock(hash, bytes, start, last);
         }
-        if (length > 4 * Long.BYTES) {
-            return Arrays.equals(left, leftOffset, leftOffset + length, right, rightOffset, rightOffset + length);
-        }
-        long difference = 0;
-        for (int start = 0; start < 4 * Long.BYTES; start += Long.BYTES) {
-            int offset = Math.min(start, length - Long.BYTES);
-            difference |= (long) WORDS.get(left, leftOffset + offset) ^ (long) WORDS.get(right, rightOffset + offset);
-        }
-        return difference == 0;
+        return hash;
     }
 
-    /** Like {@link System#arraycopy}, but may also overwrite the bytes of {@code target} that follow the range. */
-    public static void appendRange(byte[] source, int sourceOffset, byte[] target, int targetOffset, int length) {
-        int shortLength = 4 * Long.BYTES;
-        if (length <= shortLength
-                && sourceOffset <= source.length - shortLength
-                && targetOffset <= target.length - shortLength) {
-            for (int offset = 0; offset < shortLength; offset += Long.BYTES) {
-                WORDS.set(target, targetOffset + offset, (long) WORDS.get(source, sourceOffset + offset));
-            }
-        } else {
-            System.arraycopy(source, sourceOffset, target, targetOffset, length);
-        }
+    private static long hashBlock(long seed, byte[] bytes, int start, int last) {
+        return mixWords(seed ^ readBefore(bytes, start, last), readBefore(bytes, start + Long.BYTES, last))
+                + Long.rotateLeft(
+                        mixWords(readBefore(bytes, start + 2 * Long.BYTES, last), readBefore(bytes, start + 3 * Long.BYTES, last)),
+                        23);
     }
 
     private static long readBefore(byte[] bytes, int offset, int maxOffset) {

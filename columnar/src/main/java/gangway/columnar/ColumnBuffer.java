@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 public final class ColumnBuffer {
     private static final int MAX_BYTES_PER_ENTRY = 32;
 
+    /** The first dictionary is referred to, and not copied, if it has up to this size. */
+    private static final int MAX_SHARED_BYTES = 1 << 20;
+
     private final int maxEntryCount;
     /** One element per row, or the dictionary entries once {@link #lastDictionary} is set. */
     private VectorBuilder values;
@@ -24,6 +27,9 @@ public final class ColumnBuffer {
     private int[] codes = {};
     private boolean @Nullable [] nulls;
     private int rowCount;
+
+    /** While this equals {@link #rowCount}, all rows came from constant NULL vectors, and none is stored. */
+    private int deferredNullCount;
 
     /** Source dictionaries are copied whole while they total {@code maxEntryCount} entries, and then row by row. */
     ColumnBuffer(DataType type, int maxEntryCount, int expectedRowCount) {
@@ -55,6 +61,23 @@ public final class ColumnBuffer {
 
     /** Appends {@code count} rows from {@code offset}, which indexes {@code selection} or, if it is null, the rows. */
     void appendRows(Vector source, int @Nullable [] selection, int offset, int count) {
+        if (count == 0) {
+            return;
+        }
+        if (ConstantVectors.isConstantNull(source) && lastDictionary == null) {
+            deferredNullCount += count;
+            rowCount += count;
+            if (deferredNullCount < rowCount || maxEntryCount == 0 || rowCount > Batch.MAX_ROW_COUNT) {
+                storeDeferredNulls();
+            }
+            return;
+        }
+        storeDeferredNulls();
+        Dictionary dictionary = source instanceof DictionaryVector encoded ? encoded.dictionary() : null;
+        if (isDictionaryShared && !requireNonNull(lastDictionary).equals(dictionary) && !canCopy(lastDictionary, 0)) {
+            values.appendRange(build(), 0, rowCount);
+            dropDictionary();
+        }
         if (source instanceof DictionaryVector encoded && adoptDictionary(encoded.dictionary())) {
             reserveCodes(count);
             if (selection == null) {
@@ -87,11 +110,15 @@ public final class ColumnBuffer {
     /** Appends a boxed value to a buffer that keeps no dictionary. */
     void appendValue(@Nullable Object value) {
         checkState(lastDictionary == null, "cannot append a boxed value after dictionary codes");
-        values.appendValue(value);
+        storeDeferredNulls();
+values.appendValue(value);
         rowCount++;
     }
 
     public Vector build() {
+        if (deferredNullCount > 0) {
+            return ConstantVectors.getNulls(values.getType());
+        }
         if (lastDictionary == null) {
             return values.build();
         }
@@ -107,16 +134,18 @@ public final class ColumnBuffer {
             // A consumer may have retained the dictionary, so its arrays are not reused.
             values = new VectorBuilder(values.getType());
         }
-        lastDictionary = null;
-        isDictionaryShared = false;
-        nulls = null;
+        dropDictionary();
         rowCount = 0;
+        deferredNullCount = 0;
     }
 
     public long getRetainedBytes() {
         return values.getRetainedBytes()
-                + (isDictionaryShared ? countBytes(requireNonNull(lastDictionary)) : 0)
-                + (Integer.BYTES + 1L) * codes.length;
+                + getSharedBytes() + (Integer.BYTES + 1L) * codes.length;
+    }
+
+    long getSharedBytes() {
+        return isDictionaryShared ? requireNonNull(lastDictionary).getByteCount() : 0;
     }
 
     int getTextBytes() {
@@ -131,7 +160,8 @@ public final class ColumnBuffer {
         }
         int size = dictionary.getSize();
         int entryCount = isDictionaryShared ? requireNonNull(lastDictionary).getSize() : values.getRowCount();
-        if (size > maxEntryCount - entryCount || countBytes(dictionary) > (long) maxEntryCount * MAX_BYTES_PER_ENTRY) {
+        boolean canShare = rowCount == 0 && maxEntryCount > 0 && dictionary.getByteCount() <= MAX_SHARED_BYTES;
+        if (!canShare && !canCopy(dictionary, entryCount)) {
             return false;
         }
         if (lastDictionary == null && rowCount > 0) {
@@ -149,6 +179,24 @@ public final class ColumnBuffer {
         return true;
     }
 
+    private boolean canCopy(Dictionary dictionary, int entryCount) {
+        return dictionary.getSize() <= maxEntryCount - entryCount
+                && dictionary.getByteCount() <= (long) maxEntryCount * MAX_BYTES_PER_ENTRY;
+    }
+
+    private void dropDictionary() {
+        lastDictionary = null;
+        isDictionaryShared = false;
+        nulls = null;
+    }
+
+    private void storeDeferredNulls() {
+        if (deferredNullCount > 0) {
+            values.appendNulls(deferredNullCount);
+            deferredNullCount = 0;
+        }
+    }
+
     private void copySharedDictionary() {
         if (isDictionaryShared) {
             values.appendRange(requireNonNull(lastDictionary).getEntries(), 0, lastDictionary.getSize());
@@ -156,9 +204,7 @@ public final class ColumnBuffer {
         }
     }
 
-    private static int countBytes(Dictionary dictionary) {
-        return dictionary.getEntries().offsets()[dictionary.getSize()];
-    }
+    
 
     private void reserveCodes(int count) {
         if (rowCount + count > codes.length) {

@@ -21,6 +21,10 @@ public final class Dictionary {
         return entries;
     }
 
+    public int getByteCount() {
+        return entries.offsets()[size];
+    }
+
     public int getSize() {
         return size;
     }

@@ -2,6 +2,7 @@ package gangway.columnar;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import gangway.columnar.simd.FlagLoops;
 import java.math.BigDecimal;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -33,12 +34,7 @@ public final class KeyHash {
     public static void hashVector(DataType type, Vector vector, int rowCount, long[] hashes) {
         switch (vector) {
             case LongVector longs
-            when type.scale() <= 0 -> {
-                long[] values = longs.values();
-                for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-                    hashes[rowIndex] = hashLong(values[rowIndex]);
-                }
-            }
+            when type.scale() <= 0 -> hashLongs(longs.values(), rowCount, hashes);
             case LongVector decimals -> {
                 for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
                     hashes[rowIndex] = hashUnscaled(decimals.values()[rowIndex], type.scale());
@@ -49,11 +45,7 @@ public final class KeyHash {
                     hashes[rowIndex] = hashDouble(doubles.values()[rowIndex]);
                 }
             }
-            case TextVector text -> {
-                for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-                    hashes[rowIndex] = hashText(text, rowIndex);
-                }
-            }
+            case TextVector text -> hashTexts(text, rowCount, hashes);
             case DictionaryVector encoded -> {
                 TextVector entries = encoded.dictionary().getEntries();
                 for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
@@ -74,9 +66,7 @@ public final class KeyHash {
         }
         boolean[] nulls = vector.nulls();
         if (nulls != null) {
-            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-                hashes[rowIndex] = nulls[rowIndex] ? NULL_HASH : hashes[rowIndex];
-            }
+            FlagLoops.replaceFlagged(hashes, nulls, rowCount, NULL_HASH, hashes);
         }
     }
 
@@ -116,13 +106,30 @@ public final class KeyHash {
     }
 
     public static long hashBytes(byte[] bytes, int offset, int length) {
-        long hash = length;
-        int end = offset + length;
-        int index = offset;
-        for (; index + Long.BYTES <= end; index += Long.BYTES) {
+        int tailOffset = offset + (length & -Long.BYTES);
+        return hashLong(hashWords(length, bytes, offset, tailOffset) * GOLDEN_RATIO
+                + ByteWords.readPartialWord(bytes, tailOffset, length & (Long.BYTES - 1)));
+    }
+
+    private static long hashWords(long seed, byte[] bytes, int start, int end) {
+        long hash = seed;
+        // The JIT would unroll a counted loop, whose set-up costs more than the few words of a typical key.
+        for (int index = start; index != end; index += Long.BYTES) {
             hash = Long.rotateLeft((hash ^ ByteWords.readWord(bytes, index)) * GOLDEN_RATIO, 31);
         }
-        return hashLong(hash * GOLDEN_RATIO + ByteWords.readPartialWord(bytes, index, end - index));
+        return hash;
+    }
+
+    private static void hashLongs(long[] values, int rowCount, long[] hashes) {
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            hashes[rowIndex] = hashLong(values[rowIndex]);
+        }
+    }
+
+    private static void hashTexts(TextVector text, int rowCount, long[] hashes) {
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            hashes[rowIndex] = hashText(text, rowIndex);
+        }
     }
 
     private static long hashDouble(double value) {

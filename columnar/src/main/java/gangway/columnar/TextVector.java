@@ -1,5 +1,6 @@
 package gangway.columnar;
 
+import gangway.columnar.simd.ComparisonLoops;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +23,7 @@ public record TextVector(byte[] bytes, int[] offsets, boolean @Nullable [] nulls
     public boolean isRowEqual(int leftRow, TextVector other, int rightRow) {
         int length = getLength(leftRow);
         return length == other.getLength(rightRow)
-                && ByteWords.areRangesEqual(bytes, offsets[leftRow], other.bytes, other.offsets[rightRow], length);
+                && ComparisonLoops.areRangesEqual(bytes, offsets[leftRow], other.bytes, other.offsets[rightRow], length);
     }
 
     /** Compares two rows by code point. */

@@ -3,6 +3,7 @@ package gangway.columnar;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import gangway.columnar.simd.CopyLoops;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Arrays;
@@ -99,6 +100,16 @@ public final class VectorBuilder {
         rowCount++;
     }
 
+    void appendNulls(int count) {
+        reserveRows(count);
+        enableNulls();
+        Arrays.fill(nulls, rowCount, rowCount + count, true);
+        if (layout == Layout.TEXT) {
+            Arrays.fill(offsets, rowCount + 1, rowCount + count + 1, offsets[rowCount]);
+        }
+        rowCount += count;
+    }
+
     /** Appends a value in the form that a {@link LongVector} holds. */
     public void appendLong(long value) {
         reserveRows(1);
@@ -133,7 +144,7 @@ public final class VectorBuilder {
         reserveRows(1);
         int start = offsets[rowCount];
         reserveBytes(Math.addExact(start, length));
-        ByteWords.appendRange(source, offset, bytes, start, length);
+        CopyLoops.appendRange(source, offset, bytes, start, length);
         offsets[++rowCount] = start + length;
     }
 
@@ -337,15 +348,12 @@ public final class VectorBuilder {
             prefetchText(source, selection, offset, count);
         }
         int[] sourceOffsets = source.offsets();
-        int start = offsets[rowCount];
-        for (int index = 0; index < count; index++) {
-            int sourceRow = selection[offset + index];
-            int length = sourceOffsets[sourceRow + 1] - sourceOffsets[sourceRow];
-            reserveBytes(Math.addExact(start, length));
-            ByteWords.appendRange(source.bytes(), sourceOffsets[sourceRow], bytes, start, length);
-            start += length;
-            offsets[rowCount + index + 1] = start;
+        long end = offsets[rowCount];
+        for (int index = offset; index < offset + count; index++) {
+            end += sourceOffsets[selection[index] + 1] - sourceOffsets[selection[index]];
         }
+        reserveBytes(Math.toIntExact(end));
+        CopyLoops.appendRows(source.bytes(), sourceOffsets, selection, offset, count, bytes, offsets, rowCount);
     }
 
     private void appendNumeric(BigDecimal value) {

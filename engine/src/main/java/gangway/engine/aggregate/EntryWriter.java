@@ -9,7 +9,7 @@ import gangway.engine.accumulator.Accumulators;
 import gangway.engine.accumulator.GroupedRowConsumer;
 import gangway.engine.accumulator.MergeableAccumulator;
 import gangway.engine.key.KeyNumbering;
-import gangway.engine.vector.ConstantVectors;
+import gangway.columnar.ConstantVectors;
 import gangway.plan.node.AggregateCall;
 import gangway.plan.node.PartialLayout;
 import java.util.Arrays;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Lists;
 import gangway.columnar.Batch;
 import gangway.columnar.Buffers;
+import gangway.columnar.ConstantVectors;
 import gangway.columnar.LongVector;
 import gangway.columnar.Vector;
 import gangway.engine.accumulator.Accumulator;
@@ -21,7 +22,6 @@ import gangway.engine.memory.MemoryReservation;
 import gangway.engine.pipeline.Driver;
 import gangway.engine.pipeline.RangeReader;
 import gangway.engine.vector.Columns;
-import gangway.engine.vector.ConstantVectors;
 import gangway.engine.vector.Selections;
 import gangway.plan.node.AggregateCall;
 import gangway.plan.node.PartialLayout;
@@ -139,8 +139,10 @@ final class GroupTable {
     void addStateRows(Batch batch) {
         assignGroups(batch, layout.stateKeyColumns);
         for (CallState state : states) {
-            ((MergeableAccumulator) state.accumulator)
-                    .addStates(groups, Columns.selectColumns(batch, state.stateColumns), batch.rowCount());
+            Vector[] columns = Columns.selectColumns(batch, state.stateColumns);
+            if (columns.length > 1 || !ConstantVectors.isConstantNull(columns[0])) {
+                ((MergeableAccumulator) state.accumulator).addStates(groups, columns, batch.rowCount());
+            }
         }
         if (layout.partial.tagColumn() == PartialLayout.NO_TAG) {
             collectValues(batch, true);

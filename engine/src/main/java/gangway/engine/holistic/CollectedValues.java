@@ -7,11 +7,11 @@ import com.google.common.primitives.Ints;
 import gangway.columnar.Batch;
 import gangway.columnar.Buffers;
 import gangway.columnar.Codes;
+import gangway.columnar.ConstantVectors;
 import gangway.columnar.DataType;
 import gangway.columnar.DoubleVector;
 import gangway.columnar.Gatherer;
 import gangway.columnar.LongVector;
-import gangway.columnar.TypeKind;
 import gangway.columnar.Vector;
 import gangway.engine.accumulator.Accumulator;
 import gangway.engine.accumulator.Accumulators;
@@ -20,7 +20,6 @@ import gangway.engine.accumulator.GroupedRowConsumer;
 import gangway.engine.accumulator.MergeableAccumulator;
 import gangway.engine.pipeline.Driver;
 import gangway.engine.vector.Columns;
-import gangway.engine.vector.ConstantVectors;
 import gangway.engine.vector.RowBuffer;
 import gangway.expression.AggregateFunction;
 import gangway.plan.node.AggregateCall;
@@ -37,7 +36,7 @@ public final class CollectedValues {
     /** A set of up to this size stays in the CPU cache, so it is cheap even if it removes few rows. */
     private static final long MAX_CACHED_BYTES = 1 << 20;
 
-    private static final int MAX_UNPARTITIONED_TEXT_COUNT = 1 << 15;
+    
 
     /** The result or state columns of one call. Groups must be requested once, in order. */
     @FunctionalInterface
@@ -109,6 +108,9 @@ public final class CollectedValues {
             }
         }
         skippedEntries.absorbRows(other.skippedEntries);
+        if (values instanceof DistinctValues distinct) {
+            distinct.absorbLogs((DistinctValues) other.values, groupMap);
+        }
         int[] mappedGroups = new int[Batch.MAX_ROW_COUNT];
         other.moveEntries(driver, (groups, columns, count) -> {
             Gatherer.gatherInts(groupMap, groups, 0, count, mappedGroups, 0);
@@ -248,10 +250,8 @@ public final class CollectedValues {
             if (values.getRetainedBytes() > MAX_CACHED_BYTES || (bypass == null && definition.isCounted())) {
                 sampler.recordLookups(count, values.getEntryCount() - previousCount);
             }
-            if (bypass == null && shouldPartitionTexts()) {
-                GroupedValues partitioned = new PartitionedTexts();
-                values.readRows(partitioned);
-                values = partitioned;
+            if (bypass == null && values instanceof DistinctValues distinct) {
+                distinct.deferLookupsIfLarge();
             }
         } else if (bypass != null) {
             bypass.addValues(groups, columns, count);
@@ -284,12 +284,7 @@ public final class CollectedValues {
         return rowCount;
     }
 
-    private boolean shouldPartitionTexts() {
-        return values instanceof DistinctValues distinct
-                && distinct.getValueCount() > MAX_UNPARTITIONED_TEXT_COUNT
-                && entryTypes.size() == 1
-                && entryTypes.getFirst().getRepresentation() == TypeKind.Representation.TEXT;
-    }
+    
 
     private GroupedValues createValues() {
         List<DataType> valueTypes = entryTypes.subList(0, definition.getValueColumnCount());

@@ -10,7 +10,7 @@ final class DuplicateSampler {
     private static final int SAMPLE_ROW_COUNT = 4 * Batch.MAX_ROW_COUNT;
     private static final int SKIPPED_ROW_COUNT = 24 * SAMPLE_ROW_COUNT;
     /** A lookup costs about a quarter of what a later step spends on the row. */
-    private static final double MAX_NEW_FRACTION = 0.75;
+    static final double MAX_NEW_FRACTION = 0.75;
 
     private int sampledRowCount;
     private long newEntryCount;

@@ -3,7 +3,11 @@ package gangway.engine.holistic;
 import gangway.engine.accumulator.GroupedRowConsumer;
 
 /** The distinct values of each group. A value has one or more columns. Not thread-safe. */
-sealed interface GroupedValues extends GroupedRowConsumer permits DistinctValues, CountedValues, PartitionedTexts {
+sealed interface GroupedValues extends GroupedRowConsumer permits DistinctValues, ValueBitmap, PartitionedCodes, PartitionedTexts, CountedValues {
+    /** Returns the number of values in a table that each row must look up. */
+    default int getNumberedValueCount() {
+        return 0;
+    }
     /** Returns the number of distinct pairs of a group and a value. It is exact only for counted values. */
     long getEntryCount();
 

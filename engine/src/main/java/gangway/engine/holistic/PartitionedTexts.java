@@ -4,9 +4,10 @@ import com.google.common.math.IntMath;
 import gangway.columnar.Buffers;
 import gangway.columnar.ByteWords;
 import gangway.columnar.DataType;
-import gangway.columnar.KeyHash;
 import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
+import gangway.columnar.simd.ComparisonLoops;
+import gangway.columnar.simd.CopyLoops;
 import gangway.engine.accumulator.GroupedRowConsumer;
 import gangway.engine.vector.BatchSizes;
 import gangway.expression.Checkpoints;
@@ -20,7 +21,7 @@ import java.util.List;
 
 /**
  * The distinct strings of each group, for sets far larger than the CPU cache. It appends each row to one of many logs by
- * its hash, and removes the duplicates later, one log at a time, so that no lookup misses the cache.
+ * the hash of its string, and removes the duplicates later, one log at a time, so that no lookup misses the cache.
  *
  * <pre>record = hash:i32 group:i32 length:i32 byte*</pre>
  */
@@ -74,8 +75,7 @@ final class PartitionedTexts implements GroupedValues {
         hashes = Buffers.ensureCapacity(hashes, rowCount);
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             int start = text.getStart(rowIndex);
-            hashes[rowIndex] = KeyHash.hashLong(
-                    ByteWords.hashRange(text.bytes(), start, text.getEnd(rowIndex) - start) + groups[rowIndex]);
+            hashes[rowIndex] = ByteWords.hashRange(text.bytes(), start, text.getEnd(rowIndex) - start);
         }
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             int start = text.getStart(rowIndex);
@@ -91,6 +91,24 @@ final class PartitionedTexts implements GroupedValues {
         if (recordCount >= nextCompactionRecordCount) {
             compactLogs();
         }
+    }
+
+    /** Takes over the records of {@code other}, which must not be used again. {@code groupMap} translates their groups. */
+    void absorbLogs(PartitionedTexts other, int[] groupMap) {
+        for (int logIndex = 0; logIndex < logs.length; logIndex++) {
+            Log log = other.logs[logIndex];
+            for (Chunk chunk : log.chunks) {
+                for (int offset = 0; offset < chunk.length; offset += HEADER_BYTES + (int) INTS.get(chunk.bytes, offset + LENGTH_OFFSET)) {
+                    INTS.set(chunk.bytes, offset + GROUP_OFFSET, groupMap[(int) INTS.get(chunk.bytes, offset + GROUP_OFFSET)]);
+                }
+            }
+            logs[logIndex].chunks.addAll(log.chunks);
+            logs[logIndex].recordCount += log.recordCount;
+            Checkpoints.passCheckpoint();
+        }
+        recordCount += other.recordCount;
+        nextCompactionRecordCount += other.recordCount;
+        chunkBytes += other.chunkBytes;
     }
 
     @Override
@@ -142,7 +160,7 @@ final class PartitionedTexts implements GroupedValues {
         INTS.set(chunk.bytes, chunk.length, hash);
         INTS.set(chunk.bytes, chunk.length + GROUP_OFFSET, group);
         INTS.set(chunk.bytes, chunk.length + LENGTH_OFFSET, length);
-        ByteWords.appendRange(source, offset, chunk.bytes, chunk.length + HEADER_BYTES, length);
+        CopyLoops.appendRange(source, offset, chunk.bytes, chunk.length + HEADER_BYTES, length);
         chunk.length += HEADER_BYTES + length;
         log.recordCount++;
         recordCount++;
@@ -171,7 +189,9 @@ final class PartitionedTexts implements GroupedValues {
             Chunk chunk = log.chunks.get(chunkIndex);
             for (int offset = 0, length; offset < chunk.length; offset += HEADER_BYTES + length) {
                 length = (int) INTS.get(chunk.bytes, offset + LENGTH_OFFSET);
-                int hash = (int) INTS.get(chunk.bytes, offset);
+                int textHash = (int) INTS.get(chunk.bytes, offset);
+                int group = (int) INTS.get(chunk.bytes, offset + GROUP_OFFSET);
+                int hash = textHash + (int) ((group * 0x9E3779B97F4A7C15L) >>> Integer.SIZE);
                 int slotIndex = hash & (slotCount - 1);
                 while (slots[slotIndex] != 0
                         && !((int) (slots[slotIndex] >>> Integer.SIZE) == hash
@@ -181,9 +201,7 @@ final class PartitionedTexts implements GroupedValues {
                 if (slots[slotIndex] == 0) {
                     slots[slotIndex] =
                             ((long) hash << Integer.SIZE) + ((long) chunkIndex << CHUNK_BIT_COUNT) + offset + 1;
-                    consumer.acceptRecord(
-                            hash,
-                            (int) INTS.get(chunk.bytes, offset + GROUP_OFFSET),
+                    consumer.acceptRecord(textHash, group,
                             chunk.bytes,
                             offset + HEADER_BYTES,
                             length);
@@ -196,13 +214,7 @@ final class PartitionedTexts implements GroupedValues {
         byte[] stored = log.chunks.get(address >>> CHUNK_BIT_COUNT).bytes;
         int storedOffset = address & (CHUNK_BYTES - 1);
         return (int) INTS.get(stored, storedOffset + LENGTH_OFFSET) == length
-                && Arrays.equals(
-                        stored,
-                        storedOffset,
-                        storedOffset + HEADER_BYTES + length,
-                        bytes,
-                        offset,
-                        offset + HEADER_BYTES + length);
+                && ComparisonLoops.areRangesEqual(stored, storedOffset, bytes, offset, HEADER_BYTES + length);
     }
 
     private final class BatchWriter implements RecordConsumer {

@@ -18,7 +18,7 @@ import gangway.engine.sort.RowComparator;
 import gangway.engine.vector.BatchBuffer;
 import gangway.engine.vector.BatchGatherer;
 import gangway.engine.vector.Columns;
-import gangway.engine.vector.ConstantVectors;
+import gangway.columnar.ConstantVectors;
 import gangway.expression.AggregateFunction;
 import gangway.plan.node.AggregateCall;
 import gangway.plan.node.SortKey;

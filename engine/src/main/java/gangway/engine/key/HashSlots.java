@@ -29,6 +29,19 @@ final class HashSlots {
         return Integer.numberOfLeadingZeros(slots.length - 1);
     }
 
+    /** Returns the index of the first slot that has {@code hash} or is empty. One branch covers both cases. */
+    static int findHash(long[] slots, int hash, int shift) {
+        int slotIndex = hash >>> shift;
+        while (hasOtherHash(slots[slotIndex], hash)) {
+            slotIndex = (slotIndex + 1) & (slots.length - 1);
+        }
+        return slotIndex;
+    }
+
+    private static boolean hasOtherHash(long slot, int hash) {
+        return (long) (getHash(slot) ^ hash) * (int) slot != 0;
+    }
+
     static void insertSlot(long[] slots, long slot) {
         int slotIndex = getHash(slot) >>> getShift(slots);
         while (slots[slotIndex] != EMPTY) {

@@ -37,7 +37,8 @@ final class OutputChannel {
     }
 
     long getRetainedBytes() {
-        return buffer.getRetainedBytes();
+        // All channels refer to the same few dictionaries.
+        return buffer.getRetainedBytes() - buffer.getSharedBytes();
     }
 
     void flushRows() {

@@ -76,7 +76,7 @@ final class PageBuffer {
     }
 
     long getRetainedBytes() {
-        return pageBytes + (stagedRows == null ? 0 : stagedRows.getRetainedBytes());
+        return pageBytes + (stagedRows == null ? 0 : stagedRows.getRetainedBytes() - stagedRows.getSharedBytes());
     }
 
     /** Returns the number of appended rows, including those of removed pages. */
@@ -93,7 +93,7 @@ final class PageBuffer {
         byte[] page = encoder.encodeBatch(rows.build());
         pages.add(page);
         pageBytes += page.length;
-        totalDecodedBytes += rows.getRetainedBytes();
+        totalDecodedBytes += rows.getRetainedBytes() - Math.max(0, rows.getSharedBytes() - page.length);
         rows.clear();
     }
 }

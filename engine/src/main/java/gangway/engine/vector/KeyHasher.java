@@ -2,6 +2,7 @@ package gangway.engine.vector;
 
 import gangway.columnar.Batch;
 import gangway.columnar.Buffers;
+import gangway.columnar.ConstantVectors;
 import gangway.columnar.DataType;
 import gangway.columnar.Dictionary;
 import gangway.columnar.DictionaryVector;
@@ -36,9 +37,7 @@ public final class KeyHasher {
         for (int keyIndex = 1; keyIndex < keyColumns.length; keyIndex++) {
             columnHashes = Buffers.ensureCapacity(columnHashes, rowCount);
             hashColumn(batch, keyIndex, columnHashes);
-            for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-                hashes[rowIndex] = KeyHash.combineHashes(hashes[rowIndex], columnHashes[rowIndex]);
-            }
+            combineHashes(hashes, columnHashes, rowCount);
         }
         return hashes;
     }
@@ -51,9 +50,17 @@ public final class KeyHasher {
         }
     }
 
+    private static void combineHashes(long[] hashes, long[] columnHashes, int rowCount) {
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            hashes[rowIndex] = KeyHash.combineHashes(hashes[rowIndex], columnHashes[rowIndex]);
+        }
+    }
+
     private void hashColumn(Batch batch, int keyIndex, long[] target) {
         Vector column = batch.getColumn(keyColumns[keyIndex]);
-        if (!(column instanceof DictionaryVector encoded
+        if (ConstantVectors.isConstantNull(column)) {
+            Arrays.fill(target, 0, batch.rowCount(), KeyHash.NULL_HASH);
+        } else if (!(column instanceof DictionaryVector encoded
                 && dictionaries[keyIndex].tryHashRows(encoded, batch.rowCount(), target))) {
             KeyHash.hashVector(types.get(keyColumns[keyIndex]), column, batch.rowCount(), target);
         }

@@ -2,6 +2,7 @@ package gangway.engine.vector;
 
 import gangway.columnar.Batch;
 import gangway.columnar.DataType;
+import gangway.columnar.DictionaryVector;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -74,9 +75,23 @@ public final class RowBuffer {
 
     private void closeBatch() {
         if (openBatch != null) {
-            fullBatches.add(openBatch.build());
-            fullBatchBytes += openBatch.getRetainedBytes();
+            Batch batch = openBatch.build();
+            fullBatchBytes += openBatch.getRetainedBytes() - countRepeatedDictionaryBytes(batch);
+            fullBatches.add(batch);
             openBatch = null;
         }
+    }
+
+    /** Returns the size of the dictionaries that {@code batch} shares with the last full batch. */
+    private long countRepeatedDictionaryBytes(Batch batch) {
+        long byteCount = 0;
+        for (int index = 0; index < types.size() && !fullBatches.isEmpty(); index++) {
+            if (batch.getColumn(index) instanceof DictionaryVector text
+                    && fullBatches.getLast().getColumn(index) instanceof DictionaryVector previous
+                    && previous.dictionary().equals(text.dictionary())) {
+                byteCount += text.dictionary().getByteCount();
+            }
+        }
+        return byteCount;
     }
 }

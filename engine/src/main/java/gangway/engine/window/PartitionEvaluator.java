@@ -14,7 +14,7 @@ import gangway.engine.pipeline.Pipeline;
 import gangway.engine.sort.BatchSorter;
 import gangway.engine.sort.SortBuffers;
 import gangway.engine.vector.Columns;
-import gangway.engine.vector.ConstantVectors;
+import gangway.columnar.ConstantVectors;
 import gangway.plan.node.PlanNode;
 import java.util.Arrays;
 import java.util.List;

@@ -8,7 +8,7 @@ import gangway.columnar.SqlState;
 import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
 import gangway.columnar.simd.FlagLoops;
-import gangway.engine.vector.ConstantVectors;
+import gangway.columnar.ConstantVectors;
 import gangway.expression.WindowFunction;
 import gangway.plan.node.WindowCall;
 import java.util.Arrays;

@@ -1,14 +1,8 @@
-package gangway.engine.vector;
+package gangway.columnar;
 
-import gangway.columnar.Batch;
-import gangway.columnar.DataType;
-import gangway.columnar.Dictionary;
-import gangway.columnar.DictionaryVector;
-import gangway.columnar.LongVector;
-import gangway.columnar.TextVector;
-import gangway.columnar.TypeKind;
-import gangway.columnar.Vector;
-import gangway.columnar.VectorBuilder;
+import static java.util.Objects.requireNonNull;
+
+import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.LongStream;
@@ -34,6 +28,17 @@ public final class ConstantVectors {
         return type.getRepresentation() == TypeKind.Representation.TEXT
                 ? NULL_TEXTS
                 : NULLS_BY_KIND.computeIfAbsent(type.kind(), _ -> createNulls(type));
+    }
+
+    /** Returns whether {@code vector} is the result of {@link #getNulls} for integers or text, without reading a row. */
+    @SuppressWarnings("ReferenceEquality")
+    public static boolean isConstantNull(Vector vector) {
+        return vector == NULL_LONGS || vector == NULL_TEXTS;
+    }
+
+    /** Returns whether the first {@code count} {@code flags} are set, and few enough for a constant vector. */
+    static boolean areAllSet(boolean[] flags, int count) {
+        return count <= Batch.MAX_ROW_COUNT && Arrays.equals(flags, 0, count, requireNonNull(NULL_LONGS.nulls()), 0, count);
     }
 
     private static Vector createNulls(DataType type) {
