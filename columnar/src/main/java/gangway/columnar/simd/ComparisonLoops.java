@@ -16,6 +16,18 @@ public final class ComparisonLoops {
                 : Arrays.equals(left, leftOffset, leftOffset + length, right, rightOffset, rightOffset + length);
     }
 
+    /** Compares like {@link Arrays#compareUnsigned(byte[], byte[])}. */
+    public static int compareRanges(byte[] left, int leftOffset, int leftLength, byte[] right, int rightOffset, int rightLength) {
+        int length = Math.min(leftLength, rightLength);
+        int mismatch = fitsOneVector(left, leftOffset, right, rightOffset, 0) ? Math.min(length, findMismatch(left, leftOffset, right, rightOffset)) : Long.SIZE;
+        if (mismatch >= BYTES.length()) {
+            return Arrays.compareUnsigned(left, leftOffset, leftOffset + leftLength, right, rightOffset, rightOffset + rightLength);
+        }
+        return mismatch == length
+                ? leftLength - rightLength
+                : Byte.compareUnsigned(left[leftOffset + mismatch], right[rightOffset + mismatch]);
+    }
+
     private static boolean fitsOneVector(byte[] left, int leftOffset, byte[] right, int rightOffset, int length) {
         return length < Lanes.getLoopBound(BYTES.length())
                 && leftOffset <= left.length - BYTES.length()

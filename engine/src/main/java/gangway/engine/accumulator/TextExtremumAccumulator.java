@@ -1,52 +1,113 @@
 package gangway.engine.accumulator;
 
 import gangway.columnar.DataType;
-import gangway.columnar.TextVector;
 import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
-import gangway.engine.vector.TextVectors;
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
+import gangway.columnar.simd.ComparisonLoops;
+import gangway.columnar.simd.CopyLoops;
+import gangway.expression.text.TextRows;
 
-/** Computes min or max of strings. The state is the UTF-8 bytes of the result so far. */
-final class TextExtremumAccumulator extends ObjectStateAccumulator<byte[]> implements MergeableAccumulator {
+/** Computes min or max of strings. The strings of all groups are in one array, so a group needs no object. */
+final class TextExtremumAccumulator implements MergeableAccumulator {
+    private static final int NO_VALUE = -1;
+
     private final int sign;
-    private long textBytes;
+    private final VectorBuilder results;
+
+    /** The offset of each group's string in the upper half and its length in the lower, or {@link #NO_VALUE}. */
+    private final LongStates ranges = new LongStates(NO_VALUE);
+
+    private byte[] bytes = {};
+    private int usedByteCount;
 
     TextExtremumAccumulator(DataType type, boolean isMaximum) {
-        super(type);
         sign = isMaximum ? 1 : -1;
+        results = new VectorBuilder(type);
     }
 
     @Override
-    byte @Nullable [] addRow(byte @Nullable [] state, Vector[] arguments, int rowIndex) {
-        if (arguments[0].isNull(rowIndex)) {
-            return state;
-        }
-        TextVector entries = TextVectors.getEntries(arguments[0]);
-        int entryIndex = TextVectors.getEntryIndex(arguments[0], rowIndex);
-        int start = entries.offsets()[entryIndex];
-        int end = entries.offsets()[entryIndex + 1];
-        if (state != null && sign * Arrays.compareUnsigned(entries.bytes(), start, end, state, 0, state.length) <= 0) {
-            return state;
-        }
-        textBytes += end - start - (state == null ? 0 : state.length);
-        return Arrays.copyOfRange(entries.bytes(), start, end);
+    public void growGroups(int groupCount) {
+        ranges.growGroups(groupCount);
     }
 
     @Override
-    void appendResult(byte[] state, VectorBuilder results) {
-        results.appendText(state, 0, state.length);
+    public void addValues(int[] groups, Vector[] arguments, int rowCount) {
+        TextRows text = TextRows.of(arguments[0]);
+        boolean[] nulls = arguments[0].nulls();
+        long[] states = ranges.getValues();
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            long range = states[groups[rowIndex]];
+            int start = text.getStart(rowIndex);
+            int length = text.getEnd(rowIndex) - start;
+            if ((nulls == null || !nulls[rowIndex])
+                    && (range == NO_VALUE
+                            || sign * ComparisonLoops.compareRanges(text.bytes(), start, length, bytes, getOffset(range), (int) range) > 0)) {
+                int offset = length <= (int) range ? getOffset(range) : allocateBytes(length);
+                System.arraycopy(text.bytes(), start, bytes, offset, length);
+                states[groups[rowIndex]] = createRange(offset, length);
+            }
+        }
+    }
+
+    @Override
+    public Vector getResults(int startGroup, int count) {
+        results.clear();
+        for (int group = startGroup; group < startGroup + count; group++) {
+            long range = ranges.getValues()[group];
+            if (range == NO_VALUE) {
+                results.appendNull();
+            } else {
+                results.appendText(bytes, getOffset(range), (int) range);
+            }
+        }
+        return results.build();
     }
 
     @Override
     public void clear() {
-        super.clear();
-        textBytes = 0;
+        ranges.clear();
+        usedByteCount = 0;
     }
 
     @Override
     public long getRetainedBytes() {
-        return super.getRetainedBytes() + textBytes;
+        return ranges.getRetainedBytes() + bytes.length;
+    }
+
+    /** Returns the offset of {@code length} free bytes. */
+    private int allocateBytes(int length) {
+        if (length > bytes.length - usedByteCount) {
+            compactStrings(length);
+        }
+        usedByteCount += length;
+        return usedByteCount - length;
+    }
+
+    /** Moves the current strings to a new array, with enough free bytes that the next move is amortized. */
+    private void compactStrings(int addedLength) {
+        long[] states = ranges.getValues();
+        long byteCount = addedLength;
+        for (int group = 0; group < ranges.getGroupCount(); group++) {
+            byteCount += Math.max(1, (int) states[group]);
+        }
+        byte[] compacted = new byte[Math.toIntExact(2 * byteCount)];
+        usedByteCount = 0;
+        for (int group = 0; group < ranges.getGroupCount(); group++) {
+            if (states[group] != NO_VALUE) {
+                int length = (int) states[group];
+                CopyLoops.appendRange(bytes, getOffset(states[group]), compacted, usedByteCount, length);
+                states[group] = createRange(usedByteCount, length);
+                usedByteCount += length;
+            }
+        }
+        bytes = compacted;
+    }
+
+    private static long createRange(int offset, int length) {
+        return ((long) offset << Integer.SIZE) | length;
+    }
+
+    private static int getOffset(long range) {
+        return (int) (range >>> Integer.SIZE);
     }
 }

@@ -57,6 +57,7 @@ public final class CollectedValues {
     private final List<SortedInputAccumulator> sortedEntries = new ArrayList<>();
 
     private GroupedValues values;
+    private boolean areValuesPrimitive = true;
     private long[] wideGroups = {};
 
     public CollectedValues(
@@ -170,7 +171,7 @@ public final class CollectedValues {
                     .map(function -> createOutput(function, emitsStates))
                     .toList();
         }
-        PercentileSelector selector = isInMemory && calls.stream().allMatch(PercentileSelector::canCompute)
+        PercentileSelector selector = isInMemory && areValuesPrimitive && calls.stream().allMatch(PercentileSelector::canCompute)
                 ? new PercentileSelector(groupCount, getEntryCount(), countRows(), driver::checkpoint)
                 : null;
         if (selector == null) {
@@ -244,6 +245,7 @@ public final class CollectedValues {
     }
 
     private void addEntries(int[] groups, Vector[] columns, int count, @Nullable GroupedRowConsumer bypass) {
+        areValuesPrimitive &= columns[0] instanceof LongVector || columns[0] instanceof DoubleVector;
         if ((bypass == null && !definition.isCounted()) || !sampler.skipRows(count)) {
             long previousCount = values.getEntryCount();
             values.addValues(groups, columns, count);

@@ -46,11 +46,12 @@ final class PercentileSelector implements GroupedRowConsumer {
         images = new long[totalCount];
     }
 
+    /** The values must also all be in vectors of longs or doubles. */
     static boolean canCompute(AggregateCall call) {
         TypeKind.Representation representation = call.resultType().getRepresentation();
         return (call.function() == AggregateFunction.PERCENTILE_CONT
                         || call.function() == AggregateFunction.PERCENTILE_DISC)
-                && (representation == TypeKind.Representation.LONG || representation == TypeKind.Representation.DOUBLE);
+                && representation != TypeKind.Representation.OBJECT;
     }
 
     @Override

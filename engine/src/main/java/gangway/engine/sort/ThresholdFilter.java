@@ -1,17 +1,28 @@
 package gangway.engine.sort;
 
+import com.google.common.primitives.Bytes;
 import gangway.columnar.Batch;
 import gangway.columnar.Buffers;
 import gangway.columnar.DataType;
+import gangway.columnar.RowSelection;
+import gangway.columnar.TextVector;
 import gangway.columnar.Vector;
+import gangway.columnar.simd.ComparisonLoops;
+import gangway.columnar.simd.FlagLoops;
 import gangway.engine.vector.BatchBuffer;
 import gangway.engine.vector.Selections;
+import gangway.expression.text.TextRows;
 import gangway.plan.node.SortKey;
 import java.util.List;
 
 /** Selects the rows that sort strictly before a threshold row. Confined to one driver. */
 final class ThresholdFilter {
+    /** Lets a comparison read a whole vector register. */
+    private static final int MIN_BOUND_BYTES = 64;
+
     private final SortKey firstKey;
+    private final byte[] paddedBound;
+    private final RowSelection candidates = new RowSelection();
     private final RowComparator comparator;
     private final Batch threshold;
     private long[] images = new long[1];
@@ -21,6 +32,9 @@ final class ThresholdFilter {
         firstKey = keys.getFirst();
         comparator = new RowComparator(types, keys);
         threshold = BatchBuffer.copyRow(types, batch, rowIndex);
+        paddedBound = threshold.getColumn(firstKey.column()) instanceof TextVector text
+                ? Bytes.ensureCapacity(text.bytes(), MIN_BOUND_BYTES, 0)
+                : new byte[0];
     }
 
     int selectRows(Batch batch, int[] selection) {
@@ -42,18 +56,32 @@ final class ThresholdFilter {
             System.arraycopy(Selections.getIdentity(), 0, selection, 0, batch.rowCount());
             return batch.rowCount();
         }
-        long inversion = KeyImages.getInversion(firstKey);
         images = Buffers.ensureCapacity(images, batch.rowCount());
-        KeyImages.computeImages(bound, Selections.getIdentity(), 0, 1, 0, inversion, images);
-        long maximum = images[0];
-        KeyImages.computeImages(column, Selections.getIdentity(), 0, batch.rowCount(), 0, inversion, images);
-        boolean[] nulls = column.nulls();
-        int candidateCount = 0;
-        for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
-            if (images[rowIndex] <= maximum || (nulls != null && nulls[rowIndex])) {
-                selection[candidateCount++] = rowIndex;
-            }
+        long maximum = 0;
+        if (bound instanceof TextVector text) {
+            compareTexts(TextRows.of(column), text, batch.rowCount());
+        } else {
+            long inversion = KeyImages.getInversion(firstKey);
+            KeyImages.computeImages(bound, Selections.getIdentity(), 0, 1, 0, inversion, images);
+            maximum = images[0];
+            KeyImages.computeImages(column, Selections.getIdentity(), 0, batch.rowCount(), 0, inversion, images);
         }
-        return candidateCount;
+        boolean[] nulls = column.nulls();
+        if (nulls != null) {
+            FlagLoops.replaceFlagged(images, nulls, batch.rowCount(), firstKey.isNullsFirst() ? Long.MIN_VALUE : Long.MAX_VALUE, images);
+        }
+        candidates.selectAll(batch.rowCount()).retainBetween(images, Long.MIN_VALUE, maximum);
+        System.arraycopy(candidates.getRows(), 0, selection, 0, candidates.getCount());
+        return candidates.getCount();
+    }
+
+    /** Strings often share the few bytes of an image, so their order relative to the threshold serves as one. */
+    private void compareTexts(TextRows text, TextVector bound, int rowCount) {
+        long sign = firstKey.isDescending() ? -1 : 1;
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            int start = text.getStart(rowIndex);
+            images[rowIndex] = sign * ComparisonLoops.compareRanges(
+                    text.bytes(), start, text.getEnd(rowIndex) - start, paddedBound, 0, bound.getLength(0));
+        }
     }
 }

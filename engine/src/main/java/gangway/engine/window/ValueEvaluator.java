@@ -1,6 +1,7 @@
 package gangway.engine.window;
 
 import gangway.columnar.Buffers;
+import gangway.columnar.ConstantVectors;
 import gangway.columnar.Gatherer;
 import gangway.columnar.LongVector;
 import gangway.columnar.SqlException;
@@ -8,7 +9,7 @@ import gangway.columnar.SqlState;
 import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
 import gangway.columnar.simd.FlagLoops;
-import gangway.columnar.ConstantVectors;
+import gangway.engine.vector.Selections;
 import gangway.expression.WindowFunction;
 import gangway.plan.node.WindowCall;
 import java.util.Arrays;
@@ -21,7 +22,8 @@ final class ValueEvaluator implements WindowEvaluator {
     private final RowCursor cursor;
     private final FrameRanges frame;
     private final Gatherer[] gatherers;
-    private final VectorBuilder results;
+    private final VectorBuilder candidates;
+    private final Gatherer resultGatherer;
     private int[] positions = {};
     private int[] currentPositions = {};
     private boolean[] isMissing = {};
@@ -37,7 +39,8 @@ final class ValueEvaluator implements WindowEvaluator {
                         .pages()
                         .getTypes()
                         .get(call.argumentColumns().get(index))));
-        results = new VectorBuilder(call.resultType());
+        candidates = new VectorBuilder(call.resultType());
+        resultGatherer = new Gatherer(call.resultType());
     }
 
     @Override
@@ -54,12 +57,7 @@ final class ValueEvaluator implements WindowEvaluator {
         FlagLoops.replaceFlagged(positions, isMissing, count, cursor.position, positions);
         Vector values = gatherArgument(0, positions);
         if (gatherers.length > 2) {
-            Vector defaults = gatherCurrentArgument(2);
-            results.clear();
-            for (int index = 0; index < count; index++) {
-                results.appendRow(isMissing[index] ? defaults : values, index);
-            }
-            return results.build();
+            return replaceMissing(values, gatherCurrentArgument(2), count);
         }
         boolean[] nulls = values.nulls();
         for (int index = 0; nulls != null && index < count; index++) {
@@ -68,15 +66,43 @@ final class ValueEvaluator implements WindowEvaluator {
         return values.withNulls(isMissing);
     }
 
+    private Vector replaceMissing(Vector values, Vector defaults, int count) {
+        candidates.clear();
+        candidates.appendRange(values, 0, count);
+        candidates.appendRange(defaults, 0, count);
+        for (int index = 0; index < count; index++) {
+            positions[index] = index + (count & ~(int) Selections.getValueMask(isMissing[index]));
+        }
+        return resultGatherer.gather(candidates.build(), positions, count);
+    }
+
     private void findShiftedRows(int direction) {
+        int[] starts = cursor.partitions.getStarts();
+        if (gatherers.length == 1 && direction < 0) {
+            findPreviousRows(starts, cursor.position - 1, cursor.count, positions);
+            return;
+        }
         LongVector offsets = gatherers.length > 1 ? (LongVector) gatherCurrentArgument(1) : ConstantVectors.ONES;
         long[] distances = offsets.values();
-        int[] starts = cursor.partitions.getStarts();
         int[] ends = cursor.partitions.getEnds();
-        for (int index = 0; index < cursor.count; index++) {
-            long position = direction * distances[index] + cursor.position + index;
+        int[] targets = positions;
+        for (int index = 0, first = cursor.position, count = cursor.count; index < count; index++) {
+            long position = direction * distances[index] + first + index;
             long outsideMask = ((position - starts[index]) | (ends[index] - 1L - position)) >> 63;
-            positions[index] = offsets.isNull(index) ? NO_ROW : (int) (position | outsideMask);
+            targets[index] = (int) (position | outsideMask);
+        }
+        boolean[] nulls = offsets.nulls();
+        if (nulls != null) {
+            FlagLoops.replaceFlagged(targets, nulls, cursor.count, NO_ROW, targets);
+        }
+    }
+
+    /** The JIT vectorizes this loop, which it would not if it computed with the loop's index. */
+    private static void findPreviousRows(int[] starts, int firstPosition, int count, int[] positions) {
+        int[] indexes = Selections.getIdentity();
+        for (int index = 0; index < count; index++) {
+            int position = firstPosition + indexes[index];
+            positions[index] = position | ((position - starts[index]) >> 31);
         }
     }
 
