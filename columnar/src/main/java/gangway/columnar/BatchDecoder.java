@@ -83,7 +83,7 @@ public final class BatchDecoder {
 
         private long[] readLongs(ByteBuffer input, int count) {
             longs = Buffers.ensureCapacity(longs, count);
-            BitPacking packing = new BitPacking(input.getLong(), input.get());
+            BitPacking packing = BitPacking.readHeader(input);
             packing.unpackValues(input.array(), skipBytes(input, packing.countBytes(count)), count, longs);
             return longs;
         }

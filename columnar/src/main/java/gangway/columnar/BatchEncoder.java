@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * batch      = rowCount:i32 columnCount:i32 column*
  * column     = tag:u8 [hasNulls:u8 [one bit per row] values]
  * values     = longs | doubles | text | dictionary | objects | decimals | intervals
- * longs      = base:i64 fieldCount:u8 word*
+ * longs      = base:i64 unit:i32 bitCount:u8 word*
  * text       = lengths:longs byte*
  * dictionary = size:i32 byteCount:i32 entries:text codes:longs
  * objects    = byteCount:i32 value*
@@ -114,13 +114,7 @@ public final class BatchEncoder {
     }
 
     private void writeLongs(long[] values, int count) {
-        long minimum = Long.MAX_VALUE;
-        long maximum = Long.MIN_VALUE;
-        for (int index = 0; index < count; index++) {
-            minimum = Math.min(minimum, values[index]);
-            maximum = Math.max(maximum, values[index]);
-        }
-        writePacked(values, count, minimum, maximum);
+        writePacked(values, count, BitPacking.fromValues(values, count));
     }
 
     private void writeInts(int[] values, int count) {
@@ -141,10 +135,9 @@ public final class BatchEncoder {
         writeLongs(fields, rowCount);
     }
 
-    private void writePacked(long[] values, int count, long minimum, long maximum) {
-        BitPacking packing = BitPacking.fromRange(minimum, maximum);
-        reserveBytes(Long.BYTES + 1 + packing.countBytes(count));
-        buffer.putLong(packing.base()).put((byte) packing.fieldCount());
+    private void writePacked(long[] values, int count, BitPacking packing) {
+        reserveBytes(BitPacking.HEADER_BYTES + packing.countBytes(count));
+        packing.writeHeader(buffer);
         packing.packValues(values, count, buffer.array(), buffer.position());
         buffer.position(buffer.position() + packing.countBytes(count));
     }
@@ -167,10 +160,13 @@ public final class BatchEncoder {
             writeDictionary(vector, rowCount, size, () -> writeText(entries, size), vector.codes());
             return;
         }
-        int usedCount = size / MAX_COMPACTED_ENTRIES_PER_ROW < rowCount ? compactor.compactCodes(vector, rowCount) : rowCount;
+        int usedCount =
+                size / MAX_COMPACTED_ENTRIES_PER_ROW < rowCount ? compactor.compactCodes(vector, rowCount) : rowCount;
         if (usedCount < rowCount - rowCount / 4) {
             writeDictionary(
-                    vector, rowCount, usedCount,
+                    vector,
+                    rowCount,
+                    usedCount,
                     () -> writeSelectedText(entries, compactor.getUsedEntries(), usedCount),
                     compactor.getCodes());
         } else {
@@ -202,7 +198,7 @@ public final class BatchEncoder {
         entryWriter.run();
         buffer.putInt(entriesOffset - Integer.BYTES, buffer.position() - entriesOffset);
         Codes.widenCodes(codes, 0, rowCount, reserveIntegers(rowCount));
-        writePacked(integers, rowCount, 0, size - 1L);
+        writePacked(integers, rowCount, BitPacking.fromRange(0, size - 1L));
     }
 
     private void writeObjects(ObjectVector vector, int rowCount) {

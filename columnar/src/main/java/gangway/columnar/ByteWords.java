@@ -13,7 +13,7 @@ public final class ByteWords {
 
     private static final int BLOCK_BYTES = 4 * Long.BYTES;
 
-private ByteWords() {}
+    private ByteWords() {}
 
     /** Returns the eight bytes from {@code offset}, with zero for those beyond the end of the array. */
     public static long readWord(byte[] bytes, int offset) {
@@ -48,8 +48,6 @@ private ByteWords() {}
         return length > BLOCK_BYTES ? hashRemainingBlocks(hash, bytes, offset + BLOCK_BYTES, last) : hash;
     }
 
-    
-
     private static long hashRemainingBlocks(long firstHash, byte[] bytes, int offset, int last) {
         long hash = firstHash;
         for (int start = offset; start < last + Long.BYTES; start += BLOCK_BYTES) {
@@ -61,7 +59,9 @@ private ByteWords() {}
     private static long hashBlock(long seed, byte[] bytes, int start, int last) {
         return mixWords(seed ^ readBefore(bytes, start, last), readBefore(bytes, start + Long.BYTES, last))
                 + Long.rotateLeft(
-                        mixWords(readBefore(bytes, start + 2 * Long.BYTES, last), readBefore(bytes, start + 3 * Long.BYTES, last)),
+                        mixWords(
+                                readBefore(bytes, start + 2 * Long.BYTES, last),
+                                readBefore(bytes, start + 3 * Long.BYTES, last)),
                         23);
     }
 

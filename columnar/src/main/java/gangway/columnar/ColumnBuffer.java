@@ -111,7 +111,7 @@ public final class ColumnBuffer {
     void appendValue(@Nullable Object value) {
         checkState(lastDictionary == null, "cannot append a boxed value after dictionary codes");
         storeDeferredNulls();
-values.appendValue(value);
+        values.appendValue(value);
         rowCount++;
     }
 
@@ -140,8 +140,7 @@ values.appendValue(value);
     }
 
     public long getRetainedBytes() {
-        return values.getRetainedBytes()
-                + getSharedBytes() + (Integer.BYTES + 1L) * codes.length;
+        return values.getRetainedBytes() + getSharedBytes() + (Integer.BYTES + 1L) * codes.length;
     }
 
     long getSharedBytes() {
@@ -203,8 +202,6 @@ values.appendValue(value);
             isDictionaryShared = false;
         }
     }
-
-    
 
     private void reserveCodes(int count) {
         if (rowCount + count > codes.length) {

@@ -38,7 +38,8 @@ public final class ConstantVectors {
 
     /** Returns whether the first {@code count} {@code flags} are set, and few enough for a constant vector. */
     static boolean areAllSet(boolean[] flags, int count) {
-        return count <= Batch.MAX_ROW_COUNT && Arrays.equals(flags, 0, count, requireNonNull(NULL_LONGS.nulls()), 0, count);
+        return count <= Batch.MAX_ROW_COUNT
+                && Arrays.equals(flags, 0, count, requireNonNull(NULL_LONGS.nulls()), 0, count);
     }
 
     private static Vector createNulls(DataType type) {

@@ -10,7 +10,8 @@ final class DictionaryCompactor {
 
     /** Returns the number of different codes in the first {@code rowCount} rows of {@code vector}. */
     int compactCodes(DictionaryVector vector, int rowCount) {
-        numberByEntry = Buffers.ensureCapacity(numberByEntry, vector.dictionary().getSize());
+        numberByEntry =
+                Buffers.ensureCapacity(numberByEntry, vector.dictionary().getSize());
         usedEntries = Buffers.ensureCapacity(usedEntries, rowCount);
         codes = Buffers.ensureCapacity(codes, rowCount);
         int usedCount = numberEntries(vector.codes(), rowCount, numberByEntry, usedEntries, codes);

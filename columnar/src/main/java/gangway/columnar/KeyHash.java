@@ -33,8 +33,7 @@ public final class KeyHash {
     /** Writes the hash of each of the first {@code rowCount} rows of {@code vector} to {@code hashes}. */
     public static void hashVector(DataType type, Vector vector, int rowCount, long[] hashes) {
         switch (vector) {
-            case LongVector longs
-            when type.scale() <= 0 -> hashLongs(longs.values(), rowCount, hashes);
+            case LongVector longs when type.scale() <= 0 -> hashLongs(longs.values(), rowCount, hashes);
             case LongVector decimals -> {
                 for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
                     hashes[rowIndex] = hashUnscaled(decimals.values()[rowIndex], type.scale());

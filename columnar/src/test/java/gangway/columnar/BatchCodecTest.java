@@ -6,6 +6,7 @@ import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -44,12 +45,32 @@ class BatchCodecTest {
         assertThat(transferDictionary("air", "SEA")).isNotSameAs(first);
     }
 
+    @ParameterizedTest(name = "usedCount={0}")
+    @ValueSource(ints = {1, 40, 3000})
+    void writesOnlyTheUsedEntriesOfALargeDictionary(int usedCount) {
+        List<DataType> types = List.of(DataType.TEXT);
+        Batch entries = Batch.fromRows(
+                types,
+                IntStream.range(0, 3000)
+                        .mapToObj(index -> List.of("entry " + index))
+                        .toList());
+        int[] codes = new Random(1).ints(1000, 3000 - usedCount, 3000).toArray();
+        Batch batch = new Batch(
+                codes.length,
+                new DictionaryVector(codes, new Dictionary((TextVector) entries.getColumn(0), 3000), null));
+
+        byte[] page = encoder.encodeBatch(batch);
+
+        assertThat(decoder.decodeBatch(page).toRows(types)).isEqualTo(batch.toRows(types));
+        assertThat(page.length).isLessThan(1000 + 11 * Math.min(usedCount, codes.length));
+    }
+
     private Dictionary transferDictionary(String firstEntry, String secondEntry) {
         List<DataType> types = List.of(DataType.TEXT);
         Batch entries = Batch.fromRows(types, List.of(List.of(firstEntry), List.of(secondEntry)));
         Dictionary dictionary = new Dictionary((TextVector) entries.getColumn(0), 2);
-        Batch batch =
-                new Batch(3, new DictionaryVector(new int[] {1, 0, 1}, dictionary, new boolean[] {false, false, true}));
+        Batch batch = new Batch(
+                4, new DictionaryVector(new int[] {1, 0, 1, 0}, dictionary, new boolean[] {false, false, true, false}));
 
         Batch decoded = decoder.decodeBatch(encoder.encodeBatch(batch));
 
@@ -72,7 +93,7 @@ class BatchCodecTest {
 
             assertThat(((LongVector) new BatchDecoder().decodeBatch(page).getColumn(0)).values())
                     .startsWith(values);
-            assertThat(page.length).isLessThan(30 + Long.BYTES * rowCount / (Long.SIZE / Math.max(4, bitCount)));
+            assertThat(page.length).isLessThan(34 + Long.BYTES * rowCount / (Long.SIZE / Math.max(4, bitCount)));
         }
     }
 }

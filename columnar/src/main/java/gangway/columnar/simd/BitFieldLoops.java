@@ -16,12 +16,29 @@ public final class BitFieldLoops {
 
     private BitFieldLoops() {}
 
-    /** ORs {@code (values[start + i] - base) << shift} into word {@code i} from the byte at {@code offset}. */
-    public static void packField(long[] values, int start, int count, long base, int shift, byte[] words, int offset) {
+    /**
+     * For each value, takes {@code bitCount} bits of {@code (values[start + i] - base) * factor} from {@code firstBit},
+     * and ORs them into word {@code i} at {@code shift}. The words begin at the byte at {@code offset}.
+     */
+    public static void packField(
+            long[] values,
+            int start,
+            int count,
+            long base,
+            long factor,
+            int firstBit,
+            int bitCount,
+            int shift,
+            byte[] words,
+            int offset) {
+        long mask = -1L >>> (Long.SIZE - bitCount);
         int bound = Lanes.getLoopBound(count);
         for (int index = 0; index < bound; index += LONGS.length()) {
             LongVector.fromArray(LONGS, values, start + index)
                     .sub(base)
+                    .mul(factor)
+                    .lanewise(VectorOperators.LSHR, firstBit)
+                    .and(mask)
                     .lanewise(VectorOperators.LSHL, shift)
                     .reinterpretAsBytes()
                     .or(ByteVector.fromArray(BYTES, words, offset + index * Long.BYTES))
@@ -29,13 +46,14 @@ public final class BitFieldLoops {
         }
         for (int index = bound; index < count; index++) {
             int position = offset + index * Long.BYTES;
-            WORDS.set(words, position, (long) WORDS.get(words, position) | ((values[start + index] - base) << shift));
+            long field = (((values[start + index] - base) * factor) >>> firstBit) & mask;
+            WORDS.set(words, position, (long) WORDS.get(words, position) | (field << shift));
         }
     }
 
-    /** Reverses {@link #packField} for a field of {@code bitCount} bits, which is positive. */
-    public static void unpackField(
-            byte[] words, int offset, int shift, int bitCount, long base, long[] values, int start, int count) {
+    /** Adds a field of {@code bitCount} bits of each word, times {@code factor}, to {@code values} from {@code start}. */
+    public static void addField(
+            byte[] words, int offset, int shift, int bitCount, long factor, long[] values, int start, int count) {
         long mask = -1L >>> (Long.SIZE - bitCount);
         int bound = Lanes.getLoopBound(count);
         for (int index = 0; index < bound; index += LONGS.length()) {
@@ -43,11 +61,12 @@ public final class BitFieldLoops {
                     .reinterpretAsLongs()
                     .lanewise(VectorOperators.LSHR, shift)
                     .and(mask)
-                    .add(base)
+                    .mul(factor)
+                    .add(LongVector.fromArray(LONGS, values, start + index))
                     .intoArray(values, start + index);
         }
         for (int index = bound; index < count; index++) {
-            values[start + index] = base + (((long) WORDS.get(words, offset + index * Long.BYTES) >>> shift) & mask);
+            values[start + index] += factor * (((long) WORDS.get(words, offset + index * Long.BYTES) >>> shift) & mask);
         }
     }
 }

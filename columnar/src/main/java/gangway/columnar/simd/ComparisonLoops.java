@@ -17,11 +17,15 @@ public final class ComparisonLoops {
     }
 
     /** Compares like {@link Arrays#compareUnsigned(byte[], byte[])}. */
-    public static int compareRanges(byte[] left, int leftOffset, int leftLength, byte[] right, int rightOffset, int rightLength) {
+    public static int compareRanges(
+            byte[] left, int leftOffset, int leftLength, byte[] right, int rightOffset, int rightLength) {
         int length = Math.min(leftLength, rightLength);
-        int mismatch = fitsOneVector(left, leftOffset, right, rightOffset, 0) ? Math.min(length, findMismatch(left, leftOffset, right, rightOffset)) : Long.SIZE;
+        int mismatch = fitsOneVector(left, leftOffset, right, rightOffset, 0)
+                ? Math.min(length, findMismatch(left, leftOffset, right, rightOffset))
+                : Long.SIZE;
         if (mismatch >= BYTES.length()) {
-            return Arrays.compareUnsigned(left, leftOffset, leftOffset + leftLength, right, rightOffset, rightOffset + rightLength);
+            return Arrays.compareUnsigned(
+                    left, leftOffset, leftOffset + leftLength, right, rightOffset, rightOffset + rightLength);
         }
         return mismatch == length
                 ? leftLength - rightLength

@@ -27,7 +27,14 @@ public final class CopyLoops {
      * bytes after them may change.
      */
     public static void appendRows(
-            byte[] source, int[] sourceOffsets, int[] rows, int offset, int count, byte[] target, int[] targetOffsets, int targetRow) {
+            byte[] source,
+            int[] sourceOffsets,
+            int[] rows,
+            int offset,
+            int count,
+            byte[] target,
+            int[] targetOffsets,
+            int targetRow) {
         int end = targetOffsets[targetRow];
         for (int index = 0; index < count; index++) {
             int row = rows[offset + index];

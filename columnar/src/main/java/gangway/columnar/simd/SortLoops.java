@@ -55,16 +55,22 @@ public final class SortLoops {
         LongVector ownKeys = LongVector.fromArray(LONGS, keys, index);
         LongVector ownIds = LongVector.fromArray(LONGS, runIds, index);
         LongVector sums = LongVector.zero(LONGS);
-        
+
         for (int distance = 1; distance < MAX_RUN_LENGTH; distance++) {
             VectorMask<Long> hasLeft = ownIds.eq(LongVector.fromArray(LONGS, runIds, index - distance));
             VectorMask<Long> hasRight = ownIds.eq(LongVector.fromArray(LONGS, runIds, index + distance));
             if (!hasLeft.or(hasRight).anyTrue()) {
                 break;
             }
-            VectorMask<Long> passesLeft = ownKeys.lt(LongVector.fromArray(LONGS, keys, index - distance)).and(hasLeft);
-            VectorMask<Long> passesRight = LongVector.fromArray(LONGS, keys, index + distance).lt(ownKeys).and(hasRight);
-            sums = LongVector.zero(LONGS).blend(-1, passesLeft).add(LongVector.zero(LONGS).blend(1, passesRight)).add(sums);
+            VectorMask<Long> passesLeft = ownKeys.lt(LongVector.fromArray(LONGS, keys, index - distance))
+                    .and(hasLeft);
+            VectorMask<Long> passesRight = LongVector.fromArray(LONGS, keys, index + distance)
+                    .lt(ownKeys)
+                    .and(hasRight);
+            sums = LongVector.zero(LONGS)
+                    .blend(-1, passesLeft)
+                    .add(LongVector.zero(LONGS).blend(1, passesRight))
+                    .add(sums);
         }
         LongVector.zero(LONGS).add(sums).intoArray(moves, index - MAX_RUN_LENGTH);
     }

@@ -34,7 +34,9 @@ final class AverageAccumulator extends CompositeAccumulator {
         if (numericDivision != null) {
             return numericDivision.get().evaluate(new Batch(count, getStates(startGroup, count)));
         }
-        return parts[0] instanceof FloatSumAccumulator ? divideFloats(getStates(startGroup, count), count) : super.getResults(startGroup, count);
+        return parts[0] instanceof FloatSumAccumulator
+                ? divideFloats(getStates(startGroup, count), count)
+                : super.getResults(startGroup, count);
     }
 
     @Override

@@ -41,7 +41,10 @@ final class TextExtremumAccumulator implements MergeableAccumulator {
             int length = text.getEnd(rowIndex) - start;
             if ((nulls == null || !nulls[rowIndex])
                     && (range == NO_VALUE
-                            || sign * ComparisonLoops.compareRanges(text.bytes(), start, length, bytes, getOffset(range), (int) range) > 0)) {
+                            || sign
+                                            * ComparisonLoops.compareRanges(
+                                                    text.bytes(), start, length, bytes, getOffset(range), (int) range)
+                                    > 0)) {
                 int offset = length <= (int) range ? getOffset(range) : allocateBytes(length);
                 System.arraycopy(text.bytes(), start, bytes, offset, length);
                 states[groups[rowIndex]] = createRange(offset, length);

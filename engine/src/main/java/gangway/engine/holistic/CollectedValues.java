@@ -36,8 +36,6 @@ public final class CollectedValues {
     /** A set of up to this size stays in the CPU cache, so it is cheap even if it removes few rows. */
     private static final long MAX_CACHED_BYTES = 1 << 20;
 
-    
-
     /** The result or state columns of one call. Groups must be requested once, in order. */
     @FunctionalInterface
     public interface CallOutput {
@@ -171,9 +169,10 @@ public final class CollectedValues {
                     .map(function -> createOutput(function, emitsStates))
                     .toList();
         }
-        PercentileSelector selector = isInMemory && areValuesPrimitive && calls.stream().allMatch(PercentileSelector::canCompute)
-                ? new PercentileSelector(groupCount, getEntryCount(), countRows(), driver::checkpoint)
-                : null;
+        PercentileSelector selector =
+                isInMemory && areValuesPrimitive && calls.stream().allMatch(PercentileSelector::canCompute)
+                        ? new PercentileSelector(groupCount, getEntryCount(), countRows(), driver::checkpoint)
+                        : null;
         if (selector == null) {
             sortEntries(groupCount, driver);
         } else {
@@ -285,8 +284,6 @@ public final class CollectedValues {
         }
         return rowCount;
     }
-
-    
 
     private GroupedValues createValues() {
         List<DataType> valueTypes = entryTypes.subList(0, definition.getValueColumnCount());

@@ -3,7 +3,8 @@ package gangway.engine.holistic;
 import gangway.engine.accumulator.GroupedRowConsumer;
 
 /** The distinct values of each group. A value has one or more columns. Not thread-safe. */
-sealed interface GroupedValues extends GroupedRowConsumer permits DistinctValues, ValueBitmap, PartitionedCodes, PartitionedTexts, CountedValues {
+sealed interface GroupedValues extends GroupedRowConsumer
+        permits DistinctValues, ValueBitmap, PartitionedCodes, PartitionedTexts, CountedValues {
     /** Returns the number of values in a table that each row must look up. */
     default int getNumberedValueCount() {
         return 0;

@@ -98,8 +98,13 @@ final class PartitionedTexts implements GroupedValues {
         for (int logIndex = 0; logIndex < logs.length; logIndex++) {
             Log log = other.logs[logIndex];
             for (Chunk chunk : log.chunks) {
-                for (int offset = 0; offset < chunk.length; offset += HEADER_BYTES + (int) INTS.get(chunk.bytes, offset + LENGTH_OFFSET)) {
-                    INTS.set(chunk.bytes, offset + GROUP_OFFSET, groupMap[(int) INTS.get(chunk.bytes, offset + GROUP_OFFSET)]);
+                for (int offset = 0;
+                        offset < chunk.length;
+                        offset += HEADER_BYTES + (int) INTS.get(chunk.bytes, offset + LENGTH_OFFSET)) {
+                    INTS.set(
+                            chunk.bytes,
+                            offset + GROUP_OFFSET,
+                            groupMap[(int) INTS.get(chunk.bytes, offset + GROUP_OFFSET)]);
                 }
             }
             logs[logIndex].chunks.addAll(log.chunks);
@@ -201,10 +206,7 @@ final class PartitionedTexts implements GroupedValues {
                 if (slots[slotIndex] == 0) {
                     slots[slotIndex] =
                             ((long) hash << Integer.SIZE) + ((long) chunkIndex << CHUNK_BIT_COUNT) + offset + 1;
-                    consumer.acceptRecord(textHash, group,
-                            chunk.bytes,
-                            offset + HEADER_BYTES,
-                            length);
+                    consumer.acceptRecord(textHash, group, chunk.bytes, offset + HEADER_BYTES, length);
                 }
             }
         }

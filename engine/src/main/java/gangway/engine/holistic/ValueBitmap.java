@@ -28,7 +28,6 @@ final class ValueBitmap implements GroupedValues {
     /** Whether the values are small integers that number themselves, so that {@link #values} is unused. */
     private boolean areValuesIds;
 
-    
     private int idCount;
 
     /** Has the bit {@code valueId << groupBitCount | group} of each entry. */
@@ -92,8 +91,12 @@ final class ValueBitmap implements GroupedValues {
 
     @Override
     public void readEntries(boolean needsValues, GroupedRowConsumer consumer) {
-        readBitmap(bitmap, groupBitCount, entryCount, (groups, ids, count) ->
-                consumer.addValues(groups, needsValues ? decodeIds(ids, count) : new Vector[0], count));
+        readBitmap(
+                bitmap,
+                groupBitCount,
+                entryCount,
+                (groups, ids, count) ->
+                        consumer.addValues(groups, needsValues ? decodeIds(ids, count) : new Vector[0], count));
     }
 
     @Override
@@ -113,7 +116,9 @@ final class ValueBitmap implements GroupedValues {
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             allBits |= newValues[rowIndex];
         }
-        if (allBits < 0 || allBits >= Integer.MAX_VALUE || isTooSparse(Math.max(idCount, (int) allBits + 1), newGroupBitCount)) {
+        if (allBits < 0
+                || allBits >= Integer.MAX_VALUE
+                || isTooSparse(Math.max(idCount, (int) allBits + 1), newGroupBitCount)) {
             return false;
         }
         Codes.narrowCodes(newValues, rowCount, valueIds);

@@ -34,7 +34,6 @@ public final class BatchSorter {
     public static final int BYTES_PER_ROW = 40;
     /** Strings that tie in this many images are compared directly, which bounds the recursion depth. */
     private static final int MAX_TEXT_DEPTH = 16;
-    
 
     private static final int NO_DIFFERENCE = Integer.MAX_VALUE;
 
@@ -64,7 +63,8 @@ public final class BatchSorter {
             Batch batch,
             int[] rows,
             int count,
-            Scope scope, SortBuffers buffers,
+            Scope scope,
+            SortBuffers buffers,
             Runnable checkpoint) {
         this.types = types;
         this.batch = batch;
@@ -139,7 +139,9 @@ public final class BatchSorter {
     private void sortValues(SortKey key, Vector column) {
         long inversion = KeyImages.getInversion(key);
         if (column instanceof LongVector || column instanceof DoubleVector) {
-            sortByImages(column.nulls(), (start, end) -> KeyImages.computeImages(column, rows, start, end, 0, inversion, images));
+            sortByImages(
+                    column.nulls(),
+                    (start, end) -> KeyImages.computeImages(column, rows, start, end, 0, inversion, images));
         } else if (column instanceof DictionaryVector(int[] codes, Dictionary dictionary, boolean[] nulls)
                 && dictionary.getSize() <= (count - runs.getStarts().cardinality()) / 2) {
             int[] ranks = rankEntries(dictionary);
@@ -177,14 +179,16 @@ public final class BatchSorter {
         WideImages wide = WideImages.createIfPossible(column, rows, count);
         if (wide != null) {
             sortByWord(wide.upperWord(), inversion);
-            
+
             sortByWord(wide.lowerWord(), inversion);
         }
         return wide != null;
     }
 
     private void sortByWord(IntToLongFunction wordOfRow, long inversion) {
-        sortByImages(null, (start, end) -> { for (int index = start; index < end; index++) { images[index] = wordOfRow.applyAsLong(rows[index]) ^ inversion;
+        sortByImages(null, (start, end) -> {
+            for (int index = start; index < end; index++) {
+                images[index] = wordOfRow.applyAsLong(rows[index]) ^ inversion;
             }
         });
     }

@@ -93,13 +93,14 @@ final class ParallelSort {
                 batch,
                 rows,
                 rows.length,
-                new BatchSorter.Scope(Math.clamp((long) startPosition - rangeStart, 0, rows.length), Math.clamp((long) endPosition - rangeStart, 0, rows.length), 0),
+                new BatchSorter.Scope(
+                        Math.clamp((long) startPosition - rangeStart, 0, rows.length),
+                        Math.clamp((long) endPosition - rangeStart, 0, rows.length),
+                        0),
                 buffers,
                 driver::checkpoint);
         runStarts.get(rangeStart, rangeEnd).stream().forEach(sorter::startRun);
         sorter.sortByKeys(keys);
         System.arraycopy(rows, 0, order, rangeStart, rows.length);
     }
-
-    
 }

@@ -68,7 +68,8 @@ final class ThresholdFilter {
         }
         boolean[] nulls = column.nulls();
         if (nulls != null) {
-            FlagLoops.replaceFlagged(images, nulls, batch.rowCount(), firstKey.isNullsFirst() ? Long.MIN_VALUE : Long.MAX_VALUE, images);
+            FlagLoops.replaceFlagged(
+                    images, nulls, batch.rowCount(), firstKey.isNullsFirst() ? Long.MIN_VALUE : Long.MAX_VALUE, images);
         }
         candidates.selectAll(batch.rowCount()).retainBetween(images, Long.MIN_VALUE, maximum);
         System.arraycopy(candidates.getRows(), 0, selection, 0, candidates.getCount());
@@ -80,8 +81,9 @@ final class ThresholdFilter {
         long sign = firstKey.isDescending() ? -1 : 1;
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             int start = text.getStart(rowIndex);
-            images[rowIndex] = sign * ComparisonLoops.compareRanges(
-                    text.bytes(), start, text.getEnd(rowIndex) - start, paddedBound, 0, bound.getLength(0));
+            images[rowIndex] = sign
+                    * ComparisonLoops.compareRanges(
+                            text.bytes(), start, text.getEnd(rowIndex) - start, paddedBound, 0, bound.getLength(0));
         }
     }
 }

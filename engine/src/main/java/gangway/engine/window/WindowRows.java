@@ -106,8 +106,6 @@ record WindowRows(RowPages pages, BitSet partitionStarts, BitSet peerStarts) {
         return new LongVector(partitionIds, null);
     }
 
-    
-
     /** Marks the position that each row of {@code batch} is about to take, if the row differs from its predecessor. */
     private void markChanges(RowComparator order, @Nullable Batch previousRow, Batch batch, BitSet starts) {
         int position = pages.getRowCount();
