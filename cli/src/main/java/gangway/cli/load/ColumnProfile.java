@@ -52,6 +52,7 @@ final class ColumnProfile {
     final ConventionEvidence<DecimalMark> decimalMarks = new ConventionEvidence<>(DecimalMark.class);
     final ConventionEvidence<DateOrder> dateOrders = new ConventionEvidence<>(DateOrder.class);
     private final Set<String> units = new HashSet<>();
+    private final OutlineEvidence outline = new OutlineEvidence();
     private Kind kind = Kind.EMPTY;
     /** Whether every value is a plain decimal, an ISO date or timestamp, or a boolean. */
     private boolean isCanonical = true;
@@ -90,6 +91,7 @@ final class ColumnProfile {
 
     /** Records the UTF-8 field from {@code start} up to {@code end}. */
     void observeValue(byte[] bytes, int start, int end, long lineNumber) {
+        outline.observeValue(bytes, start, end);
         Kind valueKind = classifyCommonValue(bytes, start, end, lineNumber);
         if (valueKind == kind || valueKind == Kind.EMPTY) {
             return;
@@ -161,7 +163,7 @@ final class ColumnProfile {
 
     DataType inferType(DecimalMark mark, @Nullable DateOrder statedOrder) {
         boolean isCertain = hasCertainValue || kind == Kind.EMPTY || (kind == Kind.DATE && statedOrder != null);
-        if (hasIdentifier || !isCertain) {
+        if (hasIdentifier || outline.isOutline() || !isCertain) {
             return DataType.TEXT;
         }
         return switch (kind) {

@@ -63,6 +63,7 @@ class SourceFileTest {
             a;b~1,234;2,5 => => a numeric(38,3), b numeric(38,1) / 1.234|2.5
             id,lat~1,53.551 => => id bigint, lat numeric(38,3) / 1|53.551
             a,b,c,d,e~0901.21,NO,01-15-03,NAN,+49 => => a text, b text, c text, d text, e text / 0901.21|NO|01-15-03|NAN|+49
+            a,b,c~1.1,1.1,1.5~1.10,1.10,1.50~2,1.05,2.10 => => a text, b numeric(38,2), c numeric(38,2) / 1.1|1.10|1.50 / 1.10|1.10|1.50 / 2|1.05|2.10
             a;b;c~-01,5;4010-10-01;192.168.100.200 => => a text, b text, c text / -01,5|4010-10-01|192.168.100.200
             id,zip~1,="01067"~2,="20095" => => id bigint, zip text / 1|01067 / 2|20095
             Report,,~Period:,January,~id,name,amount~1,a,7 => => id bigint, name text, amount bigint / 1|a|7
