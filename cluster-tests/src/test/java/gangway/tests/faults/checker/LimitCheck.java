@@ -37,7 +37,11 @@ final class LimitCheck {
                     .forEach(reservations ->
                             checkWorker(reservations, "ledger", read.call().endMillis()));
         }
-        for (WorkerRead read : history.listSuccesses(WorkerRead.class)) {
+        List<WorkerRead> workerReads = history.listSuccesses(WorkerRead.class);
+        if (workerReads.stream().noneMatch(read -> read.peakRunningThreads() > 0)) {
+            report.addViolation(Promise.P1, "unchecked: no read of the workers' counters saw a running thread");
+        }
+        for (WorkerRead read : workerReads) {
             if (read.peakRunningThreads() > limits.threadLimit()) {
                 report.addViolation(Promise.P1, "a team ran more threads than its limit: " + read);
             }

@@ -135,7 +135,7 @@ record ReadClients(HistoryFile history, TicketClient tickets, AnswerChecker answ
     void readWorkerCounters(SqlSession session, List<String> teams) {
         String sql = """
                 SELECT (SELECT max(peak_running_threads) FROM gangway.worker_threads
-                        WHERE team IN ('gangway_compaction', 'gangway_rewrite', '%s')),
+                        WHERE starts_with(team, 'gangway_') OR team IN ('%s')),
                        (SELECT max(violation_count) FROM gangway.workers)""".formatted(String.join("', '", teams));
         Reply<List<int[]>> reply = session.queryRows(sql, row -> new int[] {row.getInt(1), row.getInt(2)});
         int[] counters = reply.call().hasSucceeded() ? reply.value().getFirst() : new int[2];
