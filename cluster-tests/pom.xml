@@ -41,6 +41,10 @@
         <configuration>
           <!-- One test class, with its own cluster, for every eight cores. -->
           <forkCount>0.125C</forkCount>
+          <environmentVariables>
+            <!-- Most clusters end before a warm-up could pay off. -->
+            <GANGWAY_WARM_UP>false</GANGWAY_WARM_UP>
+          </environmentVariables>
         </configuration>
       </plugin>
     </plugins>

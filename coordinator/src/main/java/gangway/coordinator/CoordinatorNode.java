@@ -17,14 +17,15 @@ import gangway.coordinator.session.SessionManager;
 import gangway.coordinator.state.CoordinatorServices;
 import gangway.coordinator.state.SessionMemory;
 import gangway.coordinator.system.SystemTables;
+import gangway.coordinator.warmup.CoordinatorWarmUp;
 import gangway.node.NodeConfig;
 import gangway.node.RegistrationMonitor;
 import gangway.node.credentials.Credentials;
 import gangway.planner.Planner;
 import gangway.rpc.RpcEndpoint;
+import gangway.rpc.query.WarmUpScript;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
 
 /** A running coordinator. */
 public final class CoordinatorNode implements AutoCloseable {
@@ -48,9 +49,11 @@ public final class CoordinatorNode implements AutoCloseable {
     private void startServices(NodeConfig config, int sqlPort, int httpPort, Duration stopTimeout) throws IOException {
         Planner planner = new Planner();
         resources.register(planner::close);
-        CompletableFuture<Void> warmUp = CompletableFuture.runAsync(() -> PlannerWarmUp.planStatements(planner));
+
         RpcEndpoint endpoint = RpcEndpoint.bind(config);
         resources.register(endpoint::close);
+        CoordinatorWarmUp warmUp = new CoordinatorWarmUp(endpoint);
+        resources.register(warmUp::close);
         QueryService queries = new QueryService(config, endpoint);
         resources.register(queries::close);
         SessionDirectory directory = new SessionDirectory(config.name(), queries.getControlPlane(), endpoint);
@@ -79,7 +82,13 @@ public final class CoordinatorNode implements AutoCloseable {
         Compactor compactor = new Compactor(config.name(), queries.getControlPlane(), queries::submitQuery);
         resources.register(compactor::close);
         queries.getTimer().schedulePeriodic(Compactor.CHECK_INTERVAL, compactor::startPass);
-        warmUp.join();
+        warmUp.awaitClassLoading();
+        if (WarmUpScript.IS_ENABLED) {
+            resources.register(Thread.ofPlatform()
+                    .name("warm-up")
+                    .daemon()
+                    .start(() -> warmUp.runRounds(() -> queries.getQueryCount() > 0))::interrupt);
+        }
         sqlServer.start(sessions, authenticator, credentials == null ? null : credentials.sslContext());
         QueueHistory history = new QueueHistory();
         resources.register(Thread.startVirtualThread(() -> history.runSampler(queries.getControlPlane()))::interrupt);

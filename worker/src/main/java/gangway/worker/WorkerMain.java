@@ -5,6 +5,7 @@ import gangway.node.NodeConfig;
 import gangway.node.PlannedStop;
 import gangway.node.options.ByteSizeConverter;
 import gangway.node.options.StartupException;
+import gangway.worker.scheduler.CpuScheduler;
 import java.io.IOException;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -61,7 +62,7 @@ public final class WorkerMain extends NodeCommand {
         }
         // The JDK reads this property when the first virtual thread is created.
         System.setProperty("jdk.virtualThreadScheduler.parallelism", Integer.toString(coreCount + SPARE_CARRIER_COUNT));
-        return WorkerNode.start(config, options, reason -> {
+        return WorkerNode.start(config, options, new CpuScheduler(coreCount), reason -> {
             LoggerFactory.getLogger(WorkerMain.class).error("The worker cannot join the cluster: {}", reason);
             Runtime.getRuntime().halt(1);
         });

@@ -47,8 +47,10 @@ public final class WorkerNode implements AutoCloseable {
     private final ThreadAccounting threads;
     private final QueryRegistry queries;
     private final RegistrationMonitor registrationMonitor;
+    private final WorkerWarmUp warmUp;
 
-    private WorkerNode(NodeConfig config, WorkerOptions options, Consumer<String> onFatalError) throws IOException {
+    private WorkerNode(NodeConfig config, WorkerOptions options, CpuScheduler scheduler, Consumer<String> onFatalError)
+            throws IOException {
         stopTimeout = options.stopTimeout();
         Path directory = config.dataDirectory();
         MembershipFile membership = new MembershipFile(directory.resolve("membership"), config.name());
@@ -77,7 +79,7 @@ public final class WorkerNode implements AutoCloseable {
                 config.managers().stream().map(NodeAddress::toString).toList());
         long cacheBytes = options.memoryBytes() / DimensionCache.MEMORY_DIVISOR;
         TaskServices services = new TaskServices(
-                new CpuScheduler(options.coreCount()),
+                scheduler,
                 new MemoryPool(options.memoryBytes() - cacheBytes, options.threadCapacity()),
                 new DimensionCache(cacheBytes),
                 spoolSpace,
@@ -98,7 +100,7 @@ public final class WorkerNode implements AutoCloseable {
                         try {
                             membership.storeClusterId(clusterId);
                             registration.complete(workerIndex);
-                            LOG.info("Registered with worker index {}", workerIndex);
+                            LOG.info("Registered with worker index {} as {}", workerIndex, config.name());
                         } catch (IOException exception) {
                             onFatalError.accept("could not store the cluster id: " + exception);
                         }
@@ -109,12 +111,14 @@ public final class WorkerNode implements AutoCloseable {
                         onFatalError.accept(reason);
                     }
                 });
+        warmUp = new WorkerWarmUp(config, options, endpoint, scheduler, queries);
     }
 
     /** Starts a worker. {@code onFatalError} receives the reason if it can't be a member of the cluster. */
-    public static WorkerNode start(NodeConfig config, WorkerOptions options, Consumer<String> onFatalError)
+    public static WorkerNode start(
+            NodeConfig config, WorkerOptions options, CpuScheduler scheduler, Consumer<String> onFatalError)
             throws IOException {
-        WorkerNode node = new WorkerNode(config, options, onFatalError);
+        WorkerNode node = new WorkerNode(config, options, scheduler, onFatalError);
         PeerConnector connector = new PeerConnector(node.endpoint);
         node.endpoint.start();
         node.timer.schedulePeriodic(PeerConnector.CONNECT_INTERVAL, connector::openConnections);
@@ -131,7 +135,10 @@ public final class WorkerNode implements AutoCloseable {
     @Override
     public void close() throws IOException {
         queries.announceStop();
-        PlannedStop.waitUntil(() -> queries.isIdle(STOP_NOTICE_PERIOD), stopTimeout);
+        warmUp.close();
+        if (stopTimeout.isPositive()) {
+            PlannedStop.waitUntil(() -> queries.isIdle(STOP_NOTICE_PERIOD), stopTimeout);
+        }
         registrationMonitor.close();
         timer.close();
         endpoint.close();

@@ -157,11 +157,10 @@ public final class LocalCluster {
     private static Process launchProcess(LocalNode node, List<String> command) throws IOException {
         File logFile = new File(node.logFile());
         Files.createDirectories(logFile.toPath().getParent());
-        ProcessBuilder builder =
-                new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(Redirect.appendTo(logFile));
-        // By default glibc keeps up to 8 malloc arenas for each core of the machine, in every process.
-        builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
-        return builder.start();
+        return new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(Redirect.appendTo(logFile))
+                .start();
     }
 
     private static void stopNodes(List<LocalNode> nodes) throws InterruptedException {

@@ -3,21 +3,17 @@ package gangway.cli.cluster;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
-import com.google.common.base.CharMatcher;
-import com.google.common.base.Splitter;
 import gangway.cli.cluster.NodeResources.Machine;
 import gangway.control.protocol.Timeouts;
+import gangway.rpc.query.WarmUpScript;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Builds the {@code java} command that runs one node of a local cluster. */
+/** Builds the call of {@code bin/run-node} for one node of a local cluster. It adds only what follows from sharing a machine. */
 final class NodeCommandLine {
     private static final long MAX_INITIAL_HEAP_BYTES = 1L << 30;
     private static final long INITIAL_WORKER_HEAP_BYTES = 3L << 30;
-
-    /** Huge pages would add too much to the resident memory of hundreds of small nodes. */
-    private static final long MIN_HUGE_PAGE_HEAP_BYTES = 1L << 30;
 
     /** With a carrier thread per core, a coordinator wakes one for nearly every event. See journal/jvm-options.md. */
     private static final int CORES_PER_CARRIER = 4;
@@ -43,9 +39,10 @@ final class NodeCommandLine {
     static List<String> buildCommand(ClusterFile cluster, LocalNode node, List<String> extraJvmOptions) {
         NodeCommandLine commandLine = new NodeCommandLine(cluster, node);
         commandLine.addPriority();
+        commandLine.addEnvironment();
         commandLine.addJvmOptions();
         commandLine.words.addAll(extraJvmOptions);
-        commandLine.addMainClass();
+        commandLine.words.add("--");
         commandLine.addNodeOptions();
         return commandLine.words;
     }
@@ -65,63 +62,44 @@ final class NodeCommandLine {
         }
     }
 
-    private void addJvmOptions() {
-        Path configDirectory = Path.of(System.getProperty("gangway.home"), "conf");
-        addWords(Path.of(System.getProperty("java.home"), "bin", "java"), "@" + configDirectory.resolve("jvm.options"));
-        if (node.role() != NodeRole.MANAGER) {
-            addWords("@" + configDirectory.resolve("engine-jvm.options"));
-            addWords("@" + configDirectory.resolve(node.role() + "-jvm.options"));
-        }
-        boolean isParallel = resources.coreCount() > 2;
-        addWords(
-                "-XX:ActiveProcessorCount=" + Math.max(2, resources.coreCount()),
-                "-Xms"
-                        + formatSize(
-                                isParallel && node.role() == NodeRole.WORKER
-                                        ? Math.min(resources.heapBytes(), INITIAL_WORKER_HEAP_BYTES)
-                                        : Math.min(resources.heapBytes() / 4, MAX_INITIAL_HEAP_BYTES)),
-                "-Xmx" + formatSize(resources.heapBytes()));
-        if (isParallel) {
-            addWords("-XX:+UseParallelGC");
-        } else {
-            addWords("-XX:-UseParallelGC", "-XX:+UseSerialGC", "-XX:-AlwaysTenure", "-XX:MaxTenuringThreshold=15");
-        }
-        // A huge page can take milliseconds to allocate, which would lengthen the serial collector's pauses most.
-        boolean usesHugePages = isParallel && resources.heapBytes() >= MIN_HUGE_PAGE_HEAP_BYTES;
-        addWords(usesHugePages ? "-XX:+UseTransparentHugePages" : "-XX:-UseTransparentHugePages");
-        addRoleOptions(configDirectory);
-        int timeoutFactor = cluster.settings().workerCount() / (WORKERS_PER_CORE * machine.coreCount());
-        addWords("-D%s=%s".formatted(Timeouts.WORKER_TIMEOUT_FACTOR_PROPERTY, Math.max(1, timeoutFactor)));
-        for (String variable :
-                List.of("GANGWAY_JAVA_OPTIONS", "GANGWAY_" + node.role().name() + "_JAVA_OPTIONS")) {
-            words.addAll(Splitter.on(CharMatcher.whitespace())
-                    .omitEmptyStrings()
-                    .splitToList(System.getenv().getOrDefault(variable, "")));
+    /** Workers that share cores would never have enough idle time for their warm-ups. */
+    private void addEnvironment() {
+        addWords("env", "JAVA_HOME=" + System.getProperty("java.home"));
+        if (hasSharedCores()) {
+            addWords(WarmUpScript.ENABLING_VARIABLE + "=false");
         }
     }
 
-    /**
-     * Limits the C2 compiler, which takes its CPU time from the workers here. For code that runs once per query, it pays
-     * off only after about 100,000 queries. See journal/control-path-cost.md.
-     */
-    private void addRoleOptions(Path configDirectory) {
+    private void addJvmOptions() {
+        boolean isStandardWorker = node.role() == NodeRole.WORKER && !hasSharedCores();
+        String profile = node.role() != NodeRole.WORKER
+                ? node.role().toString()
+                : isStandardWorker ? "standard-worker" : "shared-core-worker";
+        addWords(Path.of(System.getProperty("gangway.home"), "bin", "run-node"), getLibraryDirectory(), profile);
+        long initialHeapBytes = isStandardWorker
+                ? Math.min(resources.heapBytes(), INITIAL_WORKER_HEAP_BYTES)
+                : Math.min(resources.heapBytes() / 4, MAX_INITIAL_HEAP_BYTES);
+        addWords("-Xms" + formatSize(initialHeapBytes), "-Xmx" + formatSize(resources.heapBytes()));
+        addWords("-XX:ActiveProcessorCount=" + Math.max(2, resources.coreCount()));
+        int timeoutFactor = cluster.settings().workerCount() / (WORKERS_PER_CORE * machine.coreCount());
+        addWords("-D%s=%s".formatted(Timeouts.WORKER_TIMEOUT_FACTOR_PROPERTY, Math.max(1, timeoutFactor)));
+        addRoleOptions();
+    }
+
+    private boolean hasSharedCores() {
+        return cluster.settings().workerCount() >= machine.coreCount();
+    }
+
+    private void addRoleOptions() {
         switch (node.role()) {
+            // C2 takes its CPU time from the workers here, and pays off only after about 100,000 queries. See
+            // journal/control-path-cost.md.
             case MANAGER -> addWords("-XX:TieredStopAtLevel=1");
             case COORDINATOR -> {
-                addCompilerDirectives(configDirectory.resolve("coordinator-compiler-directives.json"));
-                // An excluded method keeps its slow profiling code until it reaches the threshold of C2.
-                addWords("-XX:Tier4InvocationThreshold=250", "-XX:Tier3InvokeNotifyFreqLog=8");
                 int carrierCount = Math.max(2, resources.coreCount() / CORES_PER_CARRIER);
                 addWords("-Djdk.virtualThreadScheduler.parallelism=" + carrierCount);
             }
             case WORKER -> {
-                if (cluster.settings().workerCount() > machine.coreCount()) {
-                    addCompilerDirectives(configDirectory.resolve("shared-core-compiler-directives.json"));
-                    // Otherwise each worker generates and compiles a class for every frequently used method handle.
-                    addWords("-Djava.lang.invoke.MethodHandle.CUSTOMIZE_THRESHOLD=-1");
-                } else {
-                    addCompilerDirectives(configDirectory.resolve("worker-compiler-directives.json"));
-                }
                 if (cluster.settings().workerCount() >= C1_ONLY_WORKERS_PER_CORE * machine.coreCount()) {
                     // The vector size selects the scalar loops, because the Vector API is fast only with C2.
                     addWords("-XX:TieredStopAtLevel=1", "-XX:MaxVectorSize=16");
@@ -130,16 +108,6 @@ final class NodeCommandLine {
                 }
             }
         }
-    }
-
-    private void addCompilerDirectives(Path file) {
-        addWords("-XX:+UnlockDiagnosticVMOptions", "-XX:CompilerDirectivesFile=" + file);
-    }
-
-    private void addMainClass() {
-        String jarName = "gangway-%s-%s.jar"
-                .formatted(node.role(), getClass().getPackage().getImplementationVersion());
-        addWords("-cp", getLibraryDirectory().resolve(jarName), node.role().getMainClass());
     }
 
     private void addNodeOptions() {

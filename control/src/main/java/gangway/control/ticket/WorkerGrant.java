@@ -17,4 +17,19 @@ public record WorkerGrant(
         int threadCount,
         long fence,
         boolean hasSpacePriority,
-        long waitMillis) {}
+        long waitMillis) {
+    public WorkerGrant withGrantIndex(long newGrantIndex) {
+        return new WorkerGrant(
+                newGrantIndex,
+                ticketId,
+                coordinatorId,
+                team,
+                threadLimit,
+                teamWeight,
+                workerIndex,
+                threadCount,
+                fence,
+                hasSpacePriority,
+                waitMillis);
+    }
+}

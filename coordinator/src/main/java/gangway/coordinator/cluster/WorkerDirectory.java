@@ -10,6 +10,7 @@ import gangway.node.NodeTimer;
 import gangway.rpc.RpcEndpoint;
 import gangway.rpc.query.ConnectPeers;
 import gangway.rpc.query.LinkMonitor;
+import gangway.rpc.query.WarmUpScript;
 import gangway.rpc.query.WorkerStatus;
 import gangway.transport.NodeAddress;
 import java.time.Duration;
@@ -70,14 +71,14 @@ public final class WorkerDirectory {
     }
 
     public void onTick() {
-        if (usesTls) {
+        if (usesTls || WarmUpScript.IS_ENABLED) {
             connectNewWorkers();
         }
         links.sendReport(health.updateEvidence(
                 links.findUnreachableWorkers(), catalog.get().workers(), NodeTimer.readClockMillis()));
     }
 
-    /** Connects to the next workers that have registered, and has each connect to those that registered before it. */
+    /** Connects to the next workers that have registered, offers them a warm-up, and with TLS has each connect to the earlier ones. */
     private void connectNewWorkers() {
         List<Worker> workers = catalog.get().workers().stream()
                 .filter(Worker::isAlive)
@@ -87,8 +88,12 @@ public final class WorkerDirectory {
                 .filter(worker -> worker.registrationIndex() <= connectedRegistrationIndex)
                 .count();
         for (int index = firstIndex; index < Math.min(workers.size(), firstIndex + CONNECTIONS_PER_TICK); index++) {
-            List<Worker> peers = workers.subList(0, workers.size() <= MAX_FULL_MESH_WORKER_COUNT ? index : 0);
+            List<Worker> peers =
+                    workers.subList(0, usesTls && workers.size() <= MAX_FULL_MESH_WORKER_COUNT ? index : 0);
             endpoint.send(getAddress(workers.get(index)), new ConnectPeers(Lists.transform(peers, this::getAddress)));
+            if (WarmUpScript.IS_ENABLED) {
+                endpoint.send(getAddress(workers.get(index)), new WarmUpScript.Offer());
+            }
             connectedRegistrationIndex = workers.get(index).registrationIndex();
         }
     }

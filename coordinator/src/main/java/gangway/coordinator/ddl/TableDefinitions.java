@@ -26,7 +26,7 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /** Validates the columns and the distribution that a statement gives a table. */
-final class TableDefinitions {
+public final class TableDefinitions {
     private static final int MAX_COLUMN_COUNT = 1600;
     private static final int MAX_SHARD_COUNT = 4096;
     /** Lets a table of a small cluster spread over workers that are added later. */
@@ -56,7 +56,7 @@ final class TableDefinitions {
     }
 
     /** Returns the columns of a relation that a query defines. {@code columnNames} renames the leading ones. */
-    static List<ColumnDefinition> deriveColumns(
+    public static List<ColumnDefinition> deriveColumns(
             List<OutputColumn> outputs, List<String> columnNames, UnaryOperator<DataType> typeMapping) {
         if (columnNames.size() > outputs.size()) {
             throw new SqlException(SqlState.SYNTAX_ERROR, "too many column names were specified");
@@ -74,7 +74,7 @@ final class TableDefinitions {
     }
 
     /** The scale that the analyzer derives for an expression must not round the values that are inserted later. */
-    static DataType toStoredType(DataType type) {
+    public static DataType toStoredType(DataType type) {
         if (type.elementType() != null) {
             return DataType.ofArray(toStoredType(type.elementType()));
         }
@@ -113,7 +113,7 @@ final class TableDefinitions {
         constraint.columnNames().forEach(name -> CatalogView.requireColumnIndex(table, name));
     }
 
-    static Distribution createDistribution(
+    public static Distribution createDistribution(
             SchemaStatement.TableLayout layout, List<ColumnDefinition> columns, Catalog catalog) {
         int workerCount = Math.max(
                 1, (int) catalog.workers().stream().filter(Worker::isActive).count());

@@ -131,7 +131,8 @@ final class Attempt {
     void startRun(QuerySpecification specification, SplitRun next) {
         next.spool().setRevocationListener(error -> fail(new FailureCause.SpaceShortage(error)));
         int splitIndex = tracker.getNextSplitIndex();
-        StartMessages startMessages = new StartMessages(specification, next);
+        StartMessages startMessages =
+                new StartMessages(specification, next.plan(), next.readCatalog(), next.input() != null);
         if (next.plan().equals(plan)
                 && splitIndex == 0
                 && plan.findWrite() == null
@@ -139,7 +140,7 @@ final class Attempt {
             relay.addTinyExchanges(grant.grantIndex(), plan.stages());
         }
         List<StartQuery> messages =
-                startMessages.createMessages(grant, splitIndex, next.isLast(), this::getAddress, relay);
+                startMessages.createMessages(grant, splitIndex, next.isLast(), this::getAddress, relay::isRelayed);
         synchronized (this) {
             if (tracker.getFailure() != null) {
                 return;

@@ -31,6 +31,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Binds a plan to the catalog version of its grant, and divides it into one start message per worker. */
@@ -72,11 +73,11 @@ final class StartMessages {
         }
     }
 
-    StartMessages(QuerySpecification specification, SplitRun run) {
+    StartMessages(QuerySpecification specification, DistributedPlan plan, Catalog catalog, boolean hasInput) {
         this.specification = specification;
-        plan = run.plan();
-        catalog = run.readCatalog();
-        hasInput = run.input() != null;
+        this.plan = plan;
+        this.catalog = catalog;
+        this.hasInput = hasInput;
         for (Stage stage : plan.stages()) {
             TaskStreams[] streams = new TaskStreams[stage.workers().length];
             Arrays.setAll(streams, _ -> new TaskStreams());
@@ -110,7 +111,11 @@ final class StartMessages {
 
     /** Returns a message for each worker of {@code grant} that has a task. */
     List<StartQuery> createMessages(
-            Grant grant, int splitIndex, boolean isLastSplit, IntFunction<NodeAddress> workers, StreamRelay relay) {
+            Grant grant,
+            int splitIndex,
+            boolean isLastSplit,
+            IntFunction<NodeAddress> workers,
+            IntPredicate isRelayed) {
         Map<Integer, List<TaskAssignment>> tasksByWorker = new HashMap<>();
         for (Task task : plan.tasks()) {
             tasksByWorker.computeIfAbsent(task.worker(), _ -> new ArrayList<>()).add(bindTask(task));
@@ -127,7 +132,7 @@ final class StartMessages {
                         isLastSplit,
                         encodedPlan,
                         tasks,
-                        collectPeerAddresses(tasks, workers, relay),
+                        collectPeerAddresses(tasks, workers, isRelayed),
                         tasksByWorker.size(),
                         plan.estimatedCpuNanos() / tasksByWorker.size()));
             }
@@ -230,11 +235,11 @@ final class StartMessages {
     }
 
     private Map<Integer, NodeAddress> collectPeerAddresses(
-            List<TaskAssignment> tasks, IntFunction<NodeAddress> workers, StreamRelay relay) {
+            List<TaskAssignment> tasks, IntFunction<NodeAddress> workers, IntPredicate isRelayed) {
         List<int[]> peerGroups = new ArrayList<>();
         for (TaskAssignment task : tasks) {
             for (TaskAssignment.Exchange exchange : Iterables.concat(task.inputs(), List.of(task.output()))) {
-                if (!relay.isRelayed(exchange.exchangeId())) {
+                if (!isRelayed.test(exchange.exchangeId())) {
                     peerGroups.add(exchange.peerIndexes());
                 }
             }

@@ -4,16 +4,17 @@ import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.spi.ThrowableProxyUtil;
 import ch.qos.logback.core.LayoutBase;
 import ch.qos.logback.core.encoder.JsonEscapeUtil;
+import com.google.common.base.CharMatcher;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.util.StringJoiner;
-import java.util.regex.Pattern;
 
 /** Formats an event as one line of {@code key=value} pairs. Values are escaped, so none can forge a field or a line. */
 final class LogfmtLayout extends LayoutBase<ILoggingEvent> {
     private static final DateTimeFormatter TIME_FORMAT =
             new DateTimeFormatterBuilder().appendInstant(3).toFormatter();
-    private static final Pattern UNQUOTED_VALUE = Pattern.compile("[\\w.:-]+");
+    private static final CharMatcher UNQUOTED_CHARACTERS =
+            CharMatcher.inRange('a', 'z').or(CharMatcher.inRange('A', 'Z')).or(CharMatcher.anyOf("0123456789_.:-"));
 
     @Override
     public String doLayout(ILoggingEvent event) {
@@ -36,6 +37,8 @@ final class LogfmtLayout extends LayoutBase<ILoggingEvent> {
     private static String formatField(String key, Object value) {
         String text = String.valueOf(value);
         return key + "="
-                + (UNQUOTED_VALUE.matcher(text).matches() ? text : '"' + JsonEscapeUtil.jsonEscapeString(text) + '"');
+                + (!text.isEmpty() && UNQUOTED_CHARACTERS.matchesAllOf(text)
+                        ? text
+                        : '"' + JsonEscapeUtil.jsonEscapeString(text) + '"');
     }
 }

@@ -27,7 +27,19 @@ public sealed interface QueryMessage {
             Map<Integer, NodeAddress> peerAddresses,
             int workerCount,
             long estimatedCpuNanos)
-            implements QueryMessage {}
+            implements QueryMessage {
+        public StartQuery withGrantAndPeers(WorkerGrant newGrant, Map<Integer, NodeAddress> newPeerAddresses) {
+            return new StartQuery(
+                    newGrant,
+                    splitIndex,
+                    isLastSplit,
+                    encodedPlan,
+                    tasks,
+                    newPeerAddresses,
+                    workerCount,
+                    estimatedCpuNanos);
+        }
+    }
 
     /** Stops a grant, or prevents its start. */
     record CancelQuery(long grantIndex, int workerIndex) implements QueryMessage {}

@@ -122,7 +122,11 @@ public final class QueryRegistry {
 
     /** Returns whether no query runs, and none has started within {@code period}. */
     public boolean isIdle(Duration period) {
-        return queriesByGrantIndex.isEmpty() && lastStartMillis < NodeTimer.readClockMillis() - period.toMillis();
+        return queriesByGrantIndex.isEmpty() && !hasRecentStart(period);
+    }
+
+    public boolean hasRecentStart(Duration period) {
+        return lastStartMillis >= NodeTimer.readClockMillis() - period.toMillis();
     }
 
     public synchronized void requestReconciliation(long tableId) {

@@ -1,15 +1,10 @@
 package gangway.tests.faults.injector;
 
 import gangway.cli.cluster.NodeRole;
-import gangway.coordinator.CoordinatorMain;
-import gangway.manager.ManagerMain;
 import gangway.node.credentials.CredentialsGenerator;
 import gangway.tests.faults.workload.ClusterEndpoints;
 import gangway.tests.fixture.PortRange;
-import gangway.worker.WorkerMain;
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -49,9 +44,9 @@ public final class ProcessCluster implements AutoCloseable {
                                 getHost(index), getPort(index) + 1, getPort(index) + 2))
                         .toList(),
                 IsolatedHosts.IS_ENABLED ? this.directory.resolve("credentials") : null);
-        defineNodes(NodeRole.MANAGER, ManagerMain.class, shape.managerCount());
-        defineNodes(NodeRole.COORDINATOR, CoordinatorMain.class, COORDINATOR_COUNT);
-        defineNodes(NodeRole.WORKER, WorkerMain.class, shape.workerCount());
+        defineNodes(NodeRole.MANAGER, shape.managerCount());
+        defineNodes(NodeRole.COORDINATOR, COORDINATOR_COUNT);
+        defineNodes(NodeRole.WORKER, shape.workerCount());
         Runtime.getRuntime().addShutdownHook(shutdownHook);
     }
 
@@ -114,7 +109,7 @@ public final class ProcessCluster implements AutoCloseable {
         return nodes.stream().filter(node -> node.name.equals(name)).findFirst().orElseThrow();
     }
 
-    private void defineNodes(NodeRole role, Class<?> mainClass, int nodeCount) throws IOException {
+    private void defineNodes(NodeRole role, int nodeCount) throws IOException {
         String managers = IntStream.range(0, shape.managerCount())
                 .mapToObj(index -> getHost(index) + ":" + getPort(index))
                 .collect(Collectors.joining(","));
@@ -122,17 +117,15 @@ public final class ProcessCluster implements AutoCloseable {
             String name = role + "-" + roleIndex;
             String host = getHost(nodes.size());
             int port = getPort(nodes.size());
-            List<String> command =
-                    new ArrayList<>(List.of(Commands.getJdkTool("java"), "@" + HOME.resolve("conf/jvm.options")));
-            if (role != NodeRole.MANAGER) {
-                command.add("@" + HOME.resolve("conf/engine-jvm.options"));
-                command.add("@" + HOME.resolve("conf/" + role + "-jvm.options"));
-            }
-            command.addAll(List.of("-XX:ActiveProcessorCount=2", "-XX:+UseSerialGC", "-Xms64m", "-Xmx1g"));
-            command.addAll(List.of("-XX:-UseParallelGC", "-XX:-AlwaysTenure", "-XX:MaxTenuringThreshold=15"));
+            List<String> command = new ArrayList<>(List.of(
+                    "env",
+                    "JAVA_HOME=" + System.getProperty("java.home"),
+                    HOME.resolve("bin/run-node").toString(),
+                    HOME.resolve("cli/target/lib").toString(),
+                    role == NodeRole.WORKER ? "shared-core-worker" : role.toString()));
+            command.addAll(List.of("-XX:ActiveProcessorCount=2", "-Xms64m", "-Xmx1g"));
             command.addAll(shape.jvmOptions());
-            command.addAll(
-                    List.of("-cp", findJar(role), mainClass.getName(), "--managers=" + managers, "--port=" + port));
+            command.addAll(List.of("--", "--managers=" + managers, "--port=" + port));
             command.addAll(
                     switch (role) {
                         case MANAGER -> List.of();
@@ -147,13 +140,6 @@ public final class ProcessCluster implements AutoCloseable {
                         "--credentials=" + endpoints.credentialsDirectory()));
             }
             nodes.add(new NodeProcess(name, role, host, directory, command));
-        }
-    }
-
-    private static String findJar(NodeRole role) throws IOException {
-        try (DirectoryStream<Path> jars =
-                Files.newDirectoryStream(HOME.resolve("cli/target/lib"), "gangway-" + role + "-*.jar")) {
-            return jars.iterator().next().toString();
         }
     }
 

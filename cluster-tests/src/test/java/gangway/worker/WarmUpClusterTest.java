@@ -1,0 +1,51 @@
+package gangway.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gangway.coordinator.warmup.CoordinatorWarmUp;
+import gangway.node.NodeConfig;
+import gangway.rpc.RpcEndpoint;
+import gangway.rpc.query.QueryReport;
+import gangway.rpc.query.WarmUpScript;
+import gangway.worker.scheduler.CpuScheduler;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** It is in this module because it needs a coordinator's planner, and has no throttle because a test machine is never idle. */
+final class WarmUpClusterTest {
+    private static final WorkerOptions OPTIONS =
+            new WorkerOptions(WarmUpScript.THREAD_COUNT, 2, 128 << 20, /* writesAuditLog= */ false, Duration.ZERO);
+
+    @Test
+    void runsEveryStatementAndLeavesNoFiles(@TempDir Path directory) throws Exception {
+        NodeConfig config = NodeConfig.createLocal("host", directory, List.of(), 0);
+        try (RpcEndpoint endpoint = RpcEndpoint.bind(config);
+                CoordinatorWarmUp _ = new CoordinatorWarmUp(endpoint);
+                WarmUpCluster cluster = new WarmUpCluster(config)) {
+            endpoint.start();
+            cluster.startWorkers(OPTIONS, new CpuScheduler(OPTIONS.coreCount()));
+            List<QueryReport> writeReports = new ArrayList<>();
+            for (WarmUpScript.Statement write : WorkerWarmUp.fetchStatements(
+                    endpoint, endpoint.getLocalAddress(), new WarmUpScript.WritesRequest())) {
+                writeReports.addAll(cluster.runStatement(write));
+            }
+            List<WarmUpScript.Statement> queries = WorkerWarmUp.fetchStatements(
+                    endpoint, endpoint.getLocalAddress(), new WarmUpScript.QueriesRequest(writeReports));
+
+            assertThat(queries).extracting(WarmUpScript.Statement::readsRows).contains(true, false);
+            for (int index = 0; index < queries.size(); index++) {
+                boolean hasScannedRows = cluster.runStatement(queries.get(index)).stream()
+                        .flatMap(report -> report.tasks().stream())
+                        .anyMatch(task -> task.scannedRowCount() > 0);
+                assertThat(hasScannedRows)
+                        .as("statement %s", index)
+                        .isEqualTo(queries.get(index).readsRows());
+            }
+        }
+        assertThat(directory).isEmptyDirectory();
+    }
+}

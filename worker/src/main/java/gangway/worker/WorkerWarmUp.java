@@ -1,0 +1,132 @@
+package gangway.worker;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import gangway.node.NodeConfig;
+import gangway.node.NodeTimer;
+import gangway.node.idle.IdleThrottle;
+import gangway.rpc.RpcEndpoint;
+import gangway.rpc.query.QueryReport;
+import gangway.rpc.query.WarmUpScript;
+import gangway.transport.NodeAddress;
+import gangway.worker.query.QueryRegistry;
+import gangway.worker.scheduler.CpuScheduler;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs generic statements in a {@link WarmUpCluster} after a start, so that the JVM has compiled the engine and touched its
+ * heap before the first real queries. It uses only idle CPU time. Thread-safe. See journal/warm-up.md.
+ */
+final class WorkerWarmUp implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(WorkerWarmUp.class);
+
+    /** Most of the gain comes in the first two rounds. The others bring the code that runs once per task to C2. */
+    private static final int ROUND_COUNT = 10;
+
+    private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(1);
+
+    /** The query memory of each temporary worker. It comes from the collector's headroom, not from the real worker's pool. */
+    private static final long MEMORY_BYTES = 128L << 20;
+
+    /** A worker with less heap beyond its {@code --memory} does not warm up. */
+    private static final long MIN_HEADROOM_BYTES = 1L << 30;
+
+    private final NodeConfig config;
+    private final WorkerOptions options;
+    private final RpcEndpoint endpoint;
+    private final CpuScheduler scheduler;
+    private final QueryRegistry realQueries;
+    private @Nullable Thread thread;
+    private boolean isClosed;
+
+    /** The warm-up starts with the first coordinator's offer. */
+    WorkerWarmUp(
+            NodeConfig config,
+            WorkerOptions options,
+            RpcEndpoint endpoint,
+            CpuScheduler scheduler,
+            QueryRegistry realQueries)
+            throws IOException {
+        this.config = config;
+        this.options = options;
+        this.endpoint = endpoint;
+        this.scheduler = scheduler;
+        this.realQueries = realQueries;
+        WarmUpCluster.deleteFiles(config);
+        endpoint.onMessage(WarmUpScript.Offer.class, (coordinator, _) -> acceptOffer(coordinator));
+    }
+
+    @Override
+    public void close() {
+        Thread startedThread;
+        synchronized (this) {
+            isClosed = true;
+            startedThread = thread;
+        }
+        if (startedThread != null) {
+            startedThread.interrupt();
+            Uninterruptibles.joinUninterruptibly(startedThread);
+        }
+    }
+
+    private synchronized void acceptOffer(NodeAddress coordinator) {
+        if (thread == null
+                && !isClosed
+                && Runtime.getRuntime().maxMemory() - options.memoryBytes() >= MIN_HEADROOM_BYTES) {
+            thread = Thread.ofPlatform().name("warm-up").daemon().start(() -> runWarmUp(coordinator));
+        }
+    }
+
+    private void runWarmUp(NodeAddress coordinator) {
+        long startMillis = NodeTimer.readClockMillis();
+        try (WarmUpCluster cluster = new WarmUpCluster(config)) {
+            IdleThrottle throttle =
+                    new IdleThrottle(() -> realQueries.hasRecentStart(IdleThrottle.MEASUREMENT_INTERVAL));
+            throttle.awaitIdleCpu();
+            cluster.startWorkers(
+                    new WorkerOptions(
+                            WarmUpScript.THREAD_COUNT,
+                            options.coreCount(),
+                            MEMORY_BYTES,
+                            /* writesAuditLog= */ false,
+                            Duration.ZERO),
+                    scheduler);
+            List<QueryReport> writeReports = new ArrayList<>();
+            for (WarmUpScript.Statement write :
+                    fetchStatements(endpoint, coordinator, new WarmUpScript.WritesRequest())) {
+                throttle.awaitIdleCpu();
+                writeReports.addAll(cluster.runStatement(write));
+            }
+            List<WarmUpScript.Statement> queries =
+                    fetchStatements(endpoint, coordinator, new WarmUpScript.QueriesRequest(writeReports));
+            for (int round = 0; round < ROUND_COUNT; round++) {
+                for (WarmUpScript.Statement query : queries) {
+                    // The loops over rows come first, since they cost a busy worker the most.
+                    for (int count = query.readsRows() ? 1 : 4 * (round - 1); count > 0; count--) {
+                        throttle.awaitIdleCpu();
+                        var _ = cluster.runStatement(query);
+                    }
+                }
+            }
+            LOG.info("The warm-up finished after {} ms", NodeTimer.readClockMillis() - startMillis);
+        } catch (InterruptedException | TimeoutException _) {
+            LOG.info("The warm-up ended early, because the worker is stopping or was busy");
+        } catch (IOException | ExecutionException | RuntimeException | OutOfMemoryError exception) {
+            LOG.warn("The warm-up failed, so the first queries will be slower", exception);
+        }
+    }
+
+    static List<WarmUpScript.Statement> fetchStatements(RpcEndpoint endpoint, NodeAddress coordinator, Object request)
+            throws ExecutionException, InterruptedException {
+        return endpoint.request(coordinator, request, WarmUpScript.class, REQUEST_TIMEOUT)
+                .get()
+                .statements();
+    }
+}
