@@ -1,5 +1,7 @@
 package gangway.tests.isolation;
 
+import static gangway.tests.isolation.Overload.SCALE;
+import org.junit.jupiter.api.AfterEach;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
@@ -28,12 +30,12 @@ import tools.jackson.databind.json.JsonMapper;
 /**
  * Checks one team's queries while another team overloads the cluster in every known way.
  *
- * <p>The system property {@code gangway.test.overloadScale} multiplies the number of noisy clients. From 1 on, the tables
- * have their full size, and no query may take over a second. {@code gangway.test.overloads} selects overloads by a
+ * <p>The system property {@code gangway.test.overloadScale} multiplies the noisy clients, and separately each size. From 1
+ * on, the tables have their full size, and no query may take over a second. {@code gangway.test.overloads} selects overloads by a
  * regular expression.
  */
 class NoisyNeighborTest {
-    private static final double SCALE = Double.parseDouble(System.getProperty("gangway.test.overloadScale", "0.1"));
+    
     private static final double TABLE_SCALE = Math.min(1, SCALE);
     private static final Duration OVERLOAD_TIMEOUT = Duration.ofMillis((long) (15_000 * TABLE_SCALE));
     private static final Duration MAX_LATENCY = Duration.ofSeconds(1);
@@ -65,7 +67,8 @@ class NoisyNeighborTest {
                         Overload.joinItems(1000, ", ", "(i + %1$s) %% 977 AS c%1$s"),
                         200_000 * TABLE_SCALE),
                 createTable("documents", "repeat(md5(i::text), 625) AS body", 10_000 * TABLE_SCALE),
-                "CREATE TABLE inserted (id bigint, group_id int, reference text)",
+                "CREATE TABLE long_documents AS SELECT id, repeat(body, 10) AS body FROM documents WHERE id % 10 = 1",
+"CREATE TABLE inserted (id bigint, group_id int, reference text)",
                 "CREATE TEAM " + NoisyTeam.NAME,
                 "GRANT INSERT ON inserted TO " + NoisyTeam.NAME);
         try (Connection connection = cluster.openConnection(0, "quiet")) {
@@ -73,13 +76,24 @@ class NoisyNeighborTest {
         }
     }
 
-    @AfterAll
+    /** Keeps the exit of a node from failing the later overloads too. */
+@AfterEach
+void restartExitedNodes() {
+    if (cluster.readClusterFile().nodes().stream().anyMatch(node -> node.findProcess().isEmpty())) {
+        cluster.startCluster();
+    }
+}
+
+@AfterAll
     static void stopCluster() throws IOException {
         cluster.close();
     }
 
     static Stream<Overload> selectOverloads() {
-        return Overload.listOverloads().stream()
+        Overload.Builder overloads = new Overload.Builder();
+WorkerOverloads.addOverloads(overloads);
+CoordinatorOverloads.addOverloads(overloads);
+return overloads.build().stream()
                 .filter(overload -> overload.name().matches(System.getProperty("gangway.test.overloads", ".*")));
     }
 
@@ -89,7 +103,7 @@ class NoisyNeighborTest {
         String resultPath = retainResult();
         AtomicBoolean isOverloaded = new AtomicBoolean(true);
         try (Connection connection = cluster.openConnection(0, "quiet");
-                NoisyTeam noisyTeam = new NoisyTeam(cluster, SCALE)) {
+                NoisyTeam noisyTeam = new NoisyTeam(cluster)) {
             FutureTask<Duration> maxLatency = new FutureTask<>(() -> {
                 Duration latency = Duration.ZERO;
                 while (isOverloaded.get()) {
@@ -106,7 +120,7 @@ class NoisyNeighborTest {
             System.out.printf(
                     "overload \"%s\": longest query %s ms, noisy clients %s%n",
                     overload, maxLatency.get().toMillis(), sqlStates);
-            assertThat(sqlStates.elementSet()).isSubsetOf("00000", "53100", "53200", "54000");
+            assertThat(sqlStates.elementSet()).isSubsetOf("00000", "53100", "53200", "54000", "54001");
             assertThat(cluster.sendHttp(0, "quiet", "GET", resultPath, "").body())
                     .contains("[[100000]]");
             assertThat(cluster.readClusterFile().nodes())

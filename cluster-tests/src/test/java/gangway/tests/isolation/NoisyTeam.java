@@ -34,28 +34,21 @@ final class NoisyTeam implements AutoCloseable {
     }
 
     private final TestCluster cluster;
-    private final double scale;
+    
     private final Queue<Connection> connections = new ConcurrentLinkedQueue<>();
     private final List<Future<?>> clients = new ArrayList<>();
     private final Multiset<String> sqlStates = ConcurrentHashMultiset.create();
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
 
-    NoisyTeam(TestCluster cluster, double scale) {
+    NoisyTeam(TestCluster cluster) {
         this.cluster = cluster;
-        this.scale = scale;
+        
     }
 
-    int scaleCount(int count) {
-        return (int) Math.ceil(count * scale);
-    }
-
-    /** Starts {@code clientCount} clients, times the scale, which each execute {@code sql} once. */
-    void startClients(int clientCount, String sql) {
-        startClients(clientCount, (statement, _) -> statement.execute(sql));
-    }
+    
 
     void startClients(int clientCount, Client client) {
-        IntStream.range(0, scaleCount(clientCount))
+        IntStream.range(0, clientCount)
                 .forEach(clientIndex -> clients.add(executor.submit(() -> {
                     try {
                         Connection connection = cluster.openConnection(0, NAME);
