@@ -203,7 +203,8 @@ public final class BatchEncoder {
 
     private void writeObjects(ObjectVector vector, int rowCount) {
         ByteArrayDataOutput output = ByteStreams.newDataOutput();
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+LargeValues.announceSize(vector.estimateVariableBytes(rowCount));
+for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             ValueCodec.writeValue(output, vector.isNull(rowIndex) ? null : vector.values()[rowIndex]);
         }
         byte[] bytes = output.toByteArray();
@@ -224,6 +225,7 @@ public final class BatchEncoder {
 
     private void reserveBytes(int byteCount) {
         if (buffer.remaining() < byteCount) {
+LargeValues.announceSize((long) buffer.position() + byteCount);
             int capacity = Math.max(Math.addExact(buffer.position(), byteCount), buffer.capacity() * 2);
             buffer =
                     ByteBuffer.allocate(capacity).order(ByteOrder.LITTLE_ENDIAN).put(buffer.flip());

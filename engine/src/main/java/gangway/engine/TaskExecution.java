@@ -1,5 +1,6 @@
 package gangway.engine;
 
+import gangway.columnar.LargeValues;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.engine.context.BatchSink;
@@ -48,9 +49,8 @@ public final class TaskExecution implements AutoCloseable {
     public void runDriver(DriverContext context, BatchSink sink) {
         try {
             resources.addDriver();
-            Checkpoints.runWithContext(
-                    context,
-                    () -> steps.runSteps(new Driver(context, sink, resources, steps, new OperatorClock(context))));
+            Driver driver = new Driver(context, sink, resources, steps, new OperatorClock(context));
+LargeValues.runWithReserver(byteCount -> resources.createReservation().resize(byteCount), () -> Checkpoints.runWithContext(context, () -> steps.runSteps(driver)));
         } catch (RuntimeException | Error cause) {
             RuntimeException failure = cause instanceof RuntimeException exception
                     ? exception

@@ -19,7 +19,12 @@ public interface EvaluationContext {
     /** Counts {@code byteCount} more bytes that the evaluator holds from now on, or throws SQLSTATE 53200. */
     default void reserveMemory(long byteCount) {}
 
-    /** Blocks for {@code durationNanos} without holding a core, and throws if the query is canceled meanwhile. */
+    /** Runs {@code wait}, which blocks until other threads have done something, without holding a core. */
+default void runWait(Runnable wait) {
+wait.run();
+}
+
+/** Blocks for {@code durationNanos} without holding a core, and throws if the query is canceled meanwhile. */
     default void sleep(long durationNanos) {
         throw SqlException.createUnsupported("pg_sleep in this context");
     }

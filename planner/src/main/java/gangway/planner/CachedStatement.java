@@ -33,12 +33,10 @@ final class CachedStatement {
     /** Binds a cached template that suits the values, or else a new one. */
     BoundPlan bindPlan(Bindings bindings, DataLayout layout, boolean assumesColocation) {
         return (assumesColocation ? colocatedTemplates : fallbackTemplates)
-                .findOrCreate(
+                .findOrCreate(pool, 
                         bindings.context(),
                         template -> template.bindIfSuitable(bindings, layout),
-                        () -> pool.runTask(
-                                bindings.context(),
-                                () -> PhysicalPlanner.planStatement(analysis, bindings, layout, assumesColocation)),
+                        () -> PhysicalPlanner.planStatement(analysis, bindings, layout, assumesColocation),
                         template -> template.bindPlannedValues(bindings));
     }
 }

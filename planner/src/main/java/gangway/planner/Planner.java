@@ -60,14 +60,14 @@ public final class Planner implements AutoCloseable {
         if (normalized.occurrences().size() > MAX_CACHED_LITERAL_COUNT
                 || sql.length() - normalized.key().length() > MAX_CACHED_LITERAL_CHARACTERS) {
             return new PreparedQuery(
-                    analyzeStatement(sql, null, key, relations, context),
+                    pool.runTask(context, () -> analyzeStatement(sql, null, key, relations, context)),
                     normalized,
                     context.getSession(),
                     /* isCacheHit= */ false);
         }
         return statements
                 .get(key)
-                .findOrCreate(
+                .findOrCreate(pool, 
                         context,
                         cached -> cached.getAnalysis().literals().matchesStatement(normalized)
                                         && cached.isCurrent(relations)
@@ -107,12 +107,11 @@ public final class Planner implements AutoCloseable {
             CacheKey key,
             RelationResolver relations,
             EvaluationContext context) {
-        return pool.runTask(context, () -> {
+        
             RecordingResolver resolver = new RecordingResolver(relations);
             AnalyzedStatement analysis = Analyzer.analyzeStatement(
                     SqlParser.parseStatement(sql), normalized, key.parameterTypes, resolver, key.searchPath);
             return new CachedStatement(
                     normalized == null ? analysis.bindLiterals(context) : analysis, resolver.getLookups(), pool);
-        });
     }
 }

@@ -1,5 +1,7 @@
 package gangway.planner;
 
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.CompletableFuture;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
@@ -13,7 +15,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Queue;
-import java.util.concurrent.CountDownLatch;
 import java.util.function.Supplier;
 
 /**
@@ -30,7 +31,7 @@ public final class TeamPermits {
     private final Multiset<String> holders = HashMultiset.create();
 
     /** The least recently served team is first. */
-    private final Map<String, Queue<CountDownLatch>> waitersByTeam = new LinkedHashMap<>();
+    private final Map<String, Queue<CompletableFuture<Boolean>>> waitersByTeam = new LinkedHashMap<>();
 
     /** Only teams without a permit can raise the number of permits from {@code sharedPermitCount} to {@code maxPermitCount}. */
     public TeamPermits(int sharedPermitCount, int maxPermitCount) {
@@ -38,41 +39,48 @@ public final class TeamPermits {
         this.maxPermitCount = maxPermitCount;
     }
 
-    <T> T callWithPermit(EvaluationContext context, Supplier<T> action) {
-        acquirePermit(context);
-        try {
-            return action.get();
-        } finally {
-            releasePermit(context);
-        }
-    }
+    
 
     /** Waits for a permit for the team of {@code context}. Throws without one if the statement is canceled. */
     public void acquirePermit(EvaluationContext context) {
-        CountDownLatch granted = new CountDownLatch(1);
-        addWaiter(context.getTeam(), granted);
-        try {
-            while (!Uninterruptibles.awaitUninterruptibly(granted, CHECKPOINT_INTERVAL)) {
-                context.checkpoint();
-            }
-        } catch (RuntimeException exception) {
-            removeWaiter(context, granted);
-            throw exception;
-        }
-    }
+var _ = acquirePermitBefore(new CompletableFuture<>(), context);
+}
+
+/** Like {@link #acquirePermit}, but returns false without a permit if {@code event} completes first. */
+boolean acquirePermitBefore(CompletableFuture<?> event, EvaluationContext context) {
+CompletableFuture<Boolean> granted = new CompletableFuture<>();
+addWaiter(context.getTeam(), granted);
+boolean isAcquired = false;
+try {
+awaitCompletion(CompletableFuture.anyOf(granted, event), context);
+isAcquired = !event.isDone();
+return isAcquired;
+} finally {
+if (!isAcquired) { removeWaiter(context, granted); }
+}
+}
+
+/** Waits for {@code event}, and throws if the statement is canceled meanwhile. */
+static void awaitCompletion(CompletableFuture<?> event, EvaluationContext context) {
+CountDownLatch completion = new CountDownLatch(1);
+var _ = event.thenRun(completion::countDown);
+context.runWait(() -> {
+while (!Uninterruptibles.awaitUninterruptibly(completion, CHECKPOINT_INTERVAL)) { context.checkpoint(); }
+});
+}
 
     public synchronized void releasePermit(EvaluationContext context) {
         holders.remove(context.getTeam());
         grantPermit();
     }
 
-    private synchronized void addWaiter(String team, CountDownLatch granted) {
+    private synchronized void addWaiter(String team, CompletableFuture<Boolean> granted) {
         waitersByTeam.computeIfAbsent(team, _ -> new ArrayDeque<>()).add(granted);
         grantPermit();
     }
 
-    private synchronized void removeWaiter(EvaluationContext context, CountDownLatch granted) {
-        if (granted.getCount() == 0) {
+    private synchronized void removeWaiter(EvaluationContext context, CompletableFuture<Boolean> granted) {
+        if (granted.isDone()) {
             releasePermit(context);
         } else {
             waitersByTeam.computeIfPresent(
@@ -86,9 +94,9 @@ public final class TeamPermits {
         }
         String team = Collections.min(waitersByTeam.keySet(), Comparator.comparingInt(holders::count));
         if (holders.size() < (holders.contains(team) ? sharedPermitCount : maxPermitCount)) {
-            Queue<CountDownLatch> waiters = requireNonNull(waitersByTeam.remove(team));
+            Queue<CompletableFuture<Boolean>> waiters = requireNonNull(waitersByTeam.remove(team));
             holders.add(team);
-            waiters.remove().countDown();
+            waiters.remove().complete(true);
             if (!waiters.isEmpty()) {
                 waitersByTeam.put(team, waiters);
             }

@@ -45,7 +45,8 @@ public final class WorkerNode implements AutoCloseable {
     private final SegmentTransfer transfer;
     private final ReplicaMaintenance maintenance;
     private final ThreadAccounting threads;
-    private final QueryRegistry queries;
+    private final SpoolSpace spoolSpace;
+private final QueryRegistry queries;
     private final RegistrationMonitor registrationMonitor;
     private final WorkerWarmUp warmUp;
 
@@ -54,8 +55,7 @@ public final class WorkerNode implements AutoCloseable {
         stopTimeout = options.stopTimeout();
         Path directory = config.dataDirectory();
         MembershipFile membership = new MembershipFile(directory.resolve("membership"), config.name());
-        SpoolSpace spoolSpace =
-                SpoolSpace.create(directory.resolve("spill"), MemoryPool.getExchangeBytes(options.memoryBytes()));
+        spoolSpace = SpoolSpace.create(directory.resolve("spill"), MemoryPool.getExchangeBytes(options.memoryBytes()));
         Path segmentDirectory = directory.resolve("segments");
         membership.quarantineUnownedSegments(segmentDirectory);
         store = SegmentStore.openWithLog(segmentDirectory);
@@ -124,6 +124,7 @@ public final class WorkerNode implements AutoCloseable {
         node.timer.schedulePeriodic(PeerConnector.CONNECT_INTERVAL, connector::openConnections);
         node.timer.schedulePeriodic(Duration.ofMillis(Timeouts.TICK_INTERVAL_MILLIS), node.queries::onControlTick);
         node.timer.schedulePeriodic(SilenceDetector.TICK_INTERVAL, node.queries::onKeepAliveTick);
+node.timer.schedulePeriodic(Duration.ofSeconds(1), node.spoolSpace::updateDiskQuota);
         return node;
     }
 

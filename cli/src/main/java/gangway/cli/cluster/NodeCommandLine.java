@@ -96,7 +96,8 @@ final class NodeCommandLine {
             // journal/control-path-cost.md.
             case MANAGER -> addWords("-XX:TieredStopAtLevel=1");
             case COORDINATOR -> {
-                int carrierCount = Math.max(2, resources.coreCount() / CORES_PER_CARRIER);
+                // One team gets at most three quarters of the carriers.
+                int carrierCount = Math.max(3, resources.coreCount() / CORES_PER_CARRIER);
                 addWords("-Djdk.virtualThreadScheduler.parallelism=" + carrierCount);
             }
             case WORKER -> {

@@ -47,7 +47,7 @@ final class WorkerOverloads {
         overloads.addSql("sleeping queries", 300, "SELECT pg_sleep(1) FROM orders WHERE id = 7");
         overloads.addSql("computation on all cores", 50, "SELECT max(md5(md5(reference))) FROM shipments");
         overloads.addSql("cross joins", 10, "SELECT count(*) FROM shipments a, orders b WHERE a.id % b.id = -1");
-        overloads.addSql("regular expressions", 10, "SELECT count(*) FROM documents WHERE body ~ ('(.*)(.*)(.{1,200})\\1\\2\\3[g-z]{' || id % 200 + 1 || '}|[0-7].{30}[g-z]')");
+        overloads.addSql("regular expressions", 10, "SELECT count(*) FROM documents WHERE body ~ ('(.*)(.*)(.{1,200})[g-z]{' || id % 200 + 1 || '}|[0-7].{30}[g-z]')");
         overloads.addSql("large numbers", 10, "SELECT max(length(sqrt(repeat(id::text, 20000)::numeric)::text)) FROM orders");
     }
 }

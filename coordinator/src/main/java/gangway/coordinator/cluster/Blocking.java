@@ -17,8 +17,10 @@ public final class Blocking {
     private Blocking() {}
 
     public static <T> T awaitFuture(Future<T> future) {
-        try {
-            return future.get();
+            return TeamCarriers.callBlocking(() -> getResult(future));
+}
+
+private static <T> T getResult(Future<T> future) { try { return future.get();
         } catch (InterruptedException exception) {
             throw convertInterrupt(exception);
         } catch (ExecutionException exception) {
@@ -26,7 +28,7 @@ public final class Blocking {
         }
     }
 
-    /** Waits on {@code monitor}, which the caller holds, until {@code condition} is true. */
+    /** Waits on {@code monitor}, which the caller has entered inside {@link TeamCarriers#callBlocking}. */
     public static void waitUntil(Object monitor, BooleanSupplier condition) {
         try {
             while (!condition.getAsBoolean()) {
@@ -39,7 +41,7 @@ public final class Blocking {
 
     public static void acquirePermit(Semaphore semaphore) {
         try {
-            semaphore.acquire();
+            TeamCarriers.runBlocking(semaphore::acquire);
         } catch (InterruptedException exception) {
             throw convertInterrupt(exception);
         }
@@ -47,7 +49,7 @@ public final class Blocking {
 
     public static void sleep(Duration duration) {
         try {
-            Thread.sleep(duration);
+            TeamCarriers.runBlocking(() -> Thread.sleep(duration));
         } catch (InterruptedException exception) {
             throw convertInterrupt(exception);
         }
@@ -58,11 +60,5 @@ public final class Blocking {
         return new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to an interrupt", exception);
     }
 
-    /**
-     * Lets other virtual threads use the carrier. {@link Thread#yield} can keep the caller in the carrier's own queue, ahead
-     * of newly woken threads.
-     */
-    public static void yieldCarrier() {
-        LockSupport.parkNanos(1);
-    }
+    
 }

@@ -1,5 +1,6 @@
 package gangway.coordinator.execution;
 
+import gangway.coordinator.cluster.TeamCarriers;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * through: pages are dropped once they are sent, and the client waits while the buffer is full.
  */
 public final class InputBuffer {
-    private static final long STREAM_CAPACITY_BYTES = 8 << 20;
+    public static final long STREAM_CAPACITY_BYTES = 8 << 20;
 
     record Page(byte[] bytes, int rowCount) {}
 
@@ -67,7 +68,8 @@ public final class InputBuffer {
                 appendBatch(slice.build());
             }
         } else if (batch.rowCount() > 0) {
-            appendPage(new Page(encoder.encodeBatch(batch), batch.rowCount()));
+            Page page = new Page(encoder.encodeBatch(batch), batch.rowCount());
+TeamCarriers.runBlocking(() -> appendPage(page));
         }
     }
 

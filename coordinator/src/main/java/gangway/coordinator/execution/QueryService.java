@@ -1,5 +1,6 @@
 package gangway.coordinator.execution;
 
+import gangway.coordinator.cluster.TeamCarriers;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ConcurrentHashMultiset;
@@ -53,6 +54,16 @@ public final class QueryService implements AutoCloseable {
         final Executor events = MoreExecutors.newSequentialExecutor(Thread::startVirtualThread);
         volatile @Nullable QueryExecution execution;
         volatile SharedResource.@Nullable Account memory;
+final CompletableFuture<SqlError> revocation = new CompletableFuture<>();
+
+void cancelOnRevocation(QueryExecution query) {
+if (memory != null) { var _ = revocation.thenAccept(query.getHandle()::cancel); }
+}
+
+void releaseMemory() {
+SharedResource.Account account = memory;
+if (account != null) { account.close(); }
+}
     }
 
     /** The heap of an analysis and its plan. Shorter statements share theirs through the plan cache. */
@@ -120,13 +131,14 @@ public final class QueryService implements AutoCloseable {
      * @param analyzer prepares a detached request, submitted here or adopted. It may block and throw {@link SqlException}.
      */
     public void start(Function<QueryRequest, QuerySpecification> analyzer) {
-        detachedAnalyzer = analyzer;
+        detachedAnalyzer = request -> TeamCarriers.callForTeam(request::team, () -> analyzer.apply(request));
 
         services.controlPlane().start();
         timer.schedulePeriodic(SilenceDetector.TICK_INTERVAL, () -> {
             attempts.values().forEach(Attempt::onTick);
             services.workers().onTick();
             services.retainedResults().dropExpiredResults();
+services.spoolSpace().updateDiskQuota();
         });
     }
 
@@ -144,30 +156,44 @@ public final class QueryService implements AutoCloseable {
 
     /** Plans on the calling thread and requests a ticket. Throws {@link SqlException} if there is no plan. */
     public QueryHandle submitQuery(QuerySpecification specification) {
-        long queryId = services.controlPlane().allocateQueryId();
-        Mailbox mailbox = new Mailbox();
+return submitQuery(specification, new Mailbox());
+}
+
+private QueryHandle submitQuery(QuerySpecification specification, Mailbox mailbox) {
+long queryId = services.controlPlane().allocateQueryId();
         QueryExecution execution = createExecution(queryId, specification, mailbox);
         Demand demand = execution.planDemand();
-        mailbox.memory = reserveDetachedMemory(specification.request(), execution.getHandle());
+        
 
         mailboxesByQueryId.put(queryId, mailbox);
         services.statementsByTeam().add(specification.request().team());
         execution.requestTicket(demand);
         execution.startTimeout();
+mailbox.cancelOnRevocation(execution);
         return execution.getHandle();
     }
 
     /** Analyzes and plans a detached request on the calling thread. The future has the id of its committed ticket. */
     public CompletableFuture<Long> submitDetached(QueryRequest request) {
-        return submitQuery(requireNonNull(detachedAnalyzer).apply(request)).getTicketId();
+        return submitRequest(request, _ -> {});
     }
 
     /** Like {@link #submitDetached}, but runs the read again if it would join {@code ticketId}, whose result is lost. */
     public CompletableFuture<Long> repeatDetached(QueryRequest request, long ticketId) {
-        QuerySpecification specification = requireNonNull(detachedAnalyzer).apply(request);
-        services.controlPlane().sendCommand(new Command.ForgetResult(specification.request(), ticketId));
-        return submitQuery(specification).getTicketId();
-    }
+        return submitRequest(request, analyzed -> services.controlPlane().sendCommand(new Command.ForgetResult(analyzed, ticketId)));
+}
+
+private CompletableFuture<Long> submitRequest(QueryRequest request, Consumer<QueryRequest> onAnalyzed) {
+Mailbox mailbox = new Mailbox();
+try {
+QuerySpecification specification = analyzeDetached(request, mailbox);
+onAnalyzed.accept(specification.request());
+return submitQuery(specification, mailbox).getTicketId();
+} catch (RuntimeException | Error failure) {
+mailbox.releaseMemory();
+throw failure;
+}
+}
 
     /** Completes when the coordinator starts to drain. */
     public CompletableFuture<@Nullable Void> getDrainStart() {
@@ -214,30 +240,25 @@ public final class QueryService implements AutoCloseable {
         timer.close();
     }
 
-    /** Charges a long statement that no session holds, until it ends. Returns null for any other statement. */
-    private SharedResource.@Nullable Account reserveDetachedMemory(QueryRequest request, QueryHandle handle) {
-        if (!request.isDetached() || request.sql().length() <= MAX_UNCOUNTED_SQL_LENGTH) {
-            return null;
-        }
-        SharedResource.Account account = detachedMemory.openAccount(new ResourceOwner(request.team(), handle::cancel));
-        if (!account.tryReserveRequired(
-                (long) HEAP_BYTES_PER_SQL_CHARACTER * request.sql().length())) {
-            throw new SqlException(account.createShortageError());
-        }
-        return account;
-    }
+    /** First charges a long statement to its team, since no session holds it. */
+private QuerySpecification analyzeDetached(QueryRequest request, Mailbox mailbox) {
+if (request.sql().length() > MAX_UNCOUNTED_SQL_LENGTH) {
+SharedResource.Account account = detachedMemory.openAccount(new ResourceOwner(request.team(), mailbox.revocation::complete));
+mailbox.memory = account;
+account.reserve((long) HEAP_BYTES_PER_SQL_CHARACTER * request.sql().length());
+}
+return requireNonNull(detachedAnalyzer).apply(request);
+}
 
     private QueryExecution createExecution(long queryId, QuerySpecification specification, Mailbox mailbox) {
         QueryExecution execution = new QueryExecution(services, queryId, specification, mailbox.events, () -> {
-            SharedResource.Account memory = mailbox.memory;
-            if (memory != null) {
-                memory.close();
-            }
+            mailbox.releaseMemory();
             if (mailboxesByQueryId.remove(queryId) != null) {
                 services.statementsByTeam().remove(specification.request().team());
             }
         });
         mailbox.execution = execution;
+
         return execution;
     }
 
@@ -276,10 +297,11 @@ public final class QueryService implements AutoCloseable {
             try {
                 QuerySpecification specification = request.needsSession()
                         ? QuerySpecification.createPlaceholder(request)
-                        : requireNonNull(detachedAnalyzer).apply(request);
+                        : analyzeDetached(request, mailbox);
                 QueryExecution execution = createExecution(queryId, specification, mailbox);
                 execution.onAccepted(ticketId);
                 execution.startTimeout();
+mailbox.cancelOnRevocation(execution);
                 services.statementsByTeam().add(request.team());
             } catch (RuntimeException | Error exception) {
                 mailboxesByQueryId.remove(queryId);

@@ -1,5 +1,7 @@
 package gangway.coordinator.http;
 
+import java.io.FilterOutputStream;
+import gangway.coordinator.cluster.TeamCarriers;
 import gangway.columnar.Batch;
 import gangway.columnar.DataType;
 import gangway.columnar.TypeKind;
@@ -27,7 +29,19 @@ final class ResultWriter {
 
     private ResultWriter() {}
 
-    static void writeResult(TicketResult result, boolean isCsv, OutputStream body) throws IOException {
+    static void writeResult(TicketResult result, boolean isCsv, OutputStream target) throws IOException {
+OutputStream body = new FilterOutputStream(target) {
+@Override
+public void write(byte[] bytes, int offset, int length) throws IOException {
+TeamCarriers.yieldIfDue();
+TeamCarriers.runBlocking(() -> target.write(bytes, offset, length));
+}
+
+@Override
+public void close() throws IOException {
+TeamCarriers.runBlocking(target::close);
+}
+};
         if (isCsv) {
             writeCsv(result, body);
         } else {

@@ -1,5 +1,6 @@
 package gangway.coordinator.http;
 
+import gangway.coordinator.cluster.TeamCarriers;
 import static java.net.HttpURLConnection.HTTP_ACCEPTED;
 import static java.net.HttpURLConnection.HTTP_CONFLICT;
 import static java.net.HttpURLConnection.HTTP_GONE;
@@ -90,13 +91,13 @@ final class TicketResource {
         CountingOutputStream counter = new CountingOutputStream(OutputStream.nullOutputStream());
         if (exchange.getProtocol().equalsIgnoreCase("HTTP/1.0")) {
             // Without chunked encoding, only Content-Length lets a client detect a truncated body.
-            ResultWriter.writeResult(openResult(ticket), isCsv, counter);
+            TeamCarriers.runForTeam(identity::team, () -> ResultWriter.writeResult(openResult(ticket), isCsv, counter));
         }
         TicketResult result = openResult(ticket);
         exchange.getResponseHeaders()
                 .set("Content-Type", isCsv ? "text/csv; charset=utf-8" : Responses.JSON_CONTENT_TYPE);
         exchange.sendResponseHeaders(HTTP_OK, counter.getCount());
-        ResultWriter.writeResult(result, isCsv, exchange.getResponseBody());
+        TeamCarriers.runForTeam(identity::team, () -> ResultWriter.writeResult(result, isCsv, exchange.getResponseBody()));
     }
 
     private TicketResult openResult(Ticket ticket) {

@@ -29,7 +29,7 @@ import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one local plan to completion on the calling thread. A plan that proves to be large waits for a permit, which
- * bounds the memory and the cores that such plans take together. */
+ * bounds the memory that such plans take together. */
 public final class LocalExecution implements TaskContext, DriverContext, Quota {
     private static final long MAX_MEMORY_BYTES = 256L << 20;
     private static final long MAX_BYTES_WITHOUT_PERMIT = 256 << 10;
@@ -142,7 +142,7 @@ public final class LocalExecution implements TaskContext, DriverContext, Quota {
         if (System.nanoTime() - sliceStartNanos > TIME_SLICE.toNanos()) {
             acquirePermit();
             endSlice();
-            Blocking.yieldCarrier();
+            
             sliceStartNanos = System.nanoTime();
         }
     }

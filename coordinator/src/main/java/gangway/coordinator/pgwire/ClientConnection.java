@@ -1,5 +1,6 @@
 package gangway.coordinator.pgwire;
 
+import gangway.coordinator.cluster.TeamCarriers;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -35,7 +36,7 @@ final class ClientConnection implements SessionClient {
             if (openedSession != null) {
                 session = openedSession;
                 reader.setMemory(openedSession.getMemory());
-                new QueryProtocol(reader, writer, openedSession).serveRequests();
+                TeamCarriers.runForTeam(openedSession::getTeam, new QueryProtocol(reader, writer, openedSession)::serveRequests);
             }
         } catch (SqlException exception) {
             sendFatalError(exception.getError());

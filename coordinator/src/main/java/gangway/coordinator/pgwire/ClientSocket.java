@@ -1,5 +1,6 @@
 package gangway.coordinator.pgwire;
 
+import gangway.coordinator.cluster.TeamCarriers;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -77,7 +78,7 @@ final class ClientSocket implements MessageWriter.Output {
     /** Blocks until at least one byte is available, and returns the number of bytes read. */
     int readBytes(byte[] target, int offset, int maxLength) {
         try {
-            int length = takeReadAheadBytes(target, offset, maxLength);
+            return TeamCarriers.callBlocking(() -> { int length = takeReadAheadBytes(target, offset, maxLength);
             if (length > 0) {
                 return length;
             }
@@ -85,7 +86,7 @@ final class ClientSocket implements MessageWriter.Output {
                 return readFromSocket(target, offset, maxLength);
             } finally {
                 endRead();
-            }
+            } });
         } catch (IOException exception) {
             throw new ClientDisconnectedException(exception);
         }
@@ -153,7 +154,7 @@ final class ClientSocket implements MessageWriter.Output {
     @Override
     public void writeBytes(byte[] source, int length) {
         try {
-            output.write(source, 0, length);
+            TeamCarriers.runBlocking(() -> output.write(source, 0, length));
         } catch (IOException exception) {
             throw new ClientDisconnectedException(exception);
         }

@@ -1,5 +1,6 @@
 package gangway.coordinator.pgwire;
 
+import gangway.coordinator.cluster.TeamCarriers;
 import static java.util.Objects.requireNonNullElse;
 
 import gangway.columnar.SqlError;
@@ -21,7 +22,7 @@ import java.util.function.Supplier;
  * Sync is discarded.
  */
 final class QueryProtocol {
-    private static final long TIME_SLICE_NANOS = 1_000_000;
+    
 
     private final MessageReader reader;
     private final MessageWriter writer;
@@ -29,7 +30,7 @@ final class QueryProtocol {
     private final ResultSender resultSender;
     private final ExtendedQueryHandler extendedQueries;
     private boolean isSkippingToSync;
-    private long sliceStartNanos;
+    
 
     QueryProtocol(MessageReader reader, MessageWriter writer, Session session) {
         this.reader = reader;
@@ -45,11 +46,7 @@ final class QueryProtocol {
         while (true) {
             boolean isPipelined = reader.hasBufferedBytes();
             ClientMessage message = reader.readMessage(MessageReader.MAX_MESSAGE_BYTES);
-            if (!isPipelined) {
-                sliceStartNanos = System.nanoTime();
-            } else if (message.getType() == 'P' || message.getType() == 'B' || message.getType() == 'Q') {
-                yieldIfDue();
-            }
+            if (isPipelined) { TeamCarriers.yieldIfDue(); }
             if (message.getType() == 'X') {
                 return;
             }
@@ -59,13 +56,7 @@ final class QueryProtocol {
         }
     }
 
-    /** Lets other connections use the carrier, since a virtual thread whose client sends work ahead would never block. */
-    private void yieldIfDue() {
-        if (System.nanoTime() - sliceStartNanos > TIME_SLICE_NANOS) {
-            Blocking.yieldCarrier();
-            sliceStartNanos = System.nanoTime();
-        }
-    }
+    
 
     private void handleMessage(ClientMessage message) {
         try {
@@ -134,9 +125,7 @@ final class QueryProtocol {
                 tag = requireNonNullElse(session.finishRequest(), tag);
             }
             resultSender.writeCompletion(tag);
-            if (statements.hasNext()) {
-                yieldIfDue();
-            }
+            if (statements.hasNext()) { TeamCarriers.yieldIfDue(); }
         }
     }
 

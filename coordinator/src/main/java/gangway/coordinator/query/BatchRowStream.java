@@ -1,5 +1,6 @@
 package gangway.coordinator.query;
 
+import gangway.coordinator.cluster.TeamCarriers;
 import gangway.columnar.Batch;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -37,8 +38,7 @@ final class BatchRowStream implements RowStream {
     }
 
     @Override
-    @SuppressWarnings(
-            "ThreadPriorityCheck") // Virtual threads are not preempted, and other connections need the carrier.
+    
     public long readRows(long maxRowCount, RowConsumer consumer) {
         if (isClosed && !isComplete) {
             throw new SqlException(SqlState.INVALID_CURSOR_NAME, "the cursor was closed before its last row was read");
@@ -46,9 +46,7 @@ final class BatchRowStream implements RowStream {
         long rowCount = 0;
         while (rowCount < maxRowCount && !isComplete) {
             if (nextRowIndex == batch.rowCount()) {
-                if (rowCount >= Batch.MAX_ROW_COUNT) {
-                    Thread.yield();
-                }
+                TeamCarriers.yieldIfDue();
                 advanceBatch();
             } else {
                 consumer.acceptRow(batch, nextRowIndex++);

@@ -1,5 +1,6 @@
 package gangway.coordinator.query;
 
+import gangway.coordinator.cluster.TeamCarriers;
 import gangway.columnar.Batch;
 import gangway.expression.EvaluationContext;
 import gangway.formats.CopyColumn;
@@ -43,16 +44,16 @@ final class CopyInput implements CopyTarget {
     @Override
     public void writeChunk(byte[] bytes, int offset, int length) {
         context.checkpoint();
-        parallelReader.readChunk(bytes, offset, length);
+        buffer.reserveInput(length);
+parallelReader.readChunk(bytes, offset, length);
     }
 
-    @SuppressWarnings(
-            "ThreadPriorityCheck") // Virtual threads are not preempted, and other connections need the carrier.
+    
     private void loadBatch(Batch input) {
         Batch rows = defaults.completeRows(input);
         table.checkNotNullConstraints(rows);
         buffer.appendBatch(rows);
-        Thread.yield();
+        context.checkpoint();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package gangway.coordinator.query;
 
+import gangway.coordinator.cluster.TeamCarriers;
 import static com.google.common.base.Preconditions.checkState;
 
 import gangway.columnar.Batch;
@@ -32,7 +33,7 @@ public record QueryInvocation(
         }
         PreparedQuery.WriteTarget target = query.prepared().findWriteTarget();
         return target == null
-                ? new QuerySpecification.LocalWork(() -> List.of(runLocalPlan(localPlan)))
+                ? new QuerySpecification.LocalWork(() -> TeamCarriers.callForTeam(context::getTeam, () -> List.of(runLocalPlan(localPlan))))
                 : TicketClient.createInsertWork(target.table(), runLocalPlan(localPlan), settings);
     }
 

@@ -1,5 +1,6 @@
 package gangway.coordinator.query;
 
+import gangway.coordinator.cluster.TeamCarriers;
 import gangway.coordinator.activity.SessionDirectory;
 import gangway.coordinator.activity.SessionRequest;
 import gangway.coordinator.backup.BackupFunctions;
@@ -42,7 +43,18 @@ final class StatementContext implements EvaluationContext {
     @Override
     public void checkpoint() {
         session.getCancellation().throwIfCanceled();
-    }
+TeamCarriers.yieldIfDue();
+}
+
+@Override
+public void runWait(Runnable wait) {
+TeamCarriers.runBlocking(wait::run);
+}
+
+@Override
+public void reserveMemory(long byteCount) {
+session.reserveForStatement(byteCount);
+}
 
     @Override
     public void sleep(long durationNanos) {

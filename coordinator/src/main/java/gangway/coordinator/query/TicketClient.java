@@ -166,8 +166,8 @@ final class TicketClient {
                     cancellation.setTarget(handle::cancel);
                     cancellation.throwIfCanceled();
                     Batch batch = handle.readBatch();
-                    // The preview has a decoder of its own.
-                    allocation.resize(batch == null ? 0 : 2 * BatchSizes.estimateBytes(batch));
+                    // The page, the preview with its own decoder, and the output buffer are as large as the batch.
+                    allocation.resize(batch == null ? 0 : 4 * BatchSizes.estimateBytes(batch));
                     return batch;
                 },
                 handle::openPreview,

@@ -1,5 +1,6 @@
 package gangway.coordinator.result;
 
+import gangway.coordinator.cluster.TeamCarriers;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.coordinator.cluster.Blocking;
@@ -92,17 +93,12 @@ public final class ResultSpool implements AutoCloseable {
 
     /** Waits for a page; returns null if the complete result has none. Unless shared, a page can be read only once. */
     public byte @Nullable [] readPage(int pageIndex) {
-        PageStore.StoredPage page;
-        synchronized (this) {
-            Blocking.waitUntil(this, () -> failure != null || isComplete || pageIndex < pages.size());
-            if (failure != null) {
-                throw new SqlException(failure);
-            }
-            if (pageIndex >= pages.size()) {
-                return null;
-            }
-            page = pages.get(pageIndex);
-        }
+        TeamCarriers.runBlocking(() -> awaitPage(pageIndex));
+PageStore.StoredPage page;
+synchronized (this) {
+if (failure != null) { throw new SqlException(failure); }
+if (pageIndex >= pages.size()) { return null; }
+page = pages.get(pageIndex); }
         byte[] bytes = store.readPage(page);
         if (!isShared) {
             store.releasePage(page);
@@ -110,7 +106,11 @@ public final class ResultSpool implements AutoCloseable {
         return bytes;
     }
 
-    /** Returns a page that has not been read yet, or null if it has not arrived. */
+    private synchronized void awaitPage(int pageIndex) {
+Blocking.waitUntil(this, () -> failure != null || isComplete || pageIndex < pages.size());
+}
+
+/** Returns a page that has not been read yet, or null if it has not arrived. */
     public byte @Nullable [] peekPage(int pageIndex) {
         PageStore.StoredPage page;
         synchronized (this) {

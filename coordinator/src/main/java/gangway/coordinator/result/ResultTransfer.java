@@ -1,5 +1,6 @@
 package gangway.coordinator.result;
 
+import gangway.coordinator.cluster.TeamCarriers;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.protocol.ReadResult;
@@ -119,12 +120,7 @@ public final class ResultTransfer {
     private TicketResult fetchResult(NodeAddress holder, long ticketId) {
         return new TicketResult(pageIndex -> {
             try {
-                return endpoint.request(
-                                holder,
-                                new RetainedResults.ReadChunk(ticketId, pageIndex),
-                                RetainedResults.Chunk.class,
-                                READ_TIMEOUT)
-                        .join();
+                return TeamCarriers.callBlocking(endpoint.request(holder, new RetainedResults.ReadChunk(ticketId, pageIndex), RetainedResults.Chunk.class, READ_TIMEOUT)::join);
             } catch (CompletionException exception) {
                 throw new SqlException(
                         SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,

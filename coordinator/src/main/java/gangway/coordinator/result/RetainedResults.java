@@ -44,7 +44,8 @@ public final class RetainedResults {
             ResultSpool spool,
             SharedResource.Account account) {}
 
-    private final SharedResource quota;
+    private final SpoolSpace space;
+private final SharedResource quota;
 
     /** Oldest first. */
     private final SequencedMap<Long, Entry> entriesByTicketId = new LinkedHashMap<>();
@@ -52,15 +53,21 @@ public final class RetainedResults {
     private final SetMultimap<String, Long> ticketIdsByTeam = LinkedHashMultimap.create();
 
     public RetainedResults(SpoolSpace space) {
-        SharedResource.Limits disk = space.disk().getLimits();
-        quota = new SharedResource(new SharedResource.Limits(
-                "retained results", disk.state(), disk.maxAccountBytes(), disk.maxAccountBytes(), disk.hint()));
+this.space = space;
+        quota = new SharedResource(computeLimits());
+}
+
+private SharedResource.Limits computeLimits() {
+SharedResource.Limits disk = space.disk().getLimits();
+return new SharedResource.Limits("retained results", disk.state(), disk.maxAccountBytes(), disk.maxAccountBytes(), disk.hint());
     }
 
     /** Keeps a reference to {@code spool}, on disk, so that the memory stays free for running statements. */
     public synchronized void retainResult(long ticketId, List<OutputColumn> columns, ResultSpool spool) {
         dropResult(ticketId);
-        long capacityBytes = quota.getLimits().capacityBytes();
+        // The quota does not shrink with the free space, since results stay in memory while the disk is full.
+if (computeLimits().capacityBytes() > quota.getLimits().capacityBytes()) { quota.setLimits(computeLimits()); }
+long capacityBytes = quota.getLimits().capacityBytes();
         long byteCount = Math.clamp(spool.getByteCount(), capacityBytes / MAX_RESULT_COUNT, capacityBytes);
         SharedResource.Account account =
                 quota.openAccount(new ResourceOwner(spool.getTeam(), _ -> dropResult(ticketId)));

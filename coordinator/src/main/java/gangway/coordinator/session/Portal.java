@@ -1,5 +1,6 @@
 package gangway.coordinator.session;
 
+import gangway.columnar.Values;
 import com.google.common.collect.Lists;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
@@ -36,7 +37,12 @@ public final class Portal {
         result = rows;
     }
 
-    PreparedStatement getStatement() {
+    /** A portal keeps its plan and its parameters, also after its statement has been closed. */
+long estimateRetainedBytes() {
+return PreparedStatements.estimateRetainedBytes(statement) + 2 * Values.estimateVariableBytes(parameters);
+}
+
+PreparedStatement getStatement() {
         return statement;
     }
 

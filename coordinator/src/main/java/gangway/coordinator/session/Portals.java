@@ -1,5 +1,6 @@
 package gangway.coordinator.session;
 
+import gangway.coordinator.state.SessionMemory;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import java.util.HashMap;
@@ -19,12 +20,19 @@ public final class Portals {
         HELD
     }
 
-    private record OpenPortal(Portal portal, Lifetime lifetime, long savepointId) {}
+    private record OpenPortal(Portal portal, Lifetime lifetime, long savepointId, SessionMemory.@Nullable Allocation allocation) {
+void close() {
+portal.close();
+if (allocation != null) { allocation.close(); }
+}
+}
 
     private final Map<String, OpenPortal> portalsByName = new HashMap<>();
-    private final LongSupplier currentSavepointId;
+    private final SessionMemory memory;
+private final LongSupplier currentSavepointId;
 
-    Portals(LongSupplier currentSavepointId) {
+    Portals(SessionMemory memory, LongSupplier currentSavepointId) {
+this.memory = memory;
         this.currentSavepointId = currentSavepointId;
     }
 
@@ -46,12 +54,20 @@ public final class Portals {
     void addPortal(String name, Portal portal, boolean isHoldable) {
         checkNameIsFree(name);
         closePortal(name);
+SessionMemory.Allocation allocation;
+try {
+// There is only one unnamed portal, and its parameters are counted for the statement.
+allocation = name.isEmpty() ? null : memory.openAllocation().resize(portal.estimateRetainedBytes());
+} catch (SqlException exception) {
+portal.close();
+throw exception;
+}
         portalsByName.put(
                 name,
                 new OpenPortal(
                         portal,
                         isHoldable ? Lifetime.HELD_IF_COMMITTED : Lifetime.TRANSACTION,
-                        currentSavepointId.getAsLong()));
+                        currentSavepointId.getAsLong(), allocation));
     }
 
     @Nullable
@@ -70,8 +86,7 @@ public final class Portals {
 
     public void closePortal(String name) {
         OpenPortal openPortal = portalsByName.remove(name);
-        if (openPortal != null) {
-            openPortal.portal().close();
+        if (openPortal != null) { openPortal.close();
         }
     }
 
@@ -80,7 +95,7 @@ public final class Portals {
     }
 
     void holdAfterCommit() {
-        portalsByName.replaceAll((_, openPortal) -> new OpenPortal(openPortal.portal(), Lifetime.HELD, 0));
+        portalsByName.replaceAll((_, openPortal) -> new OpenPortal(openPortal.portal(), Lifetime.HELD, 0, openPortal.allocation()));
     }
 
     void closeAfterRollback() {
@@ -99,8 +114,7 @@ public final class Portals {
         for (Iterator<OpenPortal> iterator = portalsByName.values().iterator(); iterator.hasNext(); ) {
             OpenPortal openPortal = iterator.next();
             if (condition.test(openPortal)) {
-                iterator.remove();
-                openPortal.portal().close();
+                iterator.remove(); openPortal.close();
             }
         }
     }

@@ -55,7 +55,7 @@ public final class PreparedStatements {
     }
 
     /** A statement holds its text and its cache key. Its analysis is charged to the statement that caused it. */
-    private static long estimateRetainedBytes(PreparedStatement statement) {
+    static long estimateRetainedBytes(PreparedStatement statement) {
         AnalyzedQuery query = statement.query();
         boolean isShared =
                 statement.syntax() == null && query != null && query.prepared().isCacheHit();

@@ -1,5 +1,6 @@
 package gangway.coordinator.session;
 
+import gangway.columnar.TypeKind;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Lists;
@@ -31,6 +32,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Session implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Session.class);
+private static final long MAX_UNCOUNTED_PARAMETER_BYTES = 64 << 10;
 
     private final SessionState state;
     private final int secretKey;
@@ -40,15 +42,19 @@ public final class Session implements AutoCloseable {
     private final TransactionControl transactionControl;
     private final AutocommitRetry retry;
     private final StatementDispatcher dispatcher;
-    private SessionMemory.Allocation scriptAllocation;
+    
+/** The syntax trees of the latest Query message, or the parameters of the latest Bind message. */
+private SessionMemory.Allocation messageAllocation;
+
+private long parameterBytes;
     private @Nullable Settings reportedSettings;
 
     Session(SessionDirectory.Registration registration, SessionDirectory directory, Runnable onClose) {
         this.onClose = onClose;
         state = registration.session();
         secretKey = registration.secretKey();
-        portals = new Portals(state.getTransaction()::getSavepointId);
-        scriptAllocation = state.getMemory().openAllocation();
+        portals = new Portals(state.getMemory(), state.getTransaction()::getSavepointId);
+        messageAllocation = state.getMemory().openAllocation();
         QueryRunner queries = new QueryRunner(state, directory);
         transactionControl = new TransactionControl(state, queries, portals);
         retry = new AutocommitRetry(state, transactionControl);
@@ -64,7 +70,11 @@ public final class Session implements AutoCloseable {
         return state.getProcessId();
     }
 
-    public int getSecretKey() {
+    public String getTeam() {
+return state.getLatestIdentity().team();
+}
+
+public int getSecretKey() {
         return secretKey;
     }
 
@@ -93,9 +103,9 @@ public final class Session implements AutoCloseable {
     public List<Supplier<StatementResult>> parseScript(String script) {
         preparedStatements.removeStatement("");
         portals.closePortal("");
-        scriptAllocation.close();
-        scriptAllocation = state.getMemory().openAllocation();
-        List<ParsedStatement> statements = ParsedStatement.parseScript(script, scriptAllocation);
+        messageAllocation.close();
+        messageAllocation = state.getMemory().openAllocation();
+        List<ParsedStatement> statements = ParsedStatement.parseScript(script, messageAllocation);
         if (statements.isEmpty()) {
             return List.of(() -> new StatementResult.Command(""));
         }
@@ -126,10 +136,18 @@ public final class Session implements AutoCloseable {
 
     /** Starts the clock of {@code statement} before its parameters are parsed, since {@code 'now'} is a valid timestamp. */
     public void startBinding(PreparedStatement statement) {
+parameterBytes = 0;
         state.startStatement(statement.sql());
     }
 
-    public void bindPortal(
+    /** Waits until the memory is free that a parameter of {@code byteCount} bytes takes while its statement runs. */
+public void reserveParameter(DataType type, int byteCount) {
+// Each element becomes an object, and possibly a constant of the plan.
+parameterBytes += (long) byteCount * (type.kind() == TypeKind.ARRAY ? 16 : 3);
+if (parameterBytes > MAX_UNCOUNTED_PARAMETER_BYTES) { messageAllocation.awaitResize(parameterBytes); }
+}
+
+public void bindPortal(
             String name, PreparedStatement statement, List<@Nullable Object> parameters, ValueFormats resultFormats) {
         dispatcher.checkTransactionStatus(statement);
         Portal portal = new Portal(statement, parameters, dispatcher.describeExecution(statement), resultFormats);
@@ -164,7 +182,7 @@ public final class Session implements AutoCloseable {
      */
     public @Nullable String finishRequest() {
         String newTag = null;
-        scriptAllocation.close();
+        messageAllocation.close();
         if (getTransactionStatus() == TransactionStatus.IDLE) {
             preparedStatements.discardUnnamedAnalysis();
             state.startTimeout();
@@ -176,7 +194,7 @@ public final class Session implements AutoCloseable {
 
     /** Rolls back the request's work or fails the transaction block, and returns the error for the client. */
     public SqlError failRequest(Throwable failure) {
-        scriptAllocation.close();
+        messageAllocation.close();
         SqlError error = SqlError.fromThrowable(failure);
         if (error.state() == SqlState.INTERNAL_ERROR) {
             LOG.error("Statement failed: backend_pid={}", getProcessId(), failure);

@@ -178,7 +178,8 @@ public final class SessionManager {
         if (view.hasSchema(view.getTemporarySchema())) {
             throw SessionState.createConnectionRequired("a temporary relation");
         }
-        QueryRequest analyzedRequest = request.toDetached().withWrite(isWrite);
+        session.checkDefinitionLimits();
+QueryRequest analyzedRequest = request.toDetached().withWrite(isWrite);
         Settings settings = session.getSettings();
         return new QuerySpecification(
                 analyzedRequest,

@@ -112,7 +112,8 @@ final class TransactionControl {
                 DropPlanner.planTableDrops(transaction.getCatalog(), transaction.getTableIdsToDrop())
                         .forEach(transaction::addChange);
             }
-            transaction.commit(requestIds.createRecord());
+            session.checkDefinitionLimits();
+transaction.commit(requestIds.createRecord());
             return true;
         } catch (SqlException exception) {
             requestIds.invalidateChecks();

@@ -1,5 +1,8 @@
 package gangway.coordinator.state;
 
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
+import gangway.coordinator.cluster.TeamCarriers;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -20,7 +23,7 @@ import java.util.function.Supplier;
  */
 public final class SessionMemory implements AutoCloseable {
     private static final Duration WAIT_TIMEOUT = Duration.ofMinutes(1);
-    private static final Duration RETRY_INTERVAL = Duration.ofMillis(20);
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(5);
 
     /** From this size, an allocation waits until its team holds little, which leaves memory for running it. */
     private static final long LARGE_ALLOCATION_BYTES = 8 << 20;
@@ -34,7 +37,7 @@ public final class SessionMemory implements AutoCloseable {
      *
      * @param localQueries limits the large queries without a ticket that run at once
      */
-    public record Resources(SharedResource messages, SharedResource statements, TeamPermits localQueries) {
+    public record Resources(SharedResource messages, SharedResource statements, TeamPermits localQueries, DefinitionLimits definitions) {
         public static Resources create(long heapBytes) {
             String hint = "An administrator can increase the coordinator's heap.";
             long messageBytes = heapBytes / 4 / HEAP_BYTES_PER_MESSAGE_BYTE;
@@ -43,7 +46,7 @@ public final class SessionMemory implements AutoCloseable {
                             "client messages", SqlState.OUT_OF_MEMORY, messageBytes, messageBytes, hint)),
                     new SharedResource(new SharedResource.Limits(
                             "session memory", SqlState.OUT_OF_MEMORY, heapBytes / 3, heapBytes / 4, hint)),
-                    new TeamPermits(1, 4));
+                    new TeamPermits(1, 4), new DefinitionLimits());
         }
     }
 
@@ -52,6 +55,7 @@ public final class SessionMemory implements AutoCloseable {
     private final Cancellation cancellation;
     private final Consumer<SqlError> terminator;
     private final Table<SharedResource, String, SharedResource.Account> accounts = HashBasedTable.create();
+private final Queue<Allocation> statementAllocations = new ConcurrentLinkedQueue<>();
 
     public SessionMemory(
             Resources resources,
@@ -74,7 +78,18 @@ public final class SessionMemory implements AutoCloseable {
         return new Allocation(resources.messages());
     }
 
-    public TeamPermits getLocalQueryPermits() {
+    /** Counts values that planning computes, until {@link #releaseStatement}. */
+public void reserveForStatement(long byteCount) {
+statementAllocations.add(openAllocation().resize(byteCount));
+}
+
+void releaseStatement() {
+for (Allocation allocation; (allocation = statementAllocations.poll()) != null; ) {
+allocation.close();
+}
+}
+
+public TeamPermits getLocalQueryPermits() {
         return resources.localQueries();
     }
 
@@ -123,10 +138,13 @@ public final class SessionMemory implements AutoCloseable {
         public Allocation awaitResize(long byteCount) {
             long deadlineNanos = System.nanoTime() + WAIT_TIMEOUT.toNanos();
             long maxTeamBytes = byteCount < LARGE_ALLOCATION_BYTES ? capacityBytes : capacityBytes / 4;
-            while (!tryResize(byteCount, maxTeamBytes) && System.nanoTime() - deadlineNanos < 0) {
-                cancellation.throwIfCanceled();
-                Uninterruptibles.sleepUninterruptibly(RETRY_INTERVAL);
-            }
+            TeamCarriers.runBlocking(() -> {
+// The interval grows, so that thousands of waiting sessions cost little.
+for (int retryCount = 1; !tryResize(byteCount, maxTeamBytes) && System.nanoTime() - deadlineNanos < 0; retryCount++) {
+cancellation.throwIfCanceled();
+Uninterruptibles.sleepUninterruptibly(RETRY_INTERVAL.multipliedBy(retryCount));
+}
+});
             return resize(byteCount);
         }
 

@@ -61,7 +61,7 @@ public final class SessionState {
         latestIdentity = identity;
         memory =
                 new SessionMemory(services.sessionMemory(), () -> latestIdentity.team(), cancellation, this::terminate);
-        transaction = new Transaction(services.getControlPlane(), cancellation, settings);
+        transaction = new Transaction(services.getControlPlane(), cancellation, memory, settings);
         requestIds = new RequestIds(this, settings.getValue(Setting.REQUEST_ID));
         checkRole(settings);
     }
@@ -137,7 +137,14 @@ public final class SessionState {
         cancellation.awaitFuture(services.getControlPlane().synchronizeCatalog());
     }
 
-    public static SqlException createConnectionRequired(String feature) {
+    /** Throws if the transaction's definitions exceed a limit. An administrator has none. */
+public void checkDefinitionLimits() {
+if (transaction.getDefinitionBytes() > 0 && !latestIdentity.isAdministrator()) {
+services.sessionMemory().definitions().checkCommit(services.getControlPlane().getCatalog(), latestIdentity.team(), transaction.getDefinitionBytes());
+}
+}
+
+public static SqlException createConnectionRequired(String feature) {
         return new SqlException(
                 SqlState.FEATURE_NOT_SUPPORTED,
                 feature + " needs a connection",
@@ -168,7 +175,8 @@ public final class SessionState {
     /** Starts the statement's clock and timeout. {@code displayedSql} must contain no password. */
     public void startStatement(String displayedSql) {
         long nowMicros = readClockMicros();
-        transaction.recordStatementStart(nowMicros);
+        memory.releaseStatement();
+transaction.recordStatementStart(nowMicros);
         statement = new StatementStart(
                 Ascii.truncate(displayedSql, MAX_DISPLAYED_SQL_LENGTH, "..."),
                 nowMicros,
@@ -198,11 +206,19 @@ public final class SessionState {
         }
     }
 
-    /** Marks the session as idle. */
+    /** Counts values that planning computes, until the next statement or the end of the request. Thread-safe. */
+public void reserveForStatement(long byteCount) {
+memory.reserveForStatement(byteCount);
+// A detached statement is also planned after its request has ended.
+if (!cancellation.isActiveSince(System.nanoTime())) { memory.releaseStatement(); }
+}
+
+/** Marks the session as idle. */
     public void endRequest() {
         boolean isInBlock = transaction.getStatus() != TransactionStatus.IDLE;
         restartTimer(isInBlock ? getSettings().getIdleInTransactionTimeoutMillis() : 0, () -> terminate(IDLE_TIMEOUT));
         cancellation.endRequest();
+memory.releaseStatement();
     }
 
     /** Cancels the current statement and ends the connection. Thread-safe; does not block. */

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class Settings {
     private static final int MAX_VALUE_LENGTH = 4096;
     private static final int MAX_SETTING_COUNT = 256;
+private static final long ENTRY_BYTES = 128;
 
     private final Map<String, String> startupValues;
     private final Map<String, String> sessionValues;
@@ -92,7 +93,11 @@ public final class Settings {
                 replaceValue(currentValues, key, newValue));
     }
 
-    Settings withoutLocalValues() {
+    long estimateBytes() {
+return currentValues.entrySet().stream().mapToLong(entry -> ENTRY_BYTES + entry.getKey().length() + entry.getValue().length()).sum();
+}
+
+Settings withoutLocalValues() {
         return currentValues.equals(sessionValues) ? this : new Settings(startupValues, sessionValues, sessionValues);
     }
 

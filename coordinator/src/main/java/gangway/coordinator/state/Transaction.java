@@ -42,13 +42,18 @@ public final class Transaction {
     /** How long a canceled commit may still take to report its outcome. */
     private static final Duration COMMIT_GRACE_PERIOD = Duration.ofSeconds(3);
 
-    private record Savepoint(
-            String name, long id, int changeCount, int guardCount, int writeCount, Settings settings) {}
+    private static final long SAVEPOINT_BYTES = 128;
+private static final long MAX_UNCOUNTED_BYTES = 16 << 10;
+
+/** {@code savepointBytes} is the memory of this savepoint and the outer ones. */
+private record Savepoint(String name, long id, int changeCount, int guardCount, int writeCount, long definitionBytes, Settings settings, long savepointBytes) {}
 
     private record Write(long writeId, long ticketId) {}
 
     private final ControlPlane controlPlane;
     private final Cancellation cancellation;
+private final SessionMemory.Allocation allocation;
+private final SessionMemory.Allocation settingsAllocation;
     private final List<CatalogChange> changes = new ArrayList<>();
     private final List<Write> writes = new ArrayList<>();
     private final Set<Long> tableIdsToDrop = new HashSet<>();
@@ -62,13 +67,16 @@ public final class Transaction {
     private @Nullable Catalog overlay;
     private @Nullable Catalog overlayBase;
     private long lastSavepointId;
+private long definitionBytes;
     private int statementCount;
     private boolean isInScript;
     private boolean hasAccessedData;
     private volatile @Nullable TransactionSnapshot snapshot;
     private long overlayReplicaVersion;
 
-    Transaction(ControlPlane controlPlane, Cancellation cancellation, Settings settings) {
+    Transaction(ControlPlane controlPlane, Cancellation cancellation, SessionMemory memory, Settings settings) {
+allocation = memory.openAllocation();
+settingsAllocation = memory.openAllocation();
         this.controlPlane = controlPlane;
         this.cancellation = cancellation;
         this.settings = settings;
@@ -84,8 +92,18 @@ public final class Transaction {
     }
 
     void setSettings(Settings newSettings) {
-        settings = newSettings;
+        settingsAllocation.resize(Math.max(0, newSettings.estimateBytes() - MAX_UNCOUNTED_BYTES));
+settings = newSettings;
     }
+
+long getDefinitionBytes() {
+return definitionBytes;
+}
+
+/** Counts the changes, the savepoints and {@code addedBytes}, or throws SQLSTATE 53200. */
+private void reserveMemory(long addedBytes) {
+allocation.resize(Math.max(0, definitionBytes + savepoints.getLast().savepointBytes() + addedBytes - MAX_UNCOUNTED_BYTES));
+}
 
     void recordStatementStart(long timeMicros) {
         if (startTimeMicros == 0) {
@@ -169,10 +187,13 @@ public final class Transaction {
 
     /** Validates {@code change} against the catalog that {@link #getCatalog} returned last, and adds it. */
     public void addChange(CatalogChange change) {
-        Catalog before = overlay != null ? overlay : getCatalog();
+        long addedBytes = DefinitionLimits.estimateAddedBytes(change);
+reserveMemory(addedBytes);
+Catalog before = overlay != null ? overlay : getCatalog();
         overlay = before.applyChanges(List.of(change));
         guards.recordChange(change, requireNonNull(overlayBase), before);
         changes.add(change);
+definitionBytes += addedBytes;
     }
 
     /** Adds the files of a succeeded write, whose ticket ends with the transaction. */
@@ -233,9 +254,15 @@ public final class Transaction {
     }
 
     public void createSavepoint(String name) {
-        savepoints.add(new Savepoint(
-                name, ++lastSavepointId, changes.size(), guards.getGuardCount(), writes.size(), settings));
-    }
+Savepoint outer = savepoints.getLast();
+long addedBytes = SAVEPOINT_BYTES + (settings.equals(outer.settings()) ? 0 : settings.estimateBytes());
+reserveMemory(addedBytes);
+addSavepoint(name, outer.savepointBytes() + addedBytes);
+}
+
+private void addSavepoint(String name, long savepointBytes) {
+savepoints.add(new Savepoint(name, ++lastSavepointId, changes.size(), guards.getGuardCount(), writes.size(), definitionBytes, settings, savepointBytes));
+}
 
     /** Returns the id of the innermost savepoint. Later savepoints have greater ids. */
     public long getSavepointId() {
@@ -276,7 +303,7 @@ public final class Transaction {
     /** Discards the changes, but keeps the savepoints and settings, because the transaction has proved to be a repeat. */
     public void discardChanges() {
         savepoints.replaceAll(
-                savepoint -> new Savepoint(savepoint.name(), savepoint.id(), 0, 0, 0, savepoint.settings()));
+                savepoint -> new Savepoint(savepoint.name(), savepoint.id(), 0, 0, 0, 0, savepoint.settings(), savepoint.savepointBytes()));
         Settings currentSettings = settings;
         restoreLastSavepoint(REPEATED);
         settings = currentSettings;
@@ -326,6 +353,7 @@ public final class Transaction {
         truncateList(changes, savepoint.changeCount());
         guards.truncateGuards(savepoint.guardCount());
         settings = savepoint.settings();
+definitionBytes = savepoint.definitionBytes();
         overlay = null;
     }
 
@@ -335,7 +363,9 @@ public final class Transaction {
         forgetReads();
         savepoints.clear();
         settings = settings.withoutLocalValues();
-        createSavepoint("");
+        definitionBytes = 0;
+allocation.close();
+addSavepoint("", 0);
         overlay = null;
         startTimeMicros = 0;
         overlayBase = null;

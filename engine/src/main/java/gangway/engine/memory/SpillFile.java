@@ -58,7 +58,7 @@ public final class SpillFile implements AutoCloseable {
                     StandardOpenOption.WRITE,
                     StandardOpenOption.DELETE_ON_CLOSE);
         } catch (IOException exception) {
-            throw createFailure("create", exception);
+            throw createFailure(SqlState.DISK_FULL, "create", exception);
         }
     }
 
@@ -88,7 +88,7 @@ public final class SpillFile implements AutoCloseable {
         try {
             channel.close();
         } catch (IOException exception) {
-            throw createFailure("close", exception);
+            throw createFailure(SqlState.IO_ERROR, "close", exception);
         }
     }
 
@@ -100,7 +100,7 @@ public final class SpillFile implements AutoCloseable {
                 writtenSize += channel.write(buffer, writtenSize);
             }
         } catch (IOException exception) {
-            throw createFailure("write", exception);
+            throw createFailure(SqlState.DISK_FULL, "write", exception);
         }
     }
 
@@ -114,7 +114,7 @@ public final class SpillFile implements AutoCloseable {
                 }
             }
         } catch (IOException exception) {
-            throw createFailure("read", exception);
+            throw createFailure(SqlState.IO_ERROR, "read", exception);
         }
         if (computeChecksum(bytes) != block.checksum()) {
             throw new SqlException(
@@ -130,10 +130,9 @@ public final class SpillFile implements AutoCloseable {
         return (int) checksum.getValue();
     }
 
-    private SqlException createFailure(String operation, IOException cause) {
+    private SqlException createFailure(SqlState state, String operation, IOException cause) {
         return new SqlException(
-                SqlState.IO_ERROR,
-                "could not %s a spill file in \"%s\": %s".formatted(operation, directory, cause),
+                state, "could not %s a spill file in \"%s\": %s".formatted(operation, directory, cause),
                 cause);
     }
 }

@@ -1,5 +1,6 @@
 package gangway.engine.operator;
 
+import gangway.engine.vector.BatchSizes;
 import gangway.columnar.Batch;
 import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
@@ -24,6 +25,7 @@ public final class ProjectSetOperator extends StreamingOperator {
     private final VectorBuilder[] generatedColumns;
     private final int[] inputRows = new int[Batch.MAX_ROW_COUNT];
     private int rowCount;
+private int rowLimit;
 
     public ProjectSetOperator(PlanNode.ProjectSet node, Driver driver, Operator downstream) {
         super(downstream);
@@ -39,6 +41,7 @@ public final class ProjectSetOperator extends StreamingOperator {
 
     @Override
     public void processBatch(Batch batch) {
+rowLimit = BatchSizes.computeRowLimit(BatchSizes.estimateBytes(batch), batch.rowCount());
         for (SetEvaluator evaluator : evaluators) {
             evaluator.evaluateArguments(batch);
         }
@@ -57,7 +60,7 @@ public final class ProjectSetOperator extends StreamingOperator {
         do {
             int firstRow = rowCount;
             for (int index = 0; index < evaluators.length; index++) {
-                evaluators[index].appendValues(generatedColumns[index], Batch.MAX_ROW_COUNT);
+                evaluators[index].appendValues(generatedColumns[index], rowLimit);
                 rowCount = Math.max(rowCount, generatedColumns[index].getRowCount());
             }
             for (VectorBuilder column : generatedColumns) {
@@ -66,7 +69,7 @@ public final class ProjectSetOperator extends StreamingOperator {
                 }
             }
             Arrays.fill(inputRows, firstRow, rowCount, rowIndex);
-            if (rowCount < Batch.MAX_ROW_COUNT) {
+            if (rowCount < rowLimit) {
                 return;
             }
             flushRows(batch);

@@ -1,5 +1,6 @@
 package gangway.expression.evaluation;
 
+import gangway.columnar.LargeValues;
 import com.google.common.collect.Lists;
 import gangway.columnar.Batch;
 import gangway.columnar.Values;
@@ -39,7 +40,7 @@ public final class Evaluator {
                 expression.type(),
                 Checkpoints.callWithContext(
                         context,
-                        () -> NodeCompiler.compileConstant(expression, context).evaluate(SINGLE_ROW, null)),
+                        () -> LargeValues.callWithReserver(context::reserveMemory, () -> NodeCompiler.compileConstant(expression, context).evaluate(SINGLE_ROW, null))),
                 0);
     }
 

@@ -1,5 +1,6 @@
 package gangway.expression.value;
 
+import gangway.columnar.LargeValues;
 import com.google.common.base.CharMatcher;
 import gangway.columnar.DataType;
 import gangway.columnar.SqlException;
@@ -13,6 +14,8 @@ public final class Texts {
 
     /** Each element is an object, so a long string could otherwise be split into more than the heap holds. */
     private static final int MAX_ELEMENT_COUNT = 2 << 20;
+
+private static final long ELEMENT_BYTES = 32;
 
     private static final CharMatcher SPACE = CharMatcher.is(' ');
     private static final CharMatcher WHITESPACE = CharMatcher.anyOf(" \t\n\r\f\013");
@@ -42,13 +45,14 @@ public final class Texts {
         return WHITESPACE.trimFrom(text);
     }
 
-    /** Throws 54000 if {@code length} exceeds {@link #MAX_RESULT_LENGTH}. */
+    /** Throws 54000 if {@code length} exceeds {@link #MAX_RESULT_LENGTH}, or 53200 if the query lacks the memory. */
     public static void checkResultLength(long length) {
         if (length > MAX_RESULT_LENGTH) {
             throw new SqlException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "string length %s exceeds the maximum of %s".formatted(length, MAX_RESULT_LENGTH));
         }
+LargeValues.announceSize(length);
     }
 
     /** Throws 54000 if a computed array or a JSON container has too many elements. */
@@ -58,6 +62,7 @@ public final class Texts {
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "array or JSON value exceeds the maximum of %s elements".formatted(MAX_ELEMENT_COUNT));
         }
+LargeValues.announceSize(ELEMENT_BYTES * elementCount);
     }
 
     /** Applies the length limit of a string type. Only an explicit cast may cut off characters other than spaces. */

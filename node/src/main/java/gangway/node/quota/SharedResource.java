@@ -41,7 +41,7 @@ public final class SharedResource {
         long reservedBytes;
     }
 
-    private final Limits limits;
+    private volatile Limits limits;
     private final Object lock = new Object();
     private final Map<String, TeamAccounts> accountsByTeam = new HashMap<>();
     private long reservedBytes;
@@ -62,7 +62,12 @@ public final class SharedResource {
         return limits;
     }
 
-    public long getReservedBytes() {
+    /** Applies to later requests. */
+public void setLimits(Limits newLimits) {
+limits = newLimits;
+}
+
+public long getReservedBytes() {
         synchronized (lock) {
             return reservedBytes;
         }

@@ -69,11 +69,17 @@ public final class PageStore implements AutoCloseable {
                 overflow.add(page);
             }
         }
-        if (overflow.isEmpty()) {
+        if (overflow.isEmpty() || isClosed) {
             return STORED;
         }
         hasOverflowed = true;
-        return CompletableFuture.runAsync(() -> overflow.forEach(this::spillPage), Thread::startVirtualThread);
+        long backlogBytes = overflow.stream().mapToLong(page -> page.length).sum();
+boolean isReserved = space.backlog().tryReserve(backlogBytes);
+return CompletableFuture.runAsync(() -> {
+// A revocation takes other owners' locks, so it can't run under the caller's.
+if (!isReserved) { space.backlog().reserve(backlogBytes); }
+try { overflow.forEach(this::spillPage); } finally { space.backlog().release(backlogBytes); }
+}, Thread::startVirtualThread);
     }
 
     /**

@@ -10,54 +10,60 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** The memory of a node's {@link PageStore}s and streams, and the disk space of all its temporary files. */
-public record SpoolSpace(SharedResource memory, SharedResource disk, Path directory) {
+/**
+ * The memory of a node's {@link PageStore}s and streams, and the disk space of all its temporary files.
+ *
+ * @param backlog the pages that have arrived without room in {@code memory}, and are not yet on disk
+ */
+public record SpoolSpace(SharedResource memory, SharedResource backlog, SharedResource disk, Path directory) {
     private static final String QUERY_LIMIT_PROPERTY = "gangway.temp_file_limit";
-    private static final long MIN_DISK_BYTES = 1L << 30;
+    
 
     /** One query's part of the space. */
-    public record Accounts(SharedResource.Account memory, SharedResource.Account disk, Path directory)
+    public record Accounts(SharedResource.Account memory, SharedResource.Account backlog, SharedResource.Account disk, Path directory)
             implements AutoCloseable {
         @Override
         public void close() {
             memory.close();
-            disk.close();
+            backlog.close();
+disk.close();
         }
     }
 
     /** Creates a space of whose {@code diskBytes} one query gets at most half. */
     public SpoolSpace(long memoryBytes, long diskBytes, Path directory) {
-        this(
-                new SharedResource(new SharedResource.Limits(
-                        "page memory",
-                        SqlState.OUT_OF_MEMORY,
-                        memoryBytes,
-                        memoryBytes,
-                        "An administrator can increase the node's memory.")),
-                new SharedResource(new SharedResource.Limits(
-                        "temporary files",
-                        SqlState.DISK_FULL,
-                        diskBytes,
-                        diskBytes / 2,
-                        "An administrator can raise " + QUERY_LIMIT_PROPERTY + ".")),
-                directory);
-    }
+        this(createMemory("page memory", memoryBytes), createMemory("memory for pages that wait for the disk", Runtime.getRuntime().maxMemory() / 8), new SharedResource(createDiskLimits(diskBytes)), directory);
+}
 
     /**
      * Creates or empties {@code directory}. The disk quota is twice the per-query limit in the system property
-     * {@value #QUERY_LIMIT_PROPERTY}, and by default half of the free space.
+     * {@value #QUERY_LIMIT_PROPERTY}, and otherwise follows {@link #updateDiskQuota}.
      */
     public static SpoolSpace create(Path directory, long memoryBytes) throws IOException {
         Files.createDirectories(directory);
         MoreFiles.deleteDirectoryContents(directory, RecursiveDeleteOption.ALLOW_INSECURE);
         String queryLimit = System.getProperty(QUERY_LIMIT_PROPERTY);
-        long diskBytes = queryLimit != null
-                ? 2 * new ByteSizeConverter().convert(queryLimit)
-                : Math.max(MIN_DISK_BYTES, Files.getFileStore(directory).getUsableSpace() / 2);
-        return new SpoolSpace(memoryBytes, diskBytes, directory);
-    }
+        SpoolSpace space = new SpoolSpace(memoryBytes, queryLimit == null ? 0 : 2 * new ByteSizeConverter().convert(queryLimit), directory);
+space.updateDiskQuota();
+return space;
+}
+
+/** Sets a default disk quota to half of the space that would be free without the temporary files. */
+public void updateDiskQuota() {
+if (System.getProperty(QUERY_LIMIT_PROPERTY) == null) {
+disk.setLimits(createDiskLimits((directory.toFile().getUsableSpace() + disk.getReservedBytes()) / 2));
+}
+}
+
+private static SharedResource createMemory(String name, long byteCount) {
+return new SharedResource(new SharedResource.Limits(name, SqlState.OUT_OF_MEMORY, byteCount, byteCount, "An administrator can increase the node's memory."));
+}
+
+private static SharedResource.Limits createDiskLimits(long byteCount) {
+return new SharedResource.Limits("temporary files", SqlState.DISK_FULL, byteCount, byteCount / 2, "An administrator can free disk space, or set " + QUERY_LIMIT_PROPERTY + ".");
+}
 
     public Accounts openAccounts(ResourceOwner owner) {
-        return new Accounts(memory.openAccount(owner), disk.openAccount(owner), directory);
+        return new Accounts(memory.openAccount(owner), backlog.openAccount(owner), disk.openAccount(owner), directory);
     }
 }

@@ -1,0 +1,114 @@
+package gangway.coordinator.state;
+
+import gangway.columnar.Values;
+import gangway.columnar.SqlState;
+import gangway.columnar.SqlException;
+import gangway.control.catalog.ObjectAttributes;
+import gangway.control.catalog.View;
+import gangway.control.catalog.Table;
+import gangway.control.catalog.Catalog;
+import gangway.plan.catalog.Relation;
+import gangway.plan.catalog.ColumnDefinition;
+import gangway.plan.catalog.ViewDefinition;
+import gangway.plan.catalog.TableDefinition;
+import gangway.control.catalog.AttributeChange;
+import gangway.control.catalog.CatalogChange;
+import gangway.node.options.ByteSizeConverter;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.Cache;
+import java.util.concurrent.atomic.AtomicLong;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+/**
+ * Bounds the definitions that one team adds to the catalog, which every manager and coordinator holds in its heap.
+ * Commits through other coordinators are noticed within seconds. Thread-safe.
+ */
+public final class DefinitionLimits {
+    private static final String LIMIT_PROPERTY = "gangway.definition_limit";
+    private static final int OBJECT_BYTES = 512;
+    private static final int COLUMN_BYTES = 128;
+
+    /** Text is also held by log entries and snapshots. */
+    private static final int BYTES_PER_CHARACTER = 4;
+
+    private final long limitBytes;
+
+    /** Upper bounds that save most commits a pass over the catalog. */
+    private final Cache<String, AtomicLong> bytesByTeam = CacheBuilder.newBuilder().expireAfterWrite(Duration.ofSeconds(5)).build();
+
+    public DefinitionLimits() {
+        this(new ByteSizeConverter().convert(System.getProperty(LIMIT_PROPERTY, "128MB")));
+    }
+
+    DefinitionLimits(long limitBytes) {
+        this.limitBytes = limitBytes;
+    }
+
+    /** Returns at least the bytes that {@code change} adds to the definitions. */
+    static long estimateAddedBytes(CatalogChange change) {
+        return switch (change) {
+            case CatalogChange.CreateSchema _ -> OBJECT_BYTES;
+            case CatalogChange.CreateTable create -> estimateRelationBytes(create.definition());
+            case CatalogChange.AlterTable(TableDefinition table) -> estimateRelationBytes(table);
+            case CatalogChange.CreateView create -> estimateRelationBytes(create.definition());
+            case CatalogChange.AlterView(ViewDefinition view) -> estimateRelationBytes(view);
+            case CatalogChange.AlterRelationAttributes(long _, AttributeChange.SetComment comment) -> estimateTextBytes(comment.text());
+            case CatalogChange.AlterSchemaAttributes(String _, AttributeChange.SetComment comment) -> estimateTextBytes(comment.text());
+            default -> 0;
+        };
+    }
+
+    /** Throws SQLSTATE 54000 unless {@code team} may commit definitions of {@code addedBytes} to {@code catalog}. */
+    void checkCommit(Catalog catalog, String team, long addedBytes) {
+        // The managers admit no query while they apply a commit.
+        checkLimit("one transaction", addedBytes, limitBytes / 4);
+        AtomicLong bound = bytesByTeam.getIfPresent(team);
+        if (bound == null || bound.addAndGet(addedBytes) > limitBytes) {
+            long byteCount = sumTeamBytes(catalog, team) + addedBytes;
+            checkLimit("team \"%s\"".formatted(team), byteCount, limitBytes);
+            bytesByTeam.put(team, new AtomicLong(byteCount));
+        }
+    }
+
+    private static void checkLimit(String subject, long byteCount, long maxBytes) {
+        if (byteCount > maxBytes) {
+            throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "the definitions of %s would take %s bytes of the catalog, but the limit is %s bytes".formatted(subject, byteCount, maxBytes),
+                    "Drop tables or views, or commit more often. An administrator can raise %s.".formatted(LIMIT_PROPERTY));
+        }
+    }
+
+    private static long sumTeamBytes(Catalog catalog, String team) {
+        long byteCount = 0;
+        for (ObjectAttributes schema : catalog.schemas().values()) {
+            byteCount += estimateOwnedBytes(team, schema, null);
+        }
+        for (Table table : catalog.tables().values()) {
+            byteCount += estimateOwnedBytes(team, table.attributes(), table.definition());
+        }
+        for (View view : catalog.views().values()) {
+            byteCount += estimateOwnedBytes(team, view.attributes(), view.definition());
+        }
+        return byteCount;
+    }
+
+    private static long estimateOwnedBytes(String team, ObjectAttributes attributes, @Nullable Relation relation) {
+        if (!attributes.owner().equals(team)) {
+            return 0;
+        }
+        return (relation == null ? OBJECT_BYTES : estimateRelationBytes(relation))
+                + attributes.comments().values().stream().mapToLong(DefinitionLimits::estimateTextBytes).sum();
+    }
+
+    private static long estimateRelationBytes(Relation relation) {
+        long byteCount = OBJECT_BYTES + (relation instanceof ViewDefinition view ? estimateTextBytes(view.querySql()) : 0);
+        for (ColumnDefinition column : relation.columns()) {
+            byteCount += COLUMN_BYTES + estimateTextBytes(column.defaultSql()) + BYTES_PER_CHARACTER * Values.estimateVariableBytes(column.missingValue());
+        }
+        return byteCount;
+    }
+
+    private static long estimateTextBytes(@Nullable String text) {
+        return BYTES_PER_CHARACTER * Values.estimateVariableBytes(text);
+    }
+}
