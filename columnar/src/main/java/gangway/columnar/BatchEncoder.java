@@ -203,8 +203,9 @@ public final class BatchEncoder {
 
     private void writeObjects(ObjectVector vector, int rowCount) {
         ByteArrayDataOutput output = ByteStreams.newDataOutput();
-LargeValues.announceSize(vector.estimateVariableBytes(rowCount));
-for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+        // Encoded elements take about half of their heap.
+        LargeValues.announceSize(vector.estimateVariableBytes(rowCount) / 2);
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             ValueCodec.writeValue(output, vector.isNull(rowIndex) ? null : vector.values()[rowIndex]);
         }
         byte[] bytes = output.toByteArray();
@@ -225,7 +226,7 @@ for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
 
     private void reserveBytes(int byteCount) {
         if (buffer.remaining() < byteCount) {
-LargeValues.announceSize((long) buffer.position() + byteCount);
+            LargeValues.announceSize((long) buffer.position() + byteCount);
             int capacity = Math.max(Math.addExact(buffer.position(), byteCount), buffer.capacity() * 2);
             buffer =
                     ByteBuffer.allocate(capacity).order(ByteOrder.LITTLE_ENDIAN).put(buffer.flip());

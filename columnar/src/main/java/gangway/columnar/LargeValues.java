@@ -2,6 +2,7 @@ package gangway.columnar;
 
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+
 /**
  * Reports an unusually large value or batch to the query of the current thread, before it is allocated. Buffers for one
  * batch are otherwise too small to count, and the codecs and builders that own them know no query.

@@ -9,21 +9,20 @@ public record ObjectVector(@Nullable Object[] values, boolean @Nullable [] nulls
         return new ObjectVector(values, nulls);
     }
 
-
-/** Returns the sum of {@link Values#estimateVariableBytes} over the first {@code rowCount} rows. */
-@SuppressWarnings("ReferenceEquality") // A repeated object is measured once.
-public long estimateVariableBytes(int rowCount) {
-long byteCount = 0;
-long valueBytes = 0;
-Object measuredValue = null;
-for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-Object value = isNull(rowIndex) ? null : values[rowIndex];
-if (value != measuredValue) {
-measuredValue = value;
-valueBytes = Values.estimateVariableBytes(value);
-}
-byteCount += valueBytes;
-}
-return byteCount;
-}
+    /** Returns the sum of {@link Values#estimateVariableBytes} over the first {@code rowCount} rows. */
+    @SuppressWarnings("ReferenceEquality") // A repeated object is measured once.
+    public long estimateVariableBytes(int rowCount) {
+        long byteCount = 0;
+        long valueBytes = 0;
+        Object measuredValue = null;
+        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+            Object value = isNull(rowIndex) ? null : values[rowIndex];
+            if (value != measuredValue) {
+                measuredValue = value;
+                valueBytes = Values.estimateVariableBytes(value);
+            }
+            byteCount += valueBytes;
+        }
+        return byteCount;
+    }
 }

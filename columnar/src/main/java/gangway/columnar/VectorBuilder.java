@@ -352,6 +352,8 @@ public final class VectorBuilder {
         for (int index = offset; index < offset + count; index++) {
             end += sourceOffsets[selection[index] + 1] - sourceOffsets[selection[index]];
         }
+        // A selection can repeat a row, so the result is not bounded by the source.
+        LargeValues.announceSize(end - offsets[rowCount]);
         reserveBytes(Math.toIntExact(end));
         CopyLoops.appendRows(source.bytes(), sourceOffsets, selection, offset, count, bytes, offsets, rowCount);
     }

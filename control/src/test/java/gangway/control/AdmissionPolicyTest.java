@@ -14,6 +14,7 @@ import gangway.control.catalog.TeamOptions;
 import gangway.control.catalog.TeamSettings;
 import gangway.control.catalog.WorkerIdentity;
 import gangway.control.coordinator.CoordinatorEffect;
+import gangway.control.protocol.Command;
 import gangway.control.protocol.LogEntry;
 import gangway.control.protocol.Outcome;
 import gangway.control.protocol.ReadRequest;
@@ -246,6 +247,24 @@ final class AdmissionPolicyTest {
         assertThat(cluster.getState(coordinator.submitRead("c", 1))).isEqualTo(RUNNING);
         coordinator.releaseTicket(tickets.getFirst());
         assertThat(cluster.getState(tickets.getLast())).isEqualTo(RUNNING);
+    }
+
+    @Test
+    void admitsATicketThatWaivesTheSpacePriorityBesideItsHolder() {
+        List<Long> tickets = List.of(coordinator.submitRead("a", 1), coordinator.submitRead("b", 1));
+        Outcome retry = new Outcome.Retry(
+                Demand.fromVector(ResourceVector.of(1)), new SqlError(SqlState.DISK_FULL, "no space"));
+        tickets.forEach(ticketId -> coordinator.releaseTicket(ticketId, List.of(), retry));
+
+        coordinator.performEffects(
+                coordinator.controller.sendCommand(new Command.WaiveSpacePriority(tickets.getLast())));
+
+        assertThat(tickets).map(cluster::getState).containsExactly(RUNNING, RUNNING);
+        assertThat(coordinator
+                        .getLast(CoordinatorEffect.TicketGranted.class)
+                        .grant()
+                        .hasSpacePriority())
+                .isFalse();
     }
 
     @Test

@@ -426,7 +426,7 @@ final class StorageProtocolTest {
                 false,
                 List.of(),
                 Map.of(),
-                new WriteFootprint(getCatalog().version(), Map.of(0, LARGE_ID_SET), false, null));
+                new WriteFootprint(getCatalog().version(), Map.of(0, LARGE_ID_SET), false, null, null));
     }
 
     private SqlError getLastError() {

@@ -50,7 +50,9 @@ public final class TaskExecution implements AutoCloseable {
         try {
             resources.addDriver();
             Driver driver = new Driver(context, sink, resources, steps, new OperatorClock(context));
-LargeValues.runWithReserver(byteCount -> resources.createReservation().resize(byteCount), () -> Checkpoints.runWithContext(context, () -> steps.runSteps(driver)));
+            LargeValues.runWithReserver(
+                    byteCount -> resources.createReservation().resize(byteCount),
+                    () -> Checkpoints.runWithContext(context, () -> steps.runSteps(driver)));
         } catch (RuntimeException | Error cause) {
             RuntimeException failure = cause instanceof RuntimeException exception
                     ? exception

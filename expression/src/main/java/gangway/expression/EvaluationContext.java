@@ -20,11 +20,11 @@ public interface EvaluationContext {
     default void reserveMemory(long byteCount) {}
 
     /** Runs {@code wait}, which blocks until other threads have done something, without holding a core. */
-default void runWait(Runnable wait) {
-wait.run();
-}
+    default void runWait(Runnable wait) {
+        wait.run();
+    }
 
-/** Blocks for {@code durationNanos} without holding a core, and throws if the query is canceled meanwhile. */
+    /** Blocks for {@code durationNanos} without holding a core, and throws if the query is canceled meanwhile. */
     default void sleep(long durationNanos) {
         throw SqlException.createUnsupported("pg_sleep in this context");
     }

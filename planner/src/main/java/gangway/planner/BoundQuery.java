@@ -51,7 +51,8 @@ public final class BoundQuery {
 
     /** Returns the key columns of a {@code MERGE}, or null for another write. */
     public @Nullable List<Integer> findMergeKeyColumnIds() {
-        return requireNonNull(statement.getAnalysis().write()).mergeKeyColumnIds();
+        var write = statement.getAnalysis().write();
+        return write == null ? null : write.mergeKeyColumnIds();
     }
 
     /**

@@ -33,7 +33,8 @@ final class CachedStatement {
     /** Binds a cached template that suits the values, or else a new one. */
     BoundPlan bindPlan(Bindings bindings, DataLayout layout, boolean assumesColocation) {
         return (assumesColocation ? colocatedTemplates : fallbackTemplates)
-                .findOrCreate(pool, 
+                .findOrCreate(
+                        pool,
                         bindings.context(),
                         template -> template.bindIfSuitable(bindings, layout),
                         () -> PhysicalPlanner.planStatement(analysis, bindings, layout, assumesColocation),

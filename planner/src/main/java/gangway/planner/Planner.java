@@ -67,7 +67,8 @@ public final class Planner implements AutoCloseable {
         }
         return statements
                 .get(key)
-                .findOrCreate(pool, 
+                .findOrCreate(
+                        pool,
                         context,
                         cached -> cached.getAnalysis().literals().matchesStatement(normalized)
                                         && cached.isCurrent(relations)
@@ -107,11 +108,11 @@ public final class Planner implements AutoCloseable {
             CacheKey key,
             RelationResolver relations,
             EvaluationContext context) {
-        
-            RecordingResolver resolver = new RecordingResolver(relations);
-            AnalyzedStatement analysis = Analyzer.analyzeStatement(
-                    SqlParser.parseStatement(sql), normalized, key.parameterTypes, resolver, key.searchPath);
-            return new CachedStatement(
-                    normalized == null ? analysis.bindLiterals(context) : analysis, resolver.getLookups(), pool);
+
+        RecordingResolver resolver = new RecordingResolver(relations);
+        AnalyzedStatement analysis = Analyzer.analyzeStatement(
+                SqlParser.parseStatement(sql), normalized, key.parameterTypes, resolver, key.searchPath);
+        return new CachedStatement(
+                normalized == null ? analysis.bindLiterals(context) : analysis, resolver.getLookups(), pool);
     }
 }

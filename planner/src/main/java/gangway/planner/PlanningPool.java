@@ -1,8 +1,5 @@
 package gangway.planner;
 
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
@@ -10,10 +7,13 @@ import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.expression.Checkpoints;
 import gangway.expression.EvaluationContext;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 
@@ -44,25 +44,25 @@ final class PlanningPool implements AutoCloseable {
     /** Returns the result of {@code task}, or rethrows its exception. Its checkpoints are those of {@code context}. */
     <T> T runTask(EvaluationContext context, Supplier<T> task) {
         return runTaskOnce(context, new CompletableFuture<>(), task).orElseThrow();
-}
+    }
 
-/** Like {@link #runTask}, if this is the first caller with {@code start} to get a thread. It then completes {@code start}. */
-<T> Optional<T> runTaskOnce(EvaluationContext context, CompletableFuture<Boolean> start, Supplier<T> task) {
-AtomicReference<T> result = new AtomicReference<>();
-context.runWait(() -> {
-if (threads.acquirePermitBefore(start, context)) {
-try {
-if (start.complete(true)) {
-taskCount.increment();
-result.set(awaitResult(executor.submit(() -> Checkpoints.callWithContext(context, task))));
-}
-} finally {
-threads.releasePermit(context);
-}
-}
-});
-return Optional.ofNullable(result.get());
-}
+    /** Like {@link #runTask}, if this is the first caller with {@code start} to get a thread. It then completes {@code start}. */
+    <T> Optional<T> runTaskOnce(EvaluationContext context, CompletableFuture<Boolean> start, Supplier<T> task) {
+        AtomicReference<T> result = new AtomicReference<>();
+        context.runWait(() -> {
+            if (threads.acquirePermitBefore(start, context)) {
+                try {
+                    if (start.complete(true)) {
+                        taskCount.increment();
+                        result.set(awaitResult(executor.submit(() -> Checkpoints.callWithContext(context, task))));
+                    }
+                } finally {
+                    threads.releasePermit(context);
+                }
+            }
+        });
+        return Optional.ofNullable(result.get());
+    }
 
     private static <T> T awaitResult(Future<T> future) {
         try {

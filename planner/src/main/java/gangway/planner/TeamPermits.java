@@ -1,7 +1,5 @@
 package gangway.planner;
 
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.CompletableFuture;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
@@ -15,7 +13,8 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Queue;
-import java.util.function.Supplier;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 
 /**
  * Limits how many long computations run at once on a coordinator. Thread-safe.
@@ -26,12 +25,16 @@ import java.util.function.Supplier;
 public final class TeamPermits {
     private static final Duration CHECKPOINT_INTERVAL = Duration.ofMillis(250);
 
+    private static final class Waiter {
+        final CompletableFuture<Boolean> grant = new CompletableFuture<>();
+    }
+
     private final int sharedPermitCount;
     private final int maxPermitCount;
     private final Multiset<String> holders = HashMultiset.create();
 
     /** The least recently served team is first. */
-    private final Map<String, Queue<CompletableFuture<Boolean>>> waitersByTeam = new LinkedHashMap<>();
+    private final Map<String, Queue<Waiter>> waitersByTeam = new LinkedHashMap<>();
 
     /** Only teams without a permit can raise the number of permits from {@code sharedPermitCount} to {@code maxPermitCount}. */
     public TeamPermits(int sharedPermitCount, int maxPermitCount) {
@@ -39,52 +42,54 @@ public final class TeamPermits {
         this.maxPermitCount = maxPermitCount;
     }
 
-    
-
     /** Waits for a permit for the team of {@code context}. Throws without one if the statement is canceled. */
     public void acquirePermit(EvaluationContext context) {
-var _ = acquirePermitBefore(new CompletableFuture<>(), context);
-}
+        var _ = acquirePermitBefore(new CompletableFuture<>(), context);
+    }
 
-/** Like {@link #acquirePermit}, but returns false without a permit if {@code event} completes first. */
-boolean acquirePermitBefore(CompletableFuture<?> event, EvaluationContext context) {
-CompletableFuture<Boolean> granted = new CompletableFuture<>();
-addWaiter(context.getTeam(), granted);
-boolean isAcquired = false;
-try {
-awaitCompletion(CompletableFuture.anyOf(granted, event), context);
-isAcquired = !event.isDone();
-return isAcquired;
-} finally {
-if (!isAcquired) { removeWaiter(context, granted); }
-}
-}
+    /** Like {@link #acquirePermit}, but returns false without a permit if {@code event} completes first. */
+    boolean acquirePermitBefore(CompletableFuture<?> event, EvaluationContext context) {
+        Waiter waiter = new Waiter();
+        addWaiter(context.getTeam(), waiter);
+        boolean isAcquired = false;
+        try {
+            awaitCompletion(CompletableFuture.anyOf(waiter.grant, event), context);
+            isAcquired = !event.isDone();
+            return isAcquired;
+        } finally {
+            if (!isAcquired) {
+                removeWaiter(context, waiter);
+            }
+        }
+    }
 
-/** Waits for {@code event}, and throws if the statement is canceled meanwhile. */
-static void awaitCompletion(CompletableFuture<?> event, EvaluationContext context) {
-CountDownLatch completion = new CountDownLatch(1);
-var _ = event.thenRun(completion::countDown);
-context.runWait(() -> {
-while (!Uninterruptibles.awaitUninterruptibly(completion, CHECKPOINT_INTERVAL)) { context.checkpoint(); }
-});
-}
+    /** Waits for {@code event}, and throws if the statement is canceled meanwhile. */
+    static void awaitCompletion(CompletableFuture<?> event, EvaluationContext context) {
+        CountDownLatch completion = new CountDownLatch(1);
+        var _ = event.thenRun(completion::countDown);
+        context.runWait(() -> {
+            while (!Uninterruptibles.awaitUninterruptibly(completion, CHECKPOINT_INTERVAL)) {
+                context.checkpoint();
+            }
+        });
+    }
 
     public synchronized void releasePermit(EvaluationContext context) {
         holders.remove(context.getTeam());
         grantPermit();
     }
 
-    private synchronized void addWaiter(String team, CompletableFuture<Boolean> granted) {
-        waitersByTeam.computeIfAbsent(team, _ -> new ArrayDeque<>()).add(granted);
+    private synchronized void addWaiter(String team, Waiter waiter) {
+        waitersByTeam.computeIfAbsent(team, _ -> new ArrayDeque<>()).add(waiter);
         grantPermit();
     }
 
-    private synchronized void removeWaiter(EvaluationContext context, CompletableFuture<Boolean> granted) {
-        if (granted.isDone()) {
+    private synchronized void removeWaiter(EvaluationContext context, Waiter waiter) {
+        if (waiter.grant.isDone()) {
             releasePermit(context);
         } else {
             waitersByTeam.computeIfPresent(
-                    context.getTeam(), (_, waiters) -> waiters.remove(granted) && waiters.isEmpty() ? null : waiters);
+                    context.getTeam(), (_, waiters) -> waiters.remove(waiter) && waiters.isEmpty() ? null : waiters);
         }
     }
 
@@ -94,9 +99,9 @@ while (!Uninterruptibles.awaitUninterruptibly(completion, CHECKPOINT_INTERVAL)) 
         }
         String team = Collections.min(waitersByTeam.keySet(), Comparator.comparingInt(holders::count));
         if (holders.size() < (holders.contains(team) ? sharedPermitCount : maxPermitCount)) {
-            Queue<CompletableFuture<Boolean>> waiters = requireNonNull(waitersByTeam.remove(team));
+            Queue<Waiter> waiters = requireNonNull(waitersByTeam.remove(team));
             holders.add(team);
-            waiters.remove().complete(true);
+            waiters.remove().grant.complete(true);
             if (!waiters.isEmpty()) {
                 waitersByTeam.put(team, waiters);
             }

@@ -1,13 +1,14 @@
 package gangway.planner;
 
-import java.util.stream.Stream;
-import java.util.function.Function;
-import java.util.Optional;
-import java.util.List;
 import gangway.expression.EvaluationContext;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+
 /**
  * The few most recently created values for one cache key, of which each suits different requests. Lookups take no lock,
  * and concurrent misses that one value suits create it once.
@@ -32,7 +33,12 @@ final class Variants<T> {
      * Returns the first result of {@code matcher} that is not null. If there is none, adds the variant that
      * {@code creator} returns on {@code pool}, and returns the result of {@code adapter} for it.
      */
-    <R> R findOrCreate(PlanningPool pool, EvaluationContext context, Function<T, @Nullable R> matcher, Supplier<T> creator, Function<T, R> adapter) {
+    <R> R findOrCreate(
+            PlanningPool pool,
+            EvaluationContext context,
+            Function<T, @Nullable R> matcher,
+            Supplier<T> creator,
+            Function<T, R> adapter) {
         R match = findMatch(matcher);
         if (match != null) {
             return match;
@@ -59,7 +65,9 @@ final class Variants<T> {
     private T createVariant(Creation current, Supplier<T> creator) {
         try {
             T created = creator.get();
-            variants = Stream.concat(Stream.of(created), variants.stream()).limit(MAX_VARIANT_COUNT).toList();
+            variants = Stream.concat(Stream.of(created), variants.stream())
+                    .limit(MAX_VARIANT_COUNT)
+                    .toList();
             return created;
         } finally {
             creation = new Creation();

@@ -46,7 +46,7 @@ public final class WorkerNode implements AutoCloseable {
     private final ReplicaMaintenance maintenance;
     private final ThreadAccounting threads;
     private final SpoolSpace spoolSpace;
-private final QueryRegistry queries;
+    private final QueryRegistry queries;
     private final RegistrationMonitor registrationMonitor;
     private final WorkerWarmUp warmUp;
 
@@ -124,7 +124,7 @@ private final QueryRegistry queries;
         node.timer.schedulePeriodic(PeerConnector.CONNECT_INTERVAL, connector::openConnections);
         node.timer.schedulePeriodic(Duration.ofMillis(Timeouts.TICK_INTERVAL_MILLIS), node.queries::onControlTick);
         node.timer.schedulePeriodic(SilenceDetector.TICK_INTERVAL, node.queries::onKeepAliveTick);
-node.timer.schedulePeriodic(Duration.ofSeconds(1), node.spoolSpace::updateDiskQuota);
+        node.timer.schedulePeriodic(Duration.ofSeconds(1), node.spoolSpace::updateDiskQuota);
         return node;
     }
 

@@ -1,6 +1,7 @@
 package gangway.tests.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.google.common.util.concurrent.Futures;
 import java.sql.SQLException;
@@ -12,6 +13,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ConcurrentWriteTest extends ClientTestBase {
     private static final int WRITER_COUNT = 6;
@@ -46,6 +49,29 @@ class ConcurrentWriteTest extends ClientTestBase {
         client.execute("COMMIT");
 
         client.assertRows("SELECT id FROM rates ORDER BY id", "1", "2");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"20000, 0, 00000", "20000, 19999, 40001", "200, 0, 00000", "200, 7, 40001"})
+    void comparesInterleavedTextKeysOfLargeMerges(int lastKey, int extraKey, String expectedState) throws SQLException {
+        String sql =
+                "BEGIN; MERGE INTO codes USING (SELECT 'k' || n AS code, n %% 3 AS region FROM (%s) t (n)) s ON %s WHEN NOT MATCHED THEN INSERT VALUES (s.code, s.region)";
+        client.execute(
+                "DROP TABLE IF EXISTS codes",
+                "CREATE TABLE codes (code text, region int) DISTRIBUTED BY (code)",
+                sql.formatted(
+                        "SELECT generate_series(1, 20000, 2)", "codes.code = s.code AND codes.region = s.region"));
+        otherClient.execute(
+                sql.formatted(
+                        "SELECT generate_series(2, %s, 2) UNION ALL SELECT %s".formatted(lastKey, extraKey),
+                        "codes.region = s.region AND codes.code = s.code"),
+                "COMMIT");
+
+        SQLException failure = catchThrowableOfType(SQLException.class, () -> client.execute("COMMIT"));
+
+        assertThat(failure == null ? "00000" : failure.getSQLState()).isEqualTo(expectedState);
+        int expectedCount = lastKey / 2 + 1 + (failure == null ? 10_000 : 0);
+        client.assertRows("SELECT count(*), count(DISTINCT code) FROM codes", expectedCount + "|" + expectedCount);
     }
 
     @Test

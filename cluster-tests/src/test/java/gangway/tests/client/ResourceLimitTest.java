@@ -96,7 +96,7 @@ class ResourceLimitTest {
         client.execute("SET statement_timeout = '500ms'");
         // Without a checkpoint inside the call, it would hold its thread for hours.
         client.assertError(
-                "57014", "SELECT repeat('a', 8000000 * n) LIKE '%' || repeat('a_', 1000000 * n) || 'b%' FROM one_row");
+                "57014", "SELECT repeat('a', 4000000 * n) LIKE '%' || repeat('a_', 1000000 * n) || 'b%' FROM one_row");
         client.execute("RESET statement_timeout");
     }
 
@@ -134,7 +134,9 @@ class ResourceLimitTest {
                 Arguments.argumentSet("numeric exponent", "22003", "SELECT 1e999999999"),
                 Arguments.argumentSet("string", "54000", "SELECT repeat('ab', 1000000000 * n) FROM one_row"),
                 Arguments.argumentSet(
-                        "array", "54000", "SELECT string_to_array(repeat('a', 9000000 * n), NULL) FROM one_row"),
+                        "array beyond the memory",
+                        "53200",
+                        "SELECT string_to_array(repeat('a', 2000000 * n), NULL) FROM one_row"),
                 Arguments.argumentSet("format number", "22003", "SELECT format('%9999999999s', n) FROM one_row"),
                 Arguments.argumentSet("format width", "54000", "SELECT format('%900000000s', n) FROM one_row"),
                 Arguments.argumentSet(

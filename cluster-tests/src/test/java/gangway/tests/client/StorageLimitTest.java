@@ -44,6 +44,27 @@ class StorageLimitTest extends ClientTestBase {
     }
 
     @Test
+    void stopsAnEndlessWriteAtTheLimit() throws SQLException {
+        client.execute("CREATE TEAM endless WITH (storage_limit = '1MB')");
+        try (SqlClient member = new SqlClient(cluster.openConnection(0, "endless"))) {
+            member.assertError(
+                    "53100", "CREATE TABLE endless_notes AS SELECT md5(i::text) FROM generate_series(1, 2000000000) i");
+        }
+    }
+
+    @Test
+    void limitsTheDefinitionsOfATransactionAndOfATeam() throws SQLException {
+        String sql = "CREATE TEMPORARY TABLE t%1$s (n int); COMMENT ON TABLE t%1$s IS '" + "x".repeat(7 << 20) + "';";
+        try (SqlClient member = new SqlClient(cluster.openConnection(0, "verbose"))) {
+            member.assertError("54000", sql.formatted(0) + sql.formatted(1));
+            member.execute(sql.formatted(0), sql.formatted(1), sql.formatted(2), sql.formatted(3));
+
+            member.assertError("54000", sql.formatted(4));
+            member.execute("DROP TABLE t0", sql.formatted(4));
+        }
+    }
+
+    @Test
     void forbidsTablesOfTeamWithLimitOfZero() throws SQLException {
         client.assertError("22023", "CREATE TEAM readers WITH (storage_limit = '-1')");
         client.execute("CREATE TEAM readers WITH (storage_limit = 0)");

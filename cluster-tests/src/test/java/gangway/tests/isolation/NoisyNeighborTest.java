@@ -1,7 +1,6 @@
 package gangway.tests.isolation;
 
 import static gangway.tests.isolation.Overload.SCALE;
-import org.junit.jupiter.api.AfterEach;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
@@ -22,6 +21,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -35,7 +35,7 @@ import tools.jackson.databind.json.JsonMapper;
  * regular expression.
  */
 class NoisyNeighborTest {
-    
+
     private static final double TABLE_SCALE = Math.min(1, SCALE);
     private static final Duration OVERLOAD_TIMEOUT = Duration.ofMillis((long) (15_000 * TABLE_SCALE));
     private static final Duration MAX_LATENCY = Duration.ofSeconds(1);
@@ -68,7 +68,7 @@ class NoisyNeighborTest {
                         200_000 * TABLE_SCALE),
                 createTable("documents", "repeat(md5(i::text), 625) AS body", 10_000 * TABLE_SCALE),
                 "CREATE TABLE long_documents AS SELECT id, repeat(body, 10) AS body FROM documents WHERE id % 10 = 1",
-"CREATE TABLE inserted (id bigint, group_id int, reference text)",
+                "CREATE TABLE inserted (id bigint, group_id int, reference text)",
                 "CREATE TEAM " + NoisyTeam.NAME,
                 "GRANT INSERT ON inserted TO " + NoisyTeam.NAME);
         try (Connection connection = cluster.openConnection(0, "quiet")) {
@@ -77,23 +77,24 @@ class NoisyNeighborTest {
     }
 
     /** Keeps the exit of a node from failing the later overloads too. */
-@AfterEach
-void restartExitedNodes() {
-    if (cluster.readClusterFile().nodes().stream().anyMatch(node -> node.findProcess().isEmpty())) {
-        cluster.startCluster();
+    @AfterEach
+    void restartExitedNodes() {
+        if (cluster.readClusterFile().nodes().stream()
+                .anyMatch(node -> node.findProcess().isEmpty())) {
+            cluster.startCluster();
+        }
     }
-}
 
-@AfterAll
+    @AfterAll
     static void stopCluster() throws IOException {
         cluster.close();
     }
 
     static Stream<Overload> selectOverloads() {
         Overload.Builder overloads = new Overload.Builder();
-WorkerOverloads.addOverloads(overloads);
-CoordinatorOverloads.addOverloads(overloads);
-return overloads.build().stream()
+        WorkerOverloads.addOverloads(overloads);
+        CoordinatorOverloads.addOverloads(overloads);
+        return overloads.build().stream()
                 .filter(overload -> overload.name().matches(System.getProperty("gangway.test.overloads", ".*")));
     }
 

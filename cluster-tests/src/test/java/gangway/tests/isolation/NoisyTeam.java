@@ -34,7 +34,7 @@ final class NoisyTeam implements AutoCloseable {
     }
 
     private final TestCluster cluster;
-    
+
     private final Queue<Connection> connections = new ConcurrentLinkedQueue<>();
     private final List<Future<?>> clients = new ArrayList<>();
     private final Multiset<String> sqlStates = ConcurrentHashMultiset.create();
@@ -42,10 +42,7 @@ final class NoisyTeam implements AutoCloseable {
 
     NoisyTeam(TestCluster cluster) {
         this.cluster = cluster;
-        
     }
-
-    
 
     void startClients(int clientCount, Client client) {
         IntStream.range(0, clientCount)

@@ -1,11 +1,12 @@
 package gangway.tests.isolation;
 
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
-import java.util.function.IntFunction;
-import java.util.function.Consumer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
 /** One way in which a team overloads the cluster. */
 record Overload(String name, Consumer<NoisyTeam> starter) {
     /** Multiplies the number of clients, and separately each size. */

@@ -179,9 +179,9 @@ public final class AdmissionRequest {
     }
 
     /** Makes later grants include the space priority of their workers, which one grant per worker can hold. */
-    public void requireSpacePriority() {
+    public void setNeedsSpacePriority(boolean isNeeded) {
         checkState(isQueued, "ticket %s is not queued", ticketId);
-        needsSpacePriority = true;
+        needsSpacePriority = isNeeded;
     }
 
     /** Describes a request that the latest pass has admitted. */

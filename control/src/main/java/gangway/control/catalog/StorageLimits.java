@@ -25,7 +25,7 @@ public final class StorageLimits {
                 growingTeams.add(table.attributes().owner());
             }
         }
-        growingTeams.forEach(team -> checkTeam(team, base, result));
+        growingTeams.forEach(team -> checkTeam(team, base, result, 0));
         return result;
     }
 
@@ -42,14 +42,17 @@ public final class StorageLimits {
         };
     }
 
-    private static void checkTeam(String team, Catalog base, Catalog result) {
+    /** Throws if the team grows beyond its limit from {@code base} to {@code result} and {@code pendingBytes} more. */
+    public static void checkTeam(String team, Catalog base, Catalog result, long pendingBytes) {
         Long limitBytes = base.getTeamSettings(team).storageLimitBytes();
         if (limitBytes == null) {
             return;
         }
         checkCanOwnTables(base, team);
-        long storedBytes = result.usage().getByteCount(team);
+
+        long storedBytes = result.usage().getByteCount(team) + pendingBytes;
         if (storedBytes > limitBytes && storedBytes > base.usage().getByteCount(team)) {
+
             throw new SqlException(
                     SqlState.DISK_FULL,
                     "the tables of team \"%s\" would take %s bytes, but its storage_limit is %s bytes"

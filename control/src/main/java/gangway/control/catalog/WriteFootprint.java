@@ -13,12 +13,14 @@ import org.jspecify.annotations.Nullable;
  * @param deletedIdsByShard encoded {@link RowIdSet}s that include the deleted rows
  * @param hasInsertions whether it adds rows that are not new versions of others
  * @param mergeKeyColumnIds for a {@code MERGE}, the columns that its condition equates with source values; otherwise null
+ * @param mergeKeys the keys that a {@code MERGE} writes, if they are known
  */
 public record WriteFootprint(
         long readVersion,
         Map<Integer, byte[]> deletedIdsByShard,
         boolean hasInsertions,
-        @Nullable List<Integer> mergeKeyColumnIds) {
+        @Nullable List<Integer> mergeKeyColumnIds,
+        @Nullable KeyHashes mergeKeys) {
     /** It holds any deletion of 2 million rows, or from 30 million. Beyond it, ids are rounded to ranges. */
     static final int MAX_BYTES = 4 << 20;
 
@@ -28,7 +30,7 @@ public record WriteFootprint(
 
     /** Returns the footprint of a write that deletes no rows. */
     public static WriteFootprint createWithoutDeletions(long readVersion, boolean hasInsertions) {
-        return new WriteFootprint(readVersion, Map.of(), hasInsertions, null);
+        return new WriteFootprint(readVersion, Map.of(), hasInsertions, null, null);
     }
 
     /** Returns a footprint that suits a log entry, and that has at least the conflicts of this one. */
@@ -43,7 +45,7 @@ public record WriteFootprint(
                         .encodeBytes());
             }
         }
-        return new WriteFootprint(readVersion, limited, hasInsertions, mergeKeyColumnIds);
+        return new WriteFootprint(readVersion, limited, hasInsertions, mergeKeyColumnIds, mergeKeys);
     }
 
     static long countBytes(Map<Integer, byte[]> idsByShard) {

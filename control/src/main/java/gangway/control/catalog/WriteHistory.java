@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 import org.pcollections.PVector;
 import org.pcollections.TreePVector;
 
@@ -23,6 +24,7 @@ public record WriteHistory(
     private static final long MAX_DELETION_BYTES = 3L * WriteFootprint.MAX_BYTES;
     private static final int DELETION_OVERHEAD_BYTES = 100;
     private static final int MAX_INSERTION_COUNT = 256;
+    private static final int MAX_HASH_COUNT = 2 * KeyHashes.MAX_COUNT;
 
     /** The rows that a commit deleted, as in {@link WriteFootprint}. */
     public record Deletion(long commitVersion, Map<Integer, byte[]> idsByShard) {
@@ -32,7 +34,10 @@ public record WriteHistory(
     }
 
     /** The rows that were inserted up to {@code commitVersion}, and after that of the previous element. */
-    public record Insertion(long commitVersion, Map<Integer, KeySummary> keysByColumnId) {}
+    public record Insertion(
+            long commitVersion,
+            Map<Integer, KeySummary> keysByColumnId,
+            @Nullable KeyHashes mergeKeys) {}
 
     /** Returns a history with which every write that read an earlier version than {@code version} conflicts. */
     static WriteHistory startAfter(long version) {
@@ -44,7 +49,8 @@ public record WriteHistory(
         WriteHistory history = footprint.hasInsertions()
                 ? addInsertion(new Insertion(
                         commitVersion,
-                        ImmutableMap.copyOf(Maps.transformValues(write.statistics(), KeySummary::fromStatistics))))
+                        ImmutableMap.copyOf(Maps.transformValues(write.statistics(), KeySummary::fromStatistics)),
+                        footprint.mergeKeys()))
                 : this;
         return footprint.deletedIdsByShard().isEmpty()
                 ? history
@@ -100,9 +106,27 @@ public record WriteHistory(
             all.getFirst()
                     .keysByColumnId()
                     .forEach((columnId, summary) -> keys.merge(columnId, summary, KeySummary::merge));
-            all = all.minus(0).with(0, new Insertion(all.get(1).commitVersion(), keys));
+            all = all.minus(0).with(0, new Insertion(all.get(1).commitVersion(), keys, null));
+        }
+        if (insertion.mergeKeys() != null) {
+            all = dropOldestHashes(all);
         }
         return new WriteHistory(completeAfterVersion, deletions, deletionBytes, all);
+    }
+
+    private static PVector<Insertion> dropOldestHashes(PVector<Insertion> all) {
+        PVector<Insertion> limited = all;
+        long hashCount = 0;
+        for (int index = all.size() - 1; index >= 0; index--) {
+            Insertion insertion = all.get(index);
+            hashCount +=
+                    insertion.mergeKeys() == null ? 0 : insertion.mergeKeys().hashes().length;
+            if (insertion.mergeKeys() != null && hashCount > MAX_HASH_COUNT) {
+                limited =
+                        limited.with(index, new Insertion(insertion.commitVersion(), insertion.keysByColumnId(), null));
+            }
+        }
+        return limited;
     }
 
     /** Visits only the commits that it returns, newest first. {@code TreePVector.subList} would visit all the others. */

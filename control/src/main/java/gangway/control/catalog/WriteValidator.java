@@ -112,6 +112,7 @@ public final class WriteValidator {
                 return false;
             }
         }
-        return true;
+        KeyHashes keys = write.footprint().mergeKeys();
+        return keys == null || insertion.mergeKeys() == null || !keys.isDisjoint(insertion.mergeKeys());
     }
 }

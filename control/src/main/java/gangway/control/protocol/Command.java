@@ -63,4 +63,7 @@ public sealed interface Command {
 
     /** Adds the CPU time of an attempt whose grant the managers had revoked, so that no release carries it. */
     record AddCpuTime(long ticketId, long cpuMillis) implements Command {}
+
+    /** Lets a queued ticket that waits for the space priority run without it. */
+    record WaiveSpacePriority(long ticketId) implements Command {}
 }

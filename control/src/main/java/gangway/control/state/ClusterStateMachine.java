@@ -247,6 +247,7 @@ public final class ClusterStateMachine {
             }
             case Command.UpdatePlan update -> tickets.updatePlan(coordinatorId, update);
             case Command.ReleaseGrant release -> tickets.releaseGrant(release);
+            case Command.WaiveSpacePriority(long ticketId) -> tickets.waiveSpacePriority(ticketId);
             case Command.AddCpuTime(long ticketId, long cpuMillis) -> tickets.addCpuTime(ticketId, cpuMillis);
             case Command.EndTicket(long ticketId, SqlError error) -> tickets.endTicket(ticketId, error);
             case Command.CommitTransaction commit -> commitTransaction(coordinatorId, commit);

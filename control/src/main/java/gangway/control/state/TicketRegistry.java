@@ -159,6 +159,13 @@ public final class TicketRegistry {
         }
     }
 
+    void waiveSpacePriority(long ticketId) {
+        LiveTicket ticket = ticketsById.get(ticketId);
+        if (ticket != null && ticket.admission.isQueued()) {
+            ticket.admission.setNeedsSpacePriority(false);
+        }
+    }
+
     /** A release names a grant, so that the late release of a revoked attempt can't end the ticket's next one. */
     void releaseGrant(Command.ReleaseGrant release) {
         AdmissionRequest holder = scheduler.getLedger().findGrantHolder(release.grantIndex());
@@ -182,7 +189,7 @@ public final class TicketRegistry {
             case Outcome.Retry retry -> {
                 if (tryRequeueTicket(ticket, MAX_GRANT_COUNT, retry.cause())) {
                     if (FailureCause.isLackOfSpace(retry.cause())) {
-                        ticket.admission.requireSpacePriority();
+                        ticket.admission.setNeedsSpacePriority(true);
                     }
                     setPlan(ticket, retry.demand());
                 }

@@ -350,7 +350,7 @@ final class CatalogTest {
                 false,
                 List.of(new ShardWrite(0, 0, 1, 1, List.of(0), List.of())),
                 Map.of(),
-                new WriteFootprint(readVersion, Map.of(0, ids), false, null)));
+                new WriteFootprint(readVersion, Map.of(0, ids), false, null, null)));
         return lastWriteId;
     }
 }

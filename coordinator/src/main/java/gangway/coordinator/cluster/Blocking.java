@@ -9,7 +9,6 @@ import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
 /** Waits on behalf of a statement, and reports failures as {@link SqlException}. */
@@ -17,10 +16,12 @@ public final class Blocking {
     private Blocking() {}
 
     public static <T> T awaitFuture(Future<T> future) {
-            return TeamCarriers.callBlocking(() -> getResult(future));
-}
+        return TeamCarriers.callBlocking(() -> getResult(future));
+    }
 
-private static <T> T getResult(Future<T> future) { try { return future.get();
+    private static <T> T getResult(Future<T> future) {
+        try {
+            return future.get();
         } catch (InterruptedException exception) {
             throw convertInterrupt(exception);
         } catch (ExecutionException exception) {
@@ -59,6 +60,4 @@ private static <T> T getResult(Future<T> future) { try { return future.get();
         Thread.currentThread().interrupt();
         return new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to an interrupt", exception);
     }
-
-    
 }

@@ -1,12 +1,14 @@
 package gangway.coordinator.cluster;
 
 import static java.util.Objects.requireNonNull;
-import java.util.concurrent.locks.LockSupport;
+
+import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
-import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Keeps one team's clients from occupying all carriers of the coordinator's virtual threads, which are not preempted.
  *
@@ -14,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * {@link #callBlocking}. Like the carriers, the permits belong to the JVM. The methods have no effect on other threads.
  */
 public final class TeamCarriers {
-    private static final int CARRIER_COUNT = Integer.getInteger("jdk.virtualThreadScheduler.parallelism", Runtime.getRuntime().availableProcessors());
+    private static final int CARRIER_COUNT = Integer.getInteger(
+            "jdk.virtualThreadScheduler.parallelism", Runtime.getRuntime().availableProcessors());
     static final int PERMITS_PER_TEAM = Math.max(1, CARRIER_COUNT * 3 / 4);
     private static final long TIME_SLICE_NANOS = 4_000_000;
     private static final Map<String, Semaphore> PERMITS_BY_TEAM = new ConcurrentHashMap<>();
@@ -35,7 +38,8 @@ public final class TeamCarriers {
     }
 
     /** Runs {@code action} with a permit of the team that {@code currentTeam} returns at each acquisition. */
-    public static <T, X extends Throwable> T callForTeam(Supplier<String> currentTeam, ScopedValue.CallableOp<T, X> action) throws X {
+    public static <T, X extends Throwable> T callForTeam(
+            Supplier<String> currentTeam, ScopedValue.CallableOp<T, X> action) throws X {
         TeamCarriers thread = new TeamCarriers(currentTeam);
         thread.acquirePermit(/* mayOvertake= */ true);
         try {
@@ -91,7 +95,8 @@ public final class TeamCarriers {
     }
 
     private void acquirePermit(boolean mayOvertake) {
-        Semaphore permits = PERMITS_BY_TEAM.computeIfAbsent(currentTeam.get(), _ -> new Semaphore(PERMITS_PER_TEAM, /* fair= */ true));
+        Semaphore permits = PERMITS_BY_TEAM.computeIfAbsent(
+                currentTeam.get(), _ -> new Semaphore(PERMITS_PER_TEAM, /* fair= */ true));
         if (!mayOvertake || !permits.tryAcquire()) {
             permits.acquireUninterruptibly();
         }

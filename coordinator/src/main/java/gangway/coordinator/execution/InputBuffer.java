@@ -1,6 +1,5 @@
 package gangway.coordinator.execution;
 
-import gangway.coordinator.cluster.TeamCarriers;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -12,6 +11,7 @@ import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.coordinator.cluster.Blocking;
+import gangway.coordinator.cluster.TeamCarriers;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -69,7 +69,7 @@ public final class InputBuffer {
             }
         } else if (batch.rowCount() > 0) {
             Page page = new Page(encoder.encodeBatch(batch), batch.rowCount());
-TeamCarriers.runBlocking(() -> appendPage(page));
+            TeamCarriers.runBlocking(() -> appendPage(page));
         }
     }
 

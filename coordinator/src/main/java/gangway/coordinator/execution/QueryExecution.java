@@ -54,6 +54,8 @@ final class QueryExecution implements Attempt.Listener {
     private static final long REPAIR_DELAY_STEP_MILLIS = 700;
 
     private static final int MAX_ANALYSIS_COUNT = 4;
+    private static final long SPACE_PRIORITY_TIMEOUT_MILLIS = 5_000;
+    private static final int MAX_WAIVER_COUNT = 2;
 
     private final ExecutionServices services;
     private final ControlPlane controlPlane;
@@ -251,6 +253,9 @@ final class QueryExecution implements Attempt.Listener {
             startNextRun(next);
             attempt = next;
             retries.onAttemptStarted();
+            if (!specification.isCompaction()) {
+                StorageLimitMonitor.watchAttempt(next, services);
+            }
             if (plans.isSerialized()) {
                 retries.onScheduleSerialized();
                 serializedTimeout =
@@ -495,6 +500,12 @@ final class QueryExecution implements Attempt.Listener {
             splits = new SplitSequence(runTime.toMillis());
         }
         TicketLog.logRetry(grant, failure.error());
+        if (FailureCause.isLackOfSpace(failure.error()) && grant.attempt() <= MAX_WAIVER_COUNT) {
+            // A long query may hold the space priority, and the shortage may be over long before it ends.
+            var _ = scheduleEvent(
+                    SPACE_PRIORITY_TIMEOUT_MILLIS * grant.attempt(),
+                    () -> controlPlane.sendCommand(new Command.WaiveSpacePriority(grant.ticketId())));
+        }
         if (failure instanceof FailureCause.WriteConflict
                 && controlPlane
                         .getCatalog()

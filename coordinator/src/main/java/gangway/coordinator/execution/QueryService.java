@@ -1,6 +1,5 @@
 package gangway.coordinator.execution;
 
-import gangway.coordinator.cluster.TeamCarriers;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ConcurrentHashMultiset;
@@ -21,6 +20,7 @@ import gangway.control.ticket.QueryRequest;
 import gangway.control.ticket.QueueStatus;
 import gangway.control.ticket.Ticket;
 import gangway.coordinator.cluster.ControlPlane;
+import gangway.coordinator.cluster.TeamCarriers;
 import gangway.coordinator.cluster.WorkerDirectory;
 import gangway.coordinator.result.ResultTransfer;
 import gangway.coordinator.result.RetainedResults;
@@ -54,16 +54,20 @@ public final class QueryService implements AutoCloseable {
         final Executor events = MoreExecutors.newSequentialExecutor(Thread::startVirtualThread);
         volatile @Nullable QueryExecution execution;
         volatile SharedResource.@Nullable Account memory;
-final CompletableFuture<SqlError> revocation = new CompletableFuture<>();
+        final CompletableFuture<SqlError> revocation = new CompletableFuture<>();
 
-void cancelOnRevocation(QueryExecution query) {
-if (memory != null) { var _ = revocation.thenAccept(query.getHandle()::cancel); }
-}
+        void cancelOnRevocation(QueryExecution query) {
+            if (memory != null) {
+                var _ = revocation.thenAccept(query.getHandle()::cancel);
+            }
+        }
 
-void releaseMemory() {
-SharedResource.Account account = memory;
-if (account != null) { account.close(); }
-}
+        void releaseMemory() {
+            SharedResource.Account account = memory;
+            if (account != null) {
+                account.close();
+            }
+        }
     }
 
     /** The heap of an analysis and its plan. Shorter statements share theirs through the plan cache. */
@@ -138,7 +142,7 @@ if (account != null) { account.close(); }
             attempts.values().forEach(Attempt::onTick);
             services.workers().onTick();
             services.retainedResults().dropExpiredResults();
-services.spoolSpace().updateDiskQuota();
+            services.spoolSpace().updateDiskQuota();
         });
     }
 
@@ -156,20 +160,19 @@ services.spoolSpace().updateDiskQuota();
 
     /** Plans on the calling thread and requests a ticket. Throws {@link SqlException} if there is no plan. */
     public QueryHandle submitQuery(QuerySpecification specification) {
-return submitQuery(specification, new Mailbox());
-}
+        return submitQuery(specification, new Mailbox());
+    }
 
-private QueryHandle submitQuery(QuerySpecification specification, Mailbox mailbox) {
-long queryId = services.controlPlane().allocateQueryId();
+    private QueryHandle submitQuery(QuerySpecification specification, Mailbox mailbox) {
+        long queryId = services.controlPlane().allocateQueryId();
         QueryExecution execution = createExecution(queryId, specification, mailbox);
         Demand demand = execution.planDemand();
-        
 
         mailboxesByQueryId.put(queryId, mailbox);
         services.statementsByTeam().add(specification.request().team());
         execution.requestTicket(demand);
         execution.startTimeout();
-mailbox.cancelOnRevocation(execution);
+        mailbox.cancelOnRevocation(execution);
         return execution.getHandle();
     }
 
@@ -180,20 +183,21 @@ mailbox.cancelOnRevocation(execution);
 
     /** Like {@link #submitDetached}, but runs the read again if it would join {@code ticketId}, whose result is lost. */
     public CompletableFuture<Long> repeatDetached(QueryRequest request, long ticketId) {
-        return submitRequest(request, analyzed -> services.controlPlane().sendCommand(new Command.ForgetResult(analyzed, ticketId)));
-}
+        return submitRequest(
+                request, analyzed -> services.controlPlane().sendCommand(new Command.ForgetResult(analyzed, ticketId)));
+    }
 
-private CompletableFuture<Long> submitRequest(QueryRequest request, Consumer<QueryRequest> onAnalyzed) {
-Mailbox mailbox = new Mailbox();
-try {
-QuerySpecification specification = analyzeDetached(request, mailbox);
-onAnalyzed.accept(specification.request());
-return submitQuery(specification, mailbox).getTicketId();
-} catch (RuntimeException | Error failure) {
-mailbox.releaseMemory();
-throw failure;
-}
-}
+    private CompletableFuture<Long> submitRequest(QueryRequest request, Consumer<QueryRequest> onAnalyzed) {
+        Mailbox mailbox = new Mailbox();
+        try {
+            QuerySpecification specification = analyzeDetached(request, mailbox);
+            onAnalyzed.accept(specification.request());
+            return submitQuery(specification, mailbox).getTicketId();
+        } catch (RuntimeException | Error failure) {
+            mailbox.releaseMemory();
+            throw failure;
+        }
+    }
 
     /** Completes when the coordinator starts to drain. */
     public CompletableFuture<@Nullable Void> getDrainStart() {
@@ -241,14 +245,15 @@ throw failure;
     }
 
     /** First charges a long statement to its team, since no session holds it. */
-private QuerySpecification analyzeDetached(QueryRequest request, Mailbox mailbox) {
-if (request.sql().length() > MAX_UNCOUNTED_SQL_LENGTH) {
-SharedResource.Account account = detachedMemory.openAccount(new ResourceOwner(request.team(), mailbox.revocation::complete));
-mailbox.memory = account;
-account.reserve((long) HEAP_BYTES_PER_SQL_CHARACTER * request.sql().length());
-}
-return requireNonNull(detachedAnalyzer).apply(request);
-}
+    private QuerySpecification analyzeDetached(QueryRequest request, Mailbox mailbox) {
+        if (request.sql().length() > MAX_UNCOUNTED_SQL_LENGTH) {
+            SharedResource.Account account =
+                    detachedMemory.openAccount(new ResourceOwner(request.team(), mailbox.revocation::complete));
+            mailbox.memory = account;
+            account.reserve((long) HEAP_BYTES_PER_SQL_CHARACTER * request.sql().length());
+        }
+        return requireNonNull(detachedAnalyzer).apply(request);
+    }
 
     private QueryExecution createExecution(long queryId, QuerySpecification specification, Mailbox mailbox) {
         QueryExecution execution = new QueryExecution(services, queryId, specification, mailbox.events, () -> {
@@ -301,7 +306,7 @@ return requireNonNull(detachedAnalyzer).apply(request);
                 QueryExecution execution = createExecution(queryId, specification, mailbox);
                 execution.onAccepted(ticketId);
                 execution.startTimeout();
-mailbox.cancelOnRevocation(execution);
+                mailbox.cancelOnRevocation(execution);
                 services.statementsByTeam().add(request.team());
             } catch (RuntimeException | Error exception) {
                 mailboxesByQueryId.remove(queryId);

@@ -104,6 +104,13 @@ public record QuerySpecification(
                 : null;
     }
 
+    @Nullable
+    List<Integer> findMergeKeyColumnIds() {
+        return work instanceof DistributedWork distributed && distributed.planner() instanceof StatementPlanner planner
+                ? planner.query().findMergeKeyColumnIds()
+                : null;
+    }
+
     boolean isCompaction() {
         return findCompactionJob() != null;
     }

@@ -120,8 +120,10 @@ final class StartMessages {
         for (Task task : plan.tasks()) {
             tasksByWorker.computeIfAbsent(task.worker(), _ -> new ArrayList<>()).add(bindTask(task));
         }
-        byte[] encodedPlan = SharedPlan.CODEC.encode(
-                new SharedPlan(Lists.transform(plan.stages(), Stage::root), specification.session()));
+        byte[] encodedPlan = SharedPlan.CODEC.encode(new SharedPlan(
+                Lists.transform(plan.stages(), Stage::root),
+                specification.session(),
+                specification.findMergeKeyColumnIds()));
         List<StartQuery> messages = new ArrayList<>(tasksByWorker.size());
         for (WorkerGrant workerGrant : grant.splitByWorker()) {
             List<TaskAssignment> tasks = tasksByWorker.get(workerGrant.workerIndex());

@@ -6,6 +6,7 @@ import com.google.common.collect.Lists;
 import gangway.columnar.ColumnStatistics;
 import gangway.columnar.RowIdSet;
 import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.KeyHashes;
 import gangway.control.catalog.ShardWrite;
 import gangway.control.catalog.WriteFootprint;
 import gangway.plan.catalog.TableDefinition;
@@ -40,6 +41,7 @@ public record WriteResult(long rowCount, List<CatalogChange> changes, List<Long>
         Set<Long> ownWriteIds = ImmutableSet.copyOf(Iterables.transform(
                 Iterables.filter(specification.transaction().changes(), CatalogChange.AppendWrite.class),
                 CatalogChange.AppendWrite::writeId));
+        List<long @Nullable []> keyHashes = new ArrayList<>();
         long insertedRowCount = 0;
         long deletedRowCount = 0;
         for (TaskReport task : Iterables.concat(Lists.transform(reports, QueryReport::tasks))) {
@@ -48,6 +50,7 @@ public record WriteResult(long rowCount, List<CatalogChange> changes, List<Long>
                 continue;
             }
             write.statistics().forEach((columnId, added) -> statistics.merge(columnId, added, ColumnStatistics::merge));
+            keyHashes.add(write.mergeKeyHashes());
             insertedRowCount -= write.updatedRowCount();
             for (TaskReport.ShardFile file : write.files()) {
                 insertedRowCount += file.rowCount();
@@ -69,11 +72,13 @@ public record WriteResult(long rowCount, List<CatalogChange> changes, List<Long>
             }
         }
 
+        List<Integer> keyColumnIds = specification.findMergeKeyColumnIds();
         WriteFootprint footprint = new WriteFootprint(
                 readVersion,
                 deletedIdsByShard,
                 compaction == null && insertedRowCount > 0,
-                findMergeKeyColumnIds(specification));
+                keyColumnIds,
+                keyColumnIds == null || insertedRowCount <= 0 ? null : KeyHashes.combineParts(keyColumnIds, keyHashes));
         CatalogChange change = new CatalogChange.AppendWrite(
                 table.id(),
                 table.schemaVersion(),
@@ -84,12 +89,5 @@ public record WriteResult(long rowCount, List<CatalogChange> changes, List<Long>
                 footprint.limitSize());
         return new WriteResult(
                 insertedRowCount + deletedRowCount, shards.isEmpty() ? List.of() : List.of(change), List.of(writeId));
-    }
-
-    private static @Nullable List<Integer> findMergeKeyColumnIds(QuerySpecification specification) {
-        return specification.work() instanceof QuerySpecification.DistributedWork work
-                        && work.planner() instanceof StatementPlanner planner
-                ? planner.query().findMergeKeyColumnIds()
-                : null;
     }
 }

@@ -1,11 +1,10 @@
 package gangway.coordinator.http;
 
-import java.io.FilterOutputStream;
-import gangway.coordinator.cluster.TeamCarriers;
 import gangway.columnar.Batch;
 import gangway.columnar.DataType;
 import gangway.columnar.TypeKind;
 import gangway.columnar.Values;
+import gangway.coordinator.cluster.TeamCarriers;
 import gangway.coordinator.result.TicketResult;
 import gangway.expression.SessionValues;
 import gangway.expression.text.OutputBuffer;
@@ -14,6 +13,7 @@ import gangway.formats.CopyColumn;
 import gangway.formats.CopyOptions;
 import gangway.formats.CopyWriter;
 import gangway.sql.analysis.OutputColumn;
+import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
@@ -30,18 +30,18 @@ final class ResultWriter {
     private ResultWriter() {}
 
     static void writeResult(TicketResult result, boolean isCsv, OutputStream target) throws IOException {
-OutputStream body = new FilterOutputStream(target) {
-@Override
-public void write(byte[] bytes, int offset, int length) throws IOException {
-TeamCarriers.yieldIfDue();
-TeamCarriers.runBlocking(() -> target.write(bytes, offset, length));
-}
+        OutputStream body = new FilterOutputStream(target) {
+            @Override
+            public void write(byte[] bytes, int offset, int length) throws IOException {
+                TeamCarriers.yieldIfDue();
+                TeamCarriers.runBlocking(() -> target.write(bytes, offset, length));
+            }
 
-@Override
-public void close() throws IOException {
-TeamCarriers.runBlocking(target::close);
-}
-};
+            @Override
+            public void close() throws IOException {
+                TeamCarriers.runBlocking(target::close);
+            }
+        };
         if (isCsv) {
             writeCsv(result, body);
         } else {

@@ -1,6 +1,5 @@
 package gangway.coordinator.http;
 
-import gangway.coordinator.cluster.TeamCarriers;
 import static java.net.HttpURLConnection.HTTP_ACCEPTED;
 import static java.net.HttpURLConnection.HTTP_CONFLICT;
 import static java.net.HttpURLConnection.HTTP_GONE;
@@ -16,6 +15,7 @@ import gangway.columnar.SqlState;
 import gangway.control.ticket.QueryRequest;
 import gangway.control.ticket.Ticket;
 import gangway.control.ticket.TicketState;
+import gangway.coordinator.cluster.TeamCarriers;
 import gangway.coordinator.execution.QueryService;
 import gangway.coordinator.local.VirtualTable;
 import gangway.coordinator.result.TicketResult;
@@ -97,7 +97,8 @@ final class TicketResource {
         exchange.getResponseHeaders()
                 .set("Content-Type", isCsv ? "text/csv; charset=utf-8" : Responses.JSON_CONTENT_TYPE);
         exchange.sendResponseHeaders(HTTP_OK, counter.getCount());
-        TeamCarriers.runForTeam(identity::team, () -> ResultWriter.writeResult(result, isCsv, exchange.getResponseBody()));
+        TeamCarriers.runForTeam(
+                identity::team, () -> ResultWriter.writeResult(result, isCsv, exchange.getResponseBody()));
     }
 
     private TicketResult openResult(Ticket ticket) {

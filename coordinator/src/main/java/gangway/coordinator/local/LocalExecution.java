@@ -6,7 +6,6 @@ import gangway.columnar.Batch;
 import gangway.columnar.BatchBuilder;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
-import gangway.coordinator.cluster.Blocking;
 import gangway.coordinator.state.SessionMemory;
 import gangway.engine.MaterializedResults;
 import gangway.engine.TaskExecution;
@@ -81,11 +80,16 @@ public final class LocalExecution implements TaskContext, DriverContext, Quota {
     @Override
     public BatchSource openSource(PlanNode leaf) {
         PlanNode.VirtualScan scan = (PlanNode.VirtualScan) leaf;
-        releasePermit();
+        ScanRequest scanRequest = request.withDomains(ScanDomains.deriveDomains(root, scan));
+        // A list of tickets is held whole, and its transfer delays the managers' grants on the same connection.
+        if (scan.table().name().name().equals("tickets")
+                && !scanRequest.domains().containsKey("ticket_id")) {
+            acquirePermit();
+        } else {
+            releasePermit();
+        }
         endSlice();
-        Iterator<Batch> batches = request.virtualTables()
-                .readBatches(
-                        scan.table(), scan.columnIndexes(), request.withDomains(ScanDomains.deriveDomains(root, scan)));
+        Iterator<Batch> batches = request.virtualTables().readBatches(scan.table(), scan.columnIndexes(), scanRequest);
         sliceStartNanos = System.nanoTime();
         return _ -> () -> batches.hasNext() ? batches.next() : null;
     }
@@ -142,7 +146,7 @@ public final class LocalExecution implements TaskContext, DriverContext, Quota {
         if (System.nanoTime() - sliceStartNanos > TIME_SLICE.toNanos()) {
             acquirePermit();
             endSlice();
-            
+
             sliceStartNanos = System.nanoTime();
         }
     }

@@ -1,9 +1,9 @@
 package gangway.coordinator.pgwire;
 
-import gangway.coordinator.cluster.TeamCarriers;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.coordinator.cluster.TeamCarriers;
 import gangway.coordinator.session.Session;
 import gangway.coordinator.state.SessionClient;
 import java.time.Duration;
@@ -36,7 +36,8 @@ final class ClientConnection implements SessionClient {
             if (openedSession != null) {
                 session = openedSession;
                 reader.setMemory(openedSession.getMemory());
-                TeamCarriers.runForTeam(openedSession::getTeam, new QueryProtocol(reader, writer, openedSession)::serveRequests);
+                TeamCarriers.runForTeam(
+                        openedSession::getTeam, new QueryProtocol(reader, writer, openedSession)::serveRequests);
             }
         } catch (SqlException exception) {
             sendFatalError(exception.getError());
@@ -67,8 +68,10 @@ final class ClientConnection implements SessionClient {
                 socket.close();
             }
         } else if (currentSession.isActiveSince(nowNanos - READ_AHEAD_DELAY.toNanos())) {
-            socket.startReadAhead(() -> currentSession.terminate(
-                    new SqlError(SqlState.QUERY_CANCELED, "canceling statement because the client disconnected")));
+            socket.startReadAhead(
+                    currentSession.getMemory(),
+                    () -> currentSession.terminate(new SqlError(
+                            SqlState.QUERY_CANCELED, "canceling statement because the client disconnected")));
         }
     }
 

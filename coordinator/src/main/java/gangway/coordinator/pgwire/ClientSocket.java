@@ -1,9 +1,11 @@
 package gangway.coordinator.pgwire;
 
-import gangway.coordinator.cluster.TeamCarriers;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
+import static java.util.Objects.requireNonNullElseGet;
 
+import gangway.coordinator.cluster.TeamCarriers;
+import gangway.coordinator.state.SessionMemory;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -28,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class ClientSocket implements MessageWriter.Output {
     private static final int MIN_READ_AHEAD_BYTES = 512;
     private static final int MAX_READ_AHEAD_BYTES = 16 << 20;
+    private static final long READ_AHEAD_GROWTH_FACTOR = 64;
 
     // With the kernel's defaults, a client whose machine is lost keeps its session and ticket for over two hours.
     private static final int KEEP_ALIVE_IDLE_SECONDS = 60;
@@ -39,6 +42,7 @@ final class ClientSocket implements MessageWriter.Output {
     private InputStream input;
     private OutputStream output;
     private @Nullable SSLSocket tlsSocket;
+    private SessionMemory.@Nullable Allocation readAheadAllocation;
     private boolean isReading;
 
     ClientSocket(Socket tcpSocket) throws IOException {
@@ -78,15 +82,17 @@ final class ClientSocket implements MessageWriter.Output {
     /** Blocks until at least one byte is available, and returns the number of bytes read. */
     int readBytes(byte[] target, int offset, int maxLength) {
         try {
-            return TeamCarriers.callBlocking(() -> { int length = takeReadAheadBytes(target, offset, maxLength);
-            if (length > 0) {
-                return length;
-            }
-            try {
-                return readFromSocket(target, offset, maxLength);
-            } finally {
-                endRead();
-            } });
+            return TeamCarriers.callBlocking(() -> {
+                int length = takeReadAheadBytes(target, offset, maxLength);
+                if (length > 0) {
+                    return length;
+                }
+                try {
+                    return readFromSocket(target, offset, maxLength);
+                } finally {
+                    endRead();
+                }
+            });
         } catch (IOException exception) {
             throw new ClientDisconnectedException(exception);
         }
@@ -112,6 +118,9 @@ final class ClientSocket implements MessageWriter.Output {
         if (!chunk.hasRemaining()) {
             readAheadChunks.remove();
         }
+        if (readAheadChunks.isEmpty() && readAheadAllocation != null) {
+            readAheadAllocation.close();
+        }
         return length;
     }
 
@@ -120,18 +129,30 @@ final class ClientSocket implements MessageWriter.Output {
         notifyAll();
     }
 
-    /** Starts one read on a new thread, unless a read is in progress. It calls {@code onDisconnect} if it fails. */
-    synchronized void startReadAhead(Runnable onDisconnect) {
-        if (!isReading
-                && readAheadChunks.stream().mapToInt(ByteBuffer::capacity).sum() < MAX_READ_AHEAD_BYTES) {
-            isReading = true;
-            Thread.startVirtualThread(() -> readAhead(onDisconnect));
+    /**
+     * Starts one read on a new thread, unless a read is in progress or {@code memory} has no room for more chunks. It calls
+     * {@code onDisconnect} if it fails.
+     */
+    synchronized void startReadAhead(SessionMemory memory, Runnable onDisconnect) {
+        int chunkBytes = readAheadChunks.stream().mapToInt(ByteBuffer::capacity).sum();
+        if (isReading || chunkBytes >= MAX_READ_AHEAD_BYTES) {
+            return;
         }
+        int maxLength =
+                Math.clamp(READ_AHEAD_GROWTH_FACTOR * chunkBytes, MIN_READ_AHEAD_BYTES, MAX_READ_AHEAD_BYTES / 4);
+        if (chunkBytes > 0) {
+            readAheadAllocation = requireNonNullElseGet(readAheadAllocation, memory::openAllocation);
+            if (!readAheadAllocation.tryGrow((long) chunkBytes + maxLength)) {
+                return;
+            }
+        }
+        isReading = true;
+        Thread.startVirtualThread(() -> readAhead(maxLength, onDisconnect));
     }
 
-    private void readAhead(Runnable onDisconnect) {
+    private void readAhead(int maxLength, Runnable onDisconnect) {
         try {
-            byte[] chunk = new byte[Math.max(input.available(), MIN_READ_AHEAD_BYTES)];
+            byte[] chunk = new byte[Math.clamp(input.available(), MIN_READ_AHEAD_BYTES, maxLength)];
             int length = readFromSocket(chunk, 0, chunk.length);
             synchronized (this) {
                 readAheadChunks.add(ByteBuffer.wrap(chunk, 0, length));

@@ -99,7 +99,7 @@ final class ExtendedQueryHandler {
             return null;
         }
         byte[] bytes = message.readBytes(length);
-session.reserveParameter(type, length);
+        session.reserveParameter(type, length);
         return isBinary
                 ? message.decodeBinary(type, bytes)
                 : TextCodec.forType(type, session.getValues()).parseValue(message.decodeText(bytes));

@@ -20,12 +20,13 @@ final class MessageReader {
     private static final int IDLE_BUFFER_BYTES = 4096;
     private static final int STREAMING_BUFFER_BYTES = 256 << 10;
 
-    /** Smaller messages, such as those of a {@code COPY}, fit the streaming buffer and are not counted. */
-    private static final int LARGE_MESSAGE_BYTES = STREAMING_BUFFER_BYTES;
+    /** Smaller messages and buffers are not counted, so that a team without memory can still free some. */
+    private static final int MAX_UNCOUNTED_BYTES = 16 << 10;
 
     private final ClientSocket socket;
     private @Nullable SessionMemory memory;
     private SessionMemory.@Nullable Allocation messageAllocation;
+    private SessionMemory.@Nullable Allocation bufferAllocation;
     private ByteBuffer buffer = allocateEmpty(IDLE_BUFFER_BYTES);
 
     MessageReader(ClientSocket socket) {
@@ -35,6 +36,7 @@ final class MessageReader {
     /** Charges later messages to a session. Those that precede it are small. */
     void setMemory(SessionMemory sessionMemory) {
         memory = sessionMemory;
+        bufferAllocation = sessionMemory.openAllocation();
     }
 
     /** Reads the first message of a connection, which has no type byte. */
@@ -52,9 +54,9 @@ final class MessageReader {
     /** Returns the last message's share of the quota. */
     void releaseMessage() {
         if (messageAllocation != null) {
-            buffer = ByteBuffer.allocate(Math.max(IDLE_BUFFER_BYTES, buffer.remaining()))
-                    .put(buffer)
-                    .flip();
+            if (!tryKeepCapacity(buffer.capacity())) {
+                trimBuffer();
+            }
             messageAllocation.close();
             messageAllocation = null;
         }
@@ -67,8 +69,25 @@ final class MessageReader {
     /** Frees a grown buffer, so that idle connections use little memory. */
     void shrinkBuffer() {
         if (buffer.capacity() > IDLE_BUFFER_BYTES && !buffer.hasRemaining()) {
-            buffer = allocateEmpty(IDLE_BUFFER_BYTES);
+            trimBuffer();
         }
+    }
+
+    private void trimBuffer() {
+        buffer = ByteBuffer.allocate(Math.max(IDLE_BUFFER_BYTES, buffer.remaining()))
+                .put(buffer)
+                .flip();
+        if (bufferAllocation != null) {
+            bufferAllocation.close();
+        }
+    }
+
+    /** A buffer that is larger than its message only saves reads, so it gets only idle memory. */
+    private boolean tryKeepCapacity(int capacity) {
+        return capacity <= MAX_UNCOUNTED_BYTES
+                || (capacity <= STREAMING_BUFFER_BYTES
+                        && bufferAllocation != null
+                        && bufferAllocation.tryGrow(capacity));
     }
 
     private ClientMessage readBody(char type, int maxBytes) {
@@ -80,7 +99,7 @@ final class MessageReader {
                     "invalid message length %s: it must be between 4 and %s bytes".formatted(length, maxBytes));
         }
         int bodyLength = length - Integer.BYTES;
-        if (bodyLength > LARGE_MESSAGE_BYTES) {
+        if (bodyLength > MAX_UNCOUNTED_BYTES) {
             reserveMessage(bodyLength);
         }
         fillBuffer(bodyLength);
@@ -116,7 +135,7 @@ final class MessageReader {
     private void fillBuffer(int byteCount) {
         while (buffer.remaining() < byteCount) {
             boolean isFull = buffer.limit() == buffer.capacity();
-            if (isFull && buffer.capacity() < Math.max(byteCount, STREAMING_BUFFER_BYTES)) {
+            if (isFull && (buffer.capacity() < byteCount || tryKeepCapacity(buffer.capacity() * 2))) {
                 buffer = ByteBuffer.allocate(buffer.capacity() * 2).put(buffer).flip();
             } else if (buffer.position() > 0) {
                 buffer.compact().flip();

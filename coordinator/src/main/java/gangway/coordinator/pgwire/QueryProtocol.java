@@ -1,11 +1,10 @@
 package gangway.coordinator.pgwire;
 
-import gangway.coordinator.cluster.TeamCarriers;
 import static java.util.Objects.requireNonNullElse;
 
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlState;
-import gangway.coordinator.cluster.Blocking;
+import gangway.coordinator.cluster.TeamCarriers;
 import gangway.coordinator.query.StatementResult;
 import gangway.coordinator.session.Session;
 import gangway.coordinator.session.ValueFormats;
@@ -22,7 +21,6 @@ import java.util.function.Supplier;
  * Sync is discarded.
  */
 final class QueryProtocol {
-    
 
     private final MessageReader reader;
     private final MessageWriter writer;
@@ -30,7 +28,6 @@ final class QueryProtocol {
     private final ResultSender resultSender;
     private final ExtendedQueryHandler extendedQueries;
     private boolean isSkippingToSync;
-    
 
     QueryProtocol(MessageReader reader, MessageWriter writer, Session session) {
         this.reader = reader;
@@ -46,7 +43,9 @@ final class QueryProtocol {
         while (true) {
             boolean isPipelined = reader.hasBufferedBytes();
             ClientMessage message = reader.readMessage(MessageReader.MAX_MESSAGE_BYTES);
-            if (isPipelined) { TeamCarriers.yieldIfDue(); }
+            if (isPipelined) {
+                TeamCarriers.yieldIfDue();
+            }
             if (message.getType() == 'X') {
                 return;
             }
@@ -55,8 +54,6 @@ final class QueryProtocol {
             }
         }
     }
-
-    
 
     private void handleMessage(ClientMessage message) {
         try {
@@ -125,7 +122,9 @@ final class QueryProtocol {
                 tag = requireNonNullElse(session.finishRequest(), tag);
             }
             resultSender.writeCompletion(tag);
-            if (statements.hasNext()) { TeamCarriers.yieldIfDue(); }
+            if (statements.hasNext()) {
+                TeamCarriers.yieldIfDue();
+            }
         }
     }
 

@@ -1,9 +1,9 @@
 package gangway.coordinator.query;
 
-import gangway.coordinator.cluster.TeamCarriers;
 import gangway.columnar.Batch;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.coordinator.cluster.TeamCarriers;
 import gangway.engine.context.BatchReader;
 import java.util.function.Supplier;
 
@@ -38,7 +38,6 @@ final class BatchRowStream implements RowStream {
     }
 
     @Override
-    
     public long readRows(long maxRowCount, RowConsumer consumer) {
         if (isClosed && !isComplete) {
             throw new SqlException(SqlState.INVALID_CURSOR_NAME, "the cursor was closed before its last row was read");

@@ -1,11 +1,11 @@
 package gangway.coordinator.query;
 
-import gangway.coordinator.state.SessionMemory;
 import gangway.columnar.Batch;
 import gangway.columnar.BatchBuilder;
 import gangway.coordinator.execution.InputBuffer;
 import gangway.coordinator.execution.QueryHandle;
 import gangway.coordinator.execution.QuerySpecification;
+import gangway.coordinator.state.SessionMemory;
 import gangway.coordinator.state.SessionState;
 import gangway.plan.catalog.TableDefinition;
 import gangway.planner.Planner;
@@ -19,20 +19,20 @@ final class CopyBuffer implements AutoCloseable {
     private static final long STREAMING_THRESHOLD_BYTES = 4L << 20;
 
     /** Input is held as a block, as a record in a growing array, and as parsed values. */
-private static final int HEAP_BYTES_PER_INPUT_BYTE = 4;
+    private static final int HEAP_BYTES_PER_INPUT_BYTE = 4;
 
-/** The blocks that are parsed ahead of the latest batch. */
-private static final long READ_AHEAD_BYTES = 1 << 20;
+    /** The blocks that are parsed ahead of the latest batch. */
+    private static final long READ_AHEAD_BYTES = 1 << 20;
 
-private record StreamingWrite(InputBuffer input, QueryHandle handle) {}
+    private record StreamingWrite(InputBuffer input, QueryHandle handle) {}
 
     private final String sql;
     private final TableDefinition table;
     private final TicketClient tickets;
     private final SessionState session;
     private final SessionMemory.Allocation allocation;
-private BatchBuilder firstRows;
-private long unparsedBytes;
+    private BatchBuilder firstRows;
+    private long unparsedBytes;
     private @Nullable StreamingWrite write;
 
     CopyBuffer(String sql, TableDefinition table, TicketClient tickets, SessionState session) {
@@ -40,20 +40,20 @@ private long unparsedBytes;
         this.table = table;
         this.tickets = tickets;
         this.session = session;
-allocation = session.getMemory().openAllocation();
+        allocation = session.getMemory().openAllocation();
         firstRows = new BatchBuilder(table.getColumnTypes());
     }
 
     /** Counts {@code byteCount} more bytes of input until they have become rows, or throws SQLSTATE 53200. */
-void reserveInput(int byteCount) {
-unparsedBytes += byteCount;
-long rowBytes = write == null ? firstRows.getRetainedBytes() : InputBuffer.STREAM_CAPACITY_BYTES;
-// Rounding saves the shared lock for clients that send one message per row.
-allocation.resize((HEAP_BYTES_PER_INPUT_BYTE * unparsedBytes + rowBytes) & -(64 << 10));
-}
+    void reserveInput(int byteCount) {
+        unparsedBytes += byteCount;
+        long rowBytes = write == null ? firstRows.getRetainedBytes() : InputBuffer.STREAM_CAPACITY_BYTES;
+        // Rounding saves the shared lock for clients that send one message per row.
+        allocation.resize((HEAP_BYTES_PER_INPUT_BYTE * unparsedBytes + rowBytes) & -(64 << 10));
+    }
 
-void appendBatch(Batch batch) {
-unparsedBytes = Math.min(unparsedBytes, READ_AHEAD_BYTES);
+    void appendBatch(Batch batch) {
+        unparsedBytes = Math.min(unparsedBytes, READ_AHEAD_BYTES);
         if (write != null) {
             write.input().appendBatch(batch);
             return;
@@ -71,23 +71,24 @@ unparsedBytes = Math.min(unparsedBytes, READ_AHEAD_BYTES);
                                     session.getSettings().getMaxThreadsPerWorker(),
                                     input)));
             input.appendBatch(firstRows.build());
-firstRows = new BatchBuilder(table.getColumnTypes());
+            firstRows = new BatchBuilder(table.getColumnTypes());
         }
     }
 
     /** Adds the write to the transaction, and returns its row count. */
     long finishLoad() {
-try (allocation) {
-        if (write == null) {
-            return firstRows.getRowCount() == 0 ? 0 : tickets.insertRows(sql, table, firstRows.build());
+        try (allocation) {
+            if (write == null) {
+                return firstRows.getRowCount() == 0 ? 0 : tickets.insertRows(sql, table, firstRows.build());
+            }
+            write.input().finishInput();
+            return tickets.awaitWrite(write.handle());
         }
-        write.input().finishInput();
-        return tickets.awaitWrite(write.handle());}
     }
 
     @Override
     public void close() {
-allocation.close();
+        allocation.close();
         if (write != null) {
             write.handle().close();
         }

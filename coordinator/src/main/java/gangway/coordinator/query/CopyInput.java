@@ -1,6 +1,5 @@
 package gangway.coordinator.query;
 
-import gangway.coordinator.cluster.TeamCarriers;
 import gangway.columnar.Batch;
 import gangway.expression.EvaluationContext;
 import gangway.formats.CopyColumn;
@@ -45,10 +44,9 @@ final class CopyInput implements CopyTarget {
     public void writeChunk(byte[] bytes, int offset, int length) {
         context.checkpoint();
         buffer.reserveInput(length);
-parallelReader.readChunk(bytes, offset, length);
+        parallelReader.readChunk(bytes, offset, length);
     }
 
-    
     private void loadBatch(Batch input) {
         Batch rows = defaults.completeRows(input);
         table.checkNotNullConstraints(rows);

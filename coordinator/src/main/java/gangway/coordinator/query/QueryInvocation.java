@@ -1,9 +1,9 @@
 package gangway.coordinator.query;
 
-import gangway.coordinator.cluster.TeamCarriers;
 import static com.google.common.base.Preconditions.checkState;
 
 import gangway.columnar.Batch;
+import gangway.coordinator.cluster.TeamCarriers;
 import gangway.coordinator.execution.QuerySpecification;
 import gangway.coordinator.execution.StatementPlanner;
 import gangway.coordinator.local.LocalExecution;
@@ -33,7 +33,8 @@ public record QueryInvocation(
         }
         PreparedQuery.WriteTarget target = query.prepared().findWriteTarget();
         return target == null
-                ? new QuerySpecification.LocalWork(() -> TeamCarriers.callForTeam(context::getTeam, () -> List.of(runLocalPlan(localPlan))))
+                ? new QuerySpecification.LocalWork(
+                        () -> TeamCarriers.callForTeam(context::getTeam, () -> List.of(runLocalPlan(localPlan))))
                 : TicketClient.createInsertWork(target.table(), runLocalPlan(localPlan), settings);
     }
 

@@ -1,9 +1,9 @@
 package gangway.coordinator.query;
 
-import gangway.coordinator.cluster.TeamCarriers;
 import gangway.coordinator.activity.SessionDirectory;
 import gangway.coordinator.activity.SessionRequest;
 import gangway.coordinator.backup.BackupFunctions;
+import gangway.coordinator.cluster.TeamCarriers;
 import gangway.coordinator.pgcatalog.CatalogFunctions;
 import gangway.coordinator.pgcatalog.FunctionArguments;
 import gangway.coordinator.state.CatalogView;
@@ -43,18 +43,18 @@ final class StatementContext implements EvaluationContext {
     @Override
     public void checkpoint() {
         session.getCancellation().throwIfCanceled();
-TeamCarriers.yieldIfDue();
-}
+        TeamCarriers.yieldIfDue();
+    }
 
-@Override
-public void runWait(Runnable wait) {
-TeamCarriers.runBlocking(wait::run);
-}
+    @Override
+    public void runWait(Runnable wait) {
+        TeamCarriers.runBlocking(wait::run);
+    }
 
-@Override
-public void reserveMemory(long byteCount) {
-session.reserveForStatement(byteCount);
-}
+    @Override
+    public void reserveMemory(long byteCount) {
+        session.reserveForStatement(byteCount);
+    }
 
     @Override
     public void sleep(long durationNanos) {

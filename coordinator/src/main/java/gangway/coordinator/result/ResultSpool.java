@@ -1,9 +1,9 @@
 package gangway.coordinator.result;
 
-import gangway.coordinator.cluster.TeamCarriers;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.coordinator.cluster.Blocking;
+import gangway.coordinator.cluster.TeamCarriers;
 import gangway.node.quota.ResourceOwner;
 import gangway.node.spool.PageStore;
 import gangway.node.spool.SpoolSpace;
@@ -94,11 +94,16 @@ public final class ResultSpool implements AutoCloseable {
     /** Waits for a page; returns null if the complete result has none. Unless shared, a page can be read only once. */
     public byte @Nullable [] readPage(int pageIndex) {
         TeamCarriers.runBlocking(() -> awaitPage(pageIndex));
-PageStore.StoredPage page;
-synchronized (this) {
-if (failure != null) { throw new SqlException(failure); }
-if (pageIndex >= pages.size()) { return null; }
-page = pages.get(pageIndex); }
+        PageStore.StoredPage page;
+        synchronized (this) {
+            if (failure != null) {
+                throw new SqlException(failure);
+            }
+            if (pageIndex >= pages.size()) {
+                return null;
+            }
+            page = pages.get(pageIndex);
+        }
         byte[] bytes = store.readPage(page);
         if (!isShared) {
             store.releasePage(page);
@@ -107,10 +112,10 @@ page = pages.get(pageIndex); }
     }
 
     private synchronized void awaitPage(int pageIndex) {
-Blocking.waitUntil(this, () -> failure != null || isComplete || pageIndex < pages.size());
-}
+        Blocking.waitUntil(this, () -> failure != null || isComplete || pageIndex < pages.size());
+    }
 
-/** Returns a page that has not been read yet, or null if it has not arrived. */
+    /** Returns a page that has not been read yet, or null if it has not arrived. */
     public byte @Nullable [] peekPage(int pageIndex) {
         PageStore.StoredPage page;
         synchronized (this) {

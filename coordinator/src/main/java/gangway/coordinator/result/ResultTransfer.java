@@ -1,12 +1,12 @@
 package gangway.coordinator.result;
 
-import gangway.coordinator.cluster.TeamCarriers;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.control.protocol.ReadResult;
 import gangway.control.ticket.Ticket;
 import gangway.coordinator.cluster.Blocking;
 import gangway.coordinator.cluster.ControlPlane;
+import gangway.coordinator.cluster.TeamCarriers;
 import gangway.node.NodeTimer;
 import gangway.node.spool.SpoolSpace;
 import gangway.rpc.RpcEndpoint;
@@ -120,7 +120,11 @@ public final class ResultTransfer {
     private TicketResult fetchResult(NodeAddress holder, long ticketId) {
         return new TicketResult(pageIndex -> {
             try {
-                return TeamCarriers.callBlocking(endpoint.request(holder, new RetainedResults.ReadChunk(ticketId, pageIndex), RetainedResults.Chunk.class, READ_TIMEOUT)::join);
+                return TeamCarriers.callBlocking(endpoint.request(
+                        holder,
+                        new RetainedResults.ReadChunk(ticketId, pageIndex),
+                        RetainedResults.Chunk.class,
+                        READ_TIMEOUT)::join);
             } catch (CompletionException exception) {
                 throw new SqlException(
                         SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,

@@ -45,7 +45,7 @@ public final class RetainedResults {
             SharedResource.Account account) {}
 
     private final SpoolSpace space;
-private final SharedResource quota;
+    private final SharedResource quota;
 
     /** Oldest first. */
     private final SequencedMap<Long, Entry> entriesByTicketId = new LinkedHashMap<>();
@@ -53,21 +53,24 @@ private final SharedResource quota;
     private final SetMultimap<String, Long> ticketIdsByTeam = LinkedHashMultimap.create();
 
     public RetainedResults(SpoolSpace space) {
-this.space = space;
+        this.space = space;
         quota = new SharedResource(computeLimits());
-}
+    }
 
-private SharedResource.Limits computeLimits() {
-SharedResource.Limits disk = space.disk().getLimits();
-return new SharedResource.Limits("retained results", disk.state(), disk.maxAccountBytes(), disk.maxAccountBytes(), disk.hint());
+    private SharedResource.Limits computeLimits() {
+        SharedResource.Limits disk = space.disk().getLimits();
+        return new SharedResource.Limits(
+                "retained results", disk.state(), disk.maxAccountBytes(), disk.maxAccountBytes(), disk.hint());
     }
 
     /** Keeps a reference to {@code spool}, on disk, so that the memory stays free for running statements. */
     public synchronized void retainResult(long ticketId, List<OutputColumn> columns, ResultSpool spool) {
         dropResult(ticketId);
         // The quota does not shrink with the free space, since results stay in memory while the disk is full.
-if (computeLimits().capacityBytes() > quota.getLimits().capacityBytes()) { quota.setLimits(computeLimits()); }
-long capacityBytes = quota.getLimits().capacityBytes();
+        if (computeLimits().capacityBytes() > quota.getLimits().capacityBytes()) {
+            quota.setLimits(computeLimits());
+        }
+        long capacityBytes = quota.getLimits().capacityBytes();
         long byteCount = Math.clamp(spool.getByteCount(), capacityBytes / MAX_RESULT_COUNT, capacityBytes);
         SharedResource.Account account =
                 quota.openAccount(new ResourceOwner(spool.getTeam(), _ -> dropResult(ticketId)));

@@ -1,9 +1,9 @@
 package gangway.coordinator.session;
 
-import gangway.columnar.Values;
 import com.google.common.collect.Lists;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.columnar.Values;
 import gangway.coordinator.query.ResultColumn;
 import gangway.coordinator.query.StatementResult;
 import java.util.List;
@@ -38,11 +38,11 @@ public final class Portal {
     }
 
     /** A portal keeps its plan and its parameters, also after its statement has been closed. */
-long estimateRetainedBytes() {
-return PreparedStatements.estimateRetainedBytes(statement) + 2 * Values.estimateVariableBytes(parameters);
-}
+    long estimateRetainedBytes() {
+        return PreparedStatements.estimateRetainedBytes(statement) + 2 * Values.estimateVariableBytes(parameters);
+    }
 
-PreparedStatement getStatement() {
+    PreparedStatement getStatement() {
         return statement;
     }
 

@@ -1,8 +1,8 @@
 package gangway.coordinator.session;
 
-import gangway.coordinator.state.SessionMemory;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.coordinator.state.SessionMemory;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Map;
@@ -20,19 +20,22 @@ public final class Portals {
         HELD
     }
 
-    private record OpenPortal(Portal portal, Lifetime lifetime, long savepointId, SessionMemory.@Nullable Allocation allocation) {
-void close() {
-portal.close();
-if (allocation != null) { allocation.close(); }
-}
-}
+    private record OpenPortal(
+            Portal portal, Lifetime lifetime, long savepointId, SessionMemory.@Nullable Allocation allocation) {
+        void close() {
+            portal.close();
+            if (allocation != null) {
+                allocation.close();
+            }
+        }
+    }
 
     private final Map<String, OpenPortal> portalsByName = new HashMap<>();
     private final SessionMemory memory;
-private final LongSupplier currentSavepointId;
+    private final LongSupplier currentSavepointId;
 
     Portals(SessionMemory memory, LongSupplier currentSavepointId) {
-this.memory = memory;
+        this.memory = memory;
         this.currentSavepointId = currentSavepointId;
     }
 
@@ -54,20 +57,21 @@ this.memory = memory;
     void addPortal(String name, Portal portal, boolean isHoldable) {
         checkNameIsFree(name);
         closePortal(name);
-SessionMemory.Allocation allocation;
-try {
-// There is only one unnamed portal, and its parameters are counted for the statement.
-allocation = name.isEmpty() ? null : memory.openAllocation().resize(portal.estimateRetainedBytes());
-} catch (SqlException exception) {
-portal.close();
-throw exception;
-}
+        SessionMemory.Allocation allocation;
+        try {
+            // There is only one unnamed portal, and its parameters are counted for the statement.
+            allocation = name.isEmpty() ? null : memory.openAllocation().resize(portal.estimateRetainedBytes());
+        } catch (SqlException exception) {
+            portal.close();
+            throw exception;
+        }
         portalsByName.put(
                 name,
                 new OpenPortal(
                         portal,
                         isHoldable ? Lifetime.HELD_IF_COMMITTED : Lifetime.TRANSACTION,
-                        currentSavepointId.getAsLong(), allocation));
+                        currentSavepointId.getAsLong(),
+                        allocation));
     }
 
     @Nullable
@@ -86,7 +90,8 @@ throw exception;
 
     public void closePortal(String name) {
         OpenPortal openPortal = portalsByName.remove(name);
-        if (openPortal != null) { openPortal.close();
+        if (openPortal != null) {
+            openPortal.close();
         }
     }
 
@@ -95,7 +100,8 @@ throw exception;
     }
 
     void holdAfterCommit() {
-        portalsByName.replaceAll((_, openPortal) -> new OpenPortal(openPortal.portal(), Lifetime.HELD, 0, openPortal.allocation()));
+        portalsByName.replaceAll(
+                (_, openPortal) -> new OpenPortal(openPortal.portal(), Lifetime.HELD, 0, openPortal.allocation()));
     }
 
     void closeAfterRollback() {
@@ -114,7 +120,8 @@ throw exception;
         for (Iterator<OpenPortal> iterator = portalsByName.values().iterator(); iterator.hasNext(); ) {
             OpenPortal openPortal = iterator.next();
             if (condition.test(openPortal)) {
-                iterator.remove(); openPortal.close();
+                iterator.remove();
+                openPortal.close();
             }
         }
     }

@@ -1,6 +1,5 @@
 package gangway.coordinator.session;
 
-import gangway.columnar.TypeKind;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Lists;
@@ -8,6 +7,7 @@ import gangway.columnar.DataType;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.columnar.TypeKind;
 import gangway.coordinator.activity.SessionDirectory;
 import gangway.coordinator.query.QueryRunner;
 import gangway.coordinator.query.StatementResult;
@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Session implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Session.class);
-private static final long MAX_UNCOUNTED_PARAMETER_BYTES = 64 << 10;
+    private static final long MAX_UNCOUNTED_PARAMETER_BYTES = 64 << 10;
 
     private final SessionState state;
     private final int secretKey;
@@ -42,11 +42,11 @@ private static final long MAX_UNCOUNTED_PARAMETER_BYTES = 64 << 10;
     private final TransactionControl transactionControl;
     private final AutocommitRetry retry;
     private final StatementDispatcher dispatcher;
-    
-/** The syntax trees of the latest Query message, or the parameters of the latest Bind message. */
-private SessionMemory.Allocation messageAllocation;
 
-private long parameterBytes;
+    /** The syntax trees of the latest Query message, or the parameters of the latest Bind message. */
+    private SessionMemory.Allocation messageAllocation;
+
+    private long parameterBytes;
     private @Nullable Settings reportedSettings;
 
     Session(SessionDirectory.Registration registration, SessionDirectory directory, Runnable onClose) {
@@ -71,10 +71,10 @@ private long parameterBytes;
     }
 
     public String getTeam() {
-return state.getLatestIdentity().team();
-}
+        return state.getLatestIdentity().team();
+    }
 
-public int getSecretKey() {
+    public int getSecretKey() {
         return secretKey;
     }
 
@@ -136,18 +136,20 @@ public int getSecretKey() {
 
     /** Starts the clock of {@code statement} before its parameters are parsed, since {@code 'now'} is a valid timestamp. */
     public void startBinding(PreparedStatement statement) {
-parameterBytes = 0;
+        parameterBytes = 0;
         state.startStatement(statement.sql());
     }
 
     /** Waits until the memory is free that a parameter of {@code byteCount} bytes takes while its statement runs. */
-public void reserveParameter(DataType type, int byteCount) {
-// Each element becomes an object, and possibly a constant of the plan.
-parameterBytes += (long) byteCount * (type.kind() == TypeKind.ARRAY ? 16 : 3);
-if (parameterBytes > MAX_UNCOUNTED_PARAMETER_BYTES) { messageAllocation.awaitResize(parameterBytes); }
-}
+    public void reserveParameter(DataType type, int byteCount) {
+        // Each element becomes an object, and possibly a constant of the plan.
+        parameterBytes += (long) byteCount * (type.kind() == TypeKind.ARRAY ? 16 : 3);
+        if (parameterBytes > MAX_UNCOUNTED_PARAMETER_BYTES) {
+            messageAllocation.awaitResize(parameterBytes);
+        }
+    }
 
-public void bindPortal(
+    public void bindPortal(
             String name, PreparedStatement statement, List<@Nullable Object> parameters, ValueFormats resultFormats) {
         dispatcher.checkTransactionStatus(statement);
         Portal portal = new Portal(statement, parameters, dispatcher.describeExecution(statement), resultFormats);

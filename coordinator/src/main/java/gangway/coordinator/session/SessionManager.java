@@ -179,7 +179,7 @@ public final class SessionManager {
             throw SessionState.createConnectionRequired("a temporary relation");
         }
         session.checkDefinitionLimits();
-QueryRequest analyzedRequest = request.toDetached().withWrite(isWrite);
+        QueryRequest analyzedRequest = request.toDetached().withWrite(isWrite);
         Settings settings = session.getSettings();
         return new QuerySpecification(
                 analyzedRequest,

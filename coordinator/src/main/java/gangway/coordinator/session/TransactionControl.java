@@ -113,7 +113,7 @@ final class TransactionControl {
                         .forEach(transaction::addChange);
             }
             session.checkDefinitionLimits();
-transaction.commit(requestIds.createRecord());
+            transaction.commit(requestIds.createRecord());
             return true;
         } catch (SqlException exception) {
             requestIds.invalidateChecks();

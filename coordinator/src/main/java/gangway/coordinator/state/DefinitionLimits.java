@@ -1,24 +1,25 @@
 package gangway.coordinator.state;
 
-import gangway.columnar.Values;
-import gangway.columnar.SqlState;
-import gangway.columnar.SqlException;
-import gangway.control.catalog.ObjectAttributes;
-import gangway.control.catalog.View;
-import gangway.control.catalog.Table;
-import gangway.control.catalog.Catalog;
-import gangway.plan.catalog.Relation;
-import gangway.plan.catalog.ColumnDefinition;
-import gangway.plan.catalog.ViewDefinition;
-import gangway.plan.catalog.TableDefinition;
-import gangway.control.catalog.AttributeChange;
-import gangway.control.catalog.CatalogChange;
-import gangway.node.options.ByteSizeConverter;
-import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.Cache;
-import java.util.concurrent.atomic.AtomicLong;
+import com.google.common.cache.CacheBuilder;
+import gangway.columnar.SqlException;
+import gangway.columnar.SqlState;
+import gangway.columnar.Values;
+import gangway.control.catalog.AttributeChange;
+import gangway.control.catalog.Catalog;
+import gangway.control.catalog.CatalogChange;
+import gangway.control.catalog.ObjectAttributes;
+import gangway.control.catalog.Table;
+import gangway.control.catalog.View;
+import gangway.node.options.ByteSizeConverter;
+import gangway.plan.catalog.ColumnDefinition;
+import gangway.plan.catalog.Relation;
+import gangway.plan.catalog.TableDefinition;
+import gangway.plan.catalog.ViewDefinition;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Bounds the definitions that one team adds to the catalog, which every manager and coordinator holds in its heap.
  * Commits through other coordinators are noticed within seconds. Thread-safe.
@@ -34,7 +35,8 @@ public final class DefinitionLimits {
     private final long limitBytes;
 
     /** Upper bounds that save most commits a pass over the catalog. */
-    private final Cache<String, AtomicLong> bytesByTeam = CacheBuilder.newBuilder().expireAfterWrite(Duration.ofSeconds(5)).build();
+    private final Cache<String, AtomicLong> bytesByTeam =
+            CacheBuilder.newBuilder().expireAfterWrite(Duration.ofSeconds(5)).build();
 
     public DefinitionLimits() {
         this(new ByteSizeConverter().convert(System.getProperty(LIMIT_PROPERTY, "128MB")));
@@ -52,8 +54,10 @@ public final class DefinitionLimits {
             case CatalogChange.AlterTable(TableDefinition table) -> estimateRelationBytes(table);
             case CatalogChange.CreateView create -> estimateRelationBytes(create.definition());
             case CatalogChange.AlterView(ViewDefinition view) -> estimateRelationBytes(view);
-            case CatalogChange.AlterRelationAttributes(long _, AttributeChange.SetComment comment) -> estimateTextBytes(comment.text());
-            case CatalogChange.AlterSchemaAttributes(String _, AttributeChange.SetComment comment) -> estimateTextBytes(comment.text());
+            case CatalogChange.AlterRelationAttributes(long _, AttributeChange.SetComment comment) ->
+                estimateTextBytes(comment.text());
+            case CatalogChange.AlterSchemaAttributes(String _, AttributeChange.SetComment comment) ->
+                estimateTextBytes(comment.text());
             default -> 0;
         };
     }
@@ -72,9 +76,12 @@ public final class DefinitionLimits {
 
     private static void checkLimit(String subject, long byteCount, long maxBytes) {
         if (byteCount > maxBytes) {
-            throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED,
-                    "the definitions of %s would take %s bytes of the catalog, but the limit is %s bytes".formatted(subject, byteCount, maxBytes),
-                    "Drop tables or views, or commit more often. An administrator can raise %s.".formatted(LIMIT_PROPERTY));
+            throw new SqlException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "the definitions of %s would take %s bytes of the catalog, but the limit is %s bytes"
+                            .formatted(subject, byteCount, maxBytes),
+                    "Drop tables or views, or commit more often. An administrator can raise %s."
+                            .formatted(LIMIT_PROPERTY));
         }
     }
 
@@ -97,13 +104,18 @@ public final class DefinitionLimits {
             return 0;
         }
         return (relation == null ? OBJECT_BYTES : estimateRelationBytes(relation))
-                + attributes.comments().values().stream().mapToLong(DefinitionLimits::estimateTextBytes).sum();
+                + attributes.comments().values().stream()
+                        .mapToLong(DefinitionLimits::estimateTextBytes)
+                        .sum();
     }
 
     private static long estimateRelationBytes(Relation relation) {
-        long byteCount = OBJECT_BYTES + (relation instanceof ViewDefinition view ? estimateTextBytes(view.querySql()) : 0);
+        long byteCount =
+                OBJECT_BYTES + (relation instanceof ViewDefinition view ? estimateTextBytes(view.querySql()) : 0);
         for (ColumnDefinition column : relation.columns()) {
-            byteCount += COLUMN_BYTES + estimateTextBytes(column.defaultSql()) + BYTES_PER_CHARACTER * Values.estimateVariableBytes(column.missingValue());
+            byteCount += COLUMN_BYTES
+                    + estimateTextBytes(column.defaultSql())
+                    + BYTES_PER_CHARACTER * Values.estimateVariableBytes(column.missingValue());
         }
         return byteCount;
     }

@@ -1,8 +1,5 @@
 package gangway.coordinator.state;
 
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Queue;
-import gangway.coordinator.cluster.TeamCarriers;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -10,10 +7,13 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import gangway.columnar.SqlError;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
+import gangway.coordinator.cluster.TeamCarriers;
 import gangway.node.quota.ResourceOwner;
 import gangway.node.quota.SharedResource;
 import gangway.planner.TeamPermits;
 import java.time.Duration;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -37,7 +37,11 @@ public final class SessionMemory implements AutoCloseable {
      *
      * @param localQueries limits the large queries without a ticket that run at once
      */
-    public record Resources(SharedResource messages, SharedResource statements, TeamPermits localQueries, DefinitionLimits definitions) {
+    public record Resources(
+            SharedResource messages,
+            SharedResource statements,
+            TeamPermits localQueries,
+            DefinitionLimits definitions) {
         public static Resources create(long heapBytes) {
             String hint = "An administrator can increase the coordinator's heap.";
             long messageBytes = heapBytes / 4 / HEAP_BYTES_PER_MESSAGE_BYTE;
@@ -46,7 +50,8 @@ public final class SessionMemory implements AutoCloseable {
                             "client messages", SqlState.OUT_OF_MEMORY, messageBytes, messageBytes, hint)),
                     new SharedResource(new SharedResource.Limits(
                             "session memory", SqlState.OUT_OF_MEMORY, heapBytes / 3, heapBytes / 4, hint)),
-                    new TeamPermits(1, 4), new DefinitionLimits());
+                    new TeamPermits(1, 8),
+                    new DefinitionLimits());
         }
     }
 
@@ -55,7 +60,7 @@ public final class SessionMemory implements AutoCloseable {
     private final Cancellation cancellation;
     private final Consumer<SqlError> terminator;
     private final Table<SharedResource, String, SharedResource.Account> accounts = HashBasedTable.create();
-private final Queue<Allocation> statementAllocations = new ConcurrentLinkedQueue<>();
+    private final Queue<Allocation> statementAllocations = new ConcurrentLinkedQueue<>();
 
     public SessionMemory(
             Resources resources,
@@ -79,17 +84,17 @@ private final Queue<Allocation> statementAllocations = new ConcurrentLinkedQueue
     }
 
     /** Counts values that planning computes, until {@link #releaseStatement}. */
-public void reserveForStatement(long byteCount) {
-statementAllocations.add(openAllocation().resize(byteCount));
-}
+    public void reserveForStatement(long byteCount) {
+        statementAllocations.add(openAllocation().resize(byteCount));
+    }
 
-void releaseStatement() {
-for (Allocation allocation; (allocation = statementAllocations.poll()) != null; ) {
-allocation.close();
-}
-}
+    void releaseStatement() {
+        for (Allocation allocation; (allocation = statementAllocations.poll()) != null; ) {
+            allocation.close();
+        }
+    }
 
-public TeamPermits getLocalQueryPermits() {
+    public TeamPermits getLocalQueryPermits() {
         return resources.localQueries();
     }
 
@@ -126,6 +131,9 @@ public TeamPermits getLocalQueryPermits() {
 
         /** Raises the size to {@code byteCount} if the memory is idle. */
         public boolean tryGrow(long byteCount) {
+            if (byteCount <= reservedBytes) {
+                return true;
+            }
             boolean isReserved = account.tryReserve(byteCount - reservedBytes, capacityBytes / 2);
             if (isReserved) {
                 reservedBytes = byteCount;
@@ -139,12 +147,14 @@ public TeamPermits getLocalQueryPermits() {
             long deadlineNanos = System.nanoTime() + WAIT_TIMEOUT.toNanos();
             long maxTeamBytes = byteCount < LARGE_ALLOCATION_BYTES ? capacityBytes : capacityBytes / 4;
             TeamCarriers.runBlocking(() -> {
-// The interval grows, so that thousands of waiting sessions cost little.
-for (int retryCount = 1; !tryResize(byteCount, maxTeamBytes) && System.nanoTime() - deadlineNanos < 0; retryCount++) {
-cancellation.throwIfCanceled();
-Uninterruptibles.sleepUninterruptibly(RETRY_INTERVAL.multipliedBy(retryCount));
-}
-});
+                // The interval grows, so that thousands of waiting sessions cost little.
+                for (int retryCount = 1;
+                        !tryResize(byteCount, maxTeamBytes) && System.nanoTime() - deadlineNanos < 0;
+                        retryCount++) {
+                    cancellation.throwIfCanceled();
+                    Uninterruptibles.sleepUninterruptibly(RETRY_INTERVAL.multipliedBy(Math.min(retryCount, 20)));
+                }
+            });
             return resize(byteCount);
         }
 

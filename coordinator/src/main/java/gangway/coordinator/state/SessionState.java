@@ -138,13 +138,18 @@ public final class SessionState {
     }
 
     /** Throws if the transaction's definitions exceed a limit. An administrator has none. */
-public void checkDefinitionLimits() {
-if (transaction.getDefinitionBytes() > 0 && !latestIdentity.isAdministrator()) {
-services.sessionMemory().definitions().checkCommit(services.getControlPlane().getCatalog(), latestIdentity.team(), transaction.getDefinitionBytes());
-}
-}
+    public void checkDefinitionLimits() {
+        if (transaction.getDefinitionBytes() > 0 && !latestIdentity.isAdministrator()) {
+            services.sessionMemory()
+                    .definitions()
+                    .checkCommit(
+                            services.getControlPlane().getCatalog(),
+                            latestIdentity.team(),
+                            transaction.getDefinitionBytes());
+        }
+    }
 
-public static SqlException createConnectionRequired(String feature) {
+    public static SqlException createConnectionRequired(String feature) {
         return new SqlException(
                 SqlState.FEATURE_NOT_SUPPORTED,
                 feature + " needs a connection",
@@ -176,7 +181,7 @@ public static SqlException createConnectionRequired(String feature) {
     public void startStatement(String displayedSql) {
         long nowMicros = readClockMicros();
         memory.releaseStatement();
-transaction.recordStatementStart(nowMicros);
+        transaction.recordStatementStart(nowMicros);
         statement = new StatementStart(
                 Ascii.truncate(displayedSql, MAX_DISPLAYED_SQL_LENGTH, "..."),
                 nowMicros,
@@ -207,18 +212,20 @@ transaction.recordStatementStart(nowMicros);
     }
 
     /** Counts values that planning computes, until the next statement or the end of the request. Thread-safe. */
-public void reserveForStatement(long byteCount) {
-memory.reserveForStatement(byteCount);
-// A detached statement is also planned after its request has ended.
-if (!cancellation.isActiveSince(System.nanoTime())) { memory.releaseStatement(); }
-}
+    public void reserveForStatement(long byteCount) {
+        memory.reserveForStatement(byteCount);
+        // A detached statement is also planned after its request has ended.
+        if (!cancellation.isActiveSince(System.nanoTime())) {
+            memory.releaseStatement();
+        }
+    }
 
-/** Marks the session as idle. */
+    /** Marks the session as idle. */
     public void endRequest() {
         boolean isInBlock = transaction.getStatus() != TransactionStatus.IDLE;
         restartTimer(isInBlock ? getSettings().getIdleInTransactionTimeoutMillis() : 0, () -> terminate(IDLE_TIMEOUT));
         cancellation.endRequest();
-memory.releaseStatement();
+        memory.releaseStatement();
     }
 
     /** Cancels the current statement and ends the connection. Thread-safe; does not block. */

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class Settings {
     private static final int MAX_VALUE_LENGTH = 4096;
     private static final int MAX_SETTING_COUNT = 256;
-private static final long ENTRY_BYTES = 128;
+    private static final long ENTRY_BYTES = 128;
 
     private final Map<String, String> startupValues;
     private final Map<String, String> sessionValues;
@@ -94,10 +94,13 @@ private static final long ENTRY_BYTES = 128;
     }
 
     long estimateBytes() {
-return currentValues.entrySet().stream().mapToLong(entry -> ENTRY_BYTES + entry.getKey().length() + entry.getValue().length()).sum();
-}
+        return currentValues.entrySet().stream()
+                .mapToLong(entry ->
+                        ENTRY_BYTES + entry.getKey().length() + entry.getValue().length())
+                .sum();
+    }
 
-Settings withoutLocalValues() {
+    Settings withoutLocalValues() {
         return currentValues.equals(sessionValues) ? this : new Settings(startupValues, sessionValues, sessionValues);
     }
 

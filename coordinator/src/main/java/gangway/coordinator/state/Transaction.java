@@ -43,17 +43,25 @@ public final class Transaction {
     private static final Duration COMMIT_GRACE_PERIOD = Duration.ofSeconds(3);
 
     private static final long SAVEPOINT_BYTES = 128;
-private static final long MAX_UNCOUNTED_BYTES = 16 << 10;
+    private static final long MAX_UNCOUNTED_BYTES = 16 << 10;
 
-/** {@code savepointBytes} is the memory of this savepoint and the outer ones. */
-private record Savepoint(String name, long id, int changeCount, int guardCount, int writeCount, long definitionBytes, Settings settings, long savepointBytes) {}
+    /** {@code savepointBytes} is the memory of this savepoint and the outer ones. */
+    private record Savepoint(
+            String name,
+            long id,
+            int changeCount,
+            int guardCount,
+            int writeCount,
+            long definitionBytes,
+            Settings settings,
+            long savepointBytes) {}
 
     private record Write(long writeId, long ticketId) {}
 
     private final ControlPlane controlPlane;
     private final Cancellation cancellation;
-private final SessionMemory.Allocation allocation;
-private final SessionMemory.Allocation settingsAllocation;
+    private final SessionMemory.Allocation allocation;
+    private final SessionMemory.Allocation settingsAllocation;
     private final List<CatalogChange> changes = new ArrayList<>();
     private final List<Write> writes = new ArrayList<>();
     private final Set<Long> tableIdsToDrop = new HashSet<>();
@@ -67,7 +75,7 @@ private final SessionMemory.Allocation settingsAllocation;
     private @Nullable Catalog overlay;
     private @Nullable Catalog overlayBase;
     private long lastSavepointId;
-private long definitionBytes;
+    private long definitionBytes;
     private int statementCount;
     private boolean isInScript;
     private boolean hasAccessedData;
@@ -75,8 +83,8 @@ private long definitionBytes;
     private long overlayReplicaVersion;
 
     Transaction(ControlPlane controlPlane, Cancellation cancellation, SessionMemory memory, Settings settings) {
-allocation = memory.openAllocation();
-settingsAllocation = memory.openAllocation();
+        allocation = memory.openAllocation();
+        settingsAllocation = memory.openAllocation();
         this.controlPlane = controlPlane;
         this.cancellation = cancellation;
         this.settings = settings;
@@ -93,17 +101,18 @@ settingsAllocation = memory.openAllocation();
 
     void setSettings(Settings newSettings) {
         settingsAllocation.resize(Math.max(0, newSettings.estimateBytes() - MAX_UNCOUNTED_BYTES));
-settings = newSettings;
+        settings = newSettings;
     }
 
-long getDefinitionBytes() {
-return definitionBytes;
-}
+    long getDefinitionBytes() {
+        return definitionBytes;
+    }
 
-/** Counts the changes, the savepoints and {@code addedBytes}, or throws SQLSTATE 53200. */
-private void reserveMemory(long addedBytes) {
-allocation.resize(Math.max(0, definitionBytes + savepoints.getLast().savepointBytes() + addedBytes - MAX_UNCOUNTED_BYTES));
-}
+    /** Counts the changes, the savepoints and {@code addedBytes}, or throws SQLSTATE 53200. */
+    private void reserveMemory(long addedBytes) {
+        allocation.resize(Math.max(
+                0, definitionBytes + savepoints.getLast().savepointBytes() + addedBytes - MAX_UNCOUNTED_BYTES));
+    }
 
     void recordStatementStart(long timeMicros) {
         if (startTimeMicros == 0) {
@@ -188,12 +197,12 @@ allocation.resize(Math.max(0, definitionBytes + savepoints.getLast().savepointBy
     /** Validates {@code change} against the catalog that {@link #getCatalog} returned last, and adds it. */
     public void addChange(CatalogChange change) {
         long addedBytes = DefinitionLimits.estimateAddedBytes(change);
-reserveMemory(addedBytes);
-Catalog before = overlay != null ? overlay : getCatalog();
+        reserveMemory(addedBytes);
+        Catalog before = overlay != null ? overlay : getCatalog();
         overlay = before.applyChanges(List.of(change));
         guards.recordChange(change, requireNonNull(overlayBase), before);
         changes.add(change);
-definitionBytes += addedBytes;
+        definitionBytes += addedBytes;
     }
 
     /** Adds the files of a succeeded write, whose ticket ends with the transaction. */
@@ -254,15 +263,23 @@ definitionBytes += addedBytes;
     }
 
     public void createSavepoint(String name) {
-Savepoint outer = savepoints.getLast();
-long addedBytes = SAVEPOINT_BYTES + (settings.equals(outer.settings()) ? 0 : settings.estimateBytes());
-reserveMemory(addedBytes);
-addSavepoint(name, outer.savepointBytes() + addedBytes);
-}
+        Savepoint outer = savepoints.getLast();
+        long addedBytes = SAVEPOINT_BYTES + (settings.equals(outer.settings()) ? 0 : settings.estimateBytes());
+        reserveMemory(addedBytes);
+        addSavepoint(name, outer.savepointBytes() + addedBytes);
+    }
 
-private void addSavepoint(String name, long savepointBytes) {
-savepoints.add(new Savepoint(name, ++lastSavepointId, changes.size(), guards.getGuardCount(), writes.size(), definitionBytes, settings, savepointBytes));
-}
+    private void addSavepoint(String name, long savepointBytes) {
+        savepoints.add(new Savepoint(
+                name,
+                ++lastSavepointId,
+                changes.size(),
+                guards.getGuardCount(),
+                writes.size(),
+                definitionBytes,
+                settings,
+                savepointBytes));
+    }
 
     /** Returns the id of the innermost savepoint. Later savepoints have greater ids. */
     public long getSavepointId() {
@@ -302,8 +319,8 @@ savepoints.add(new Savepoint(name, ++lastSavepointId, changes.size(), guards.get
 
     /** Discards the changes, but keeps the savepoints and settings, because the transaction has proved to be a repeat. */
     public void discardChanges() {
-        savepoints.replaceAll(
-                savepoint -> new Savepoint(savepoint.name(), savepoint.id(), 0, 0, 0, 0, savepoint.settings(), savepoint.savepointBytes()));
+        savepoints.replaceAll(savepoint -> new Savepoint(
+                savepoint.name(), savepoint.id(), 0, 0, 0, 0, savepoint.settings(), savepoint.savepointBytes()));
         Settings currentSettings = settings;
         restoreLastSavepoint(REPEATED);
         settings = currentSettings;
@@ -353,7 +370,7 @@ savepoints.add(new Savepoint(name, ++lastSavepointId, changes.size(), guards.get
         truncateList(changes, savepoint.changeCount());
         guards.truncateGuards(savepoint.guardCount());
         settings = savepoint.settings();
-definitionBytes = savepoint.definitionBytes();
+        definitionBytes = savepoint.definitionBytes();
         overlay = null;
     }
 
@@ -364,8 +381,8 @@ definitionBytes = savepoint.definitionBytes();
         savepoints.clear();
         settings = settings.withoutLocalValues();
         definitionBytes = 0;
-allocation.close();
-addSavepoint("", 0);
+        allocation.close();
+        addSavepoint("", 0);
         overlay = null;
         startTimeMicros = 0;
         overlayBase = null;

@@ -132,7 +132,6 @@ public final class SpillFile implements AutoCloseable {
 
     private SqlException createFailure(SqlState state, String operation, IOException cause) {
         return new SqlException(
-                state, "could not %s a spill file in \"%s\": %s".formatted(operation, directory, cause),
-                cause);
+                state, "could not %s a spill file in \"%s\": %s".formatted(operation, directory, cause), cause);
     }
 }

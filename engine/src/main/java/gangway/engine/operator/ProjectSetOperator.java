@@ -1,6 +1,5 @@
 package gangway.engine.operator;
 
-import gangway.engine.vector.BatchSizes;
 import gangway.columnar.Batch;
 import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
@@ -8,6 +7,7 @@ import gangway.engine.pipeline.Driver;
 import gangway.engine.pipeline.Operator;
 import gangway.engine.pipeline.StreamingOperator;
 import gangway.engine.vector.BatchGatherer;
+import gangway.engine.vector.BatchSizes;
 import gangway.engine.vector.Columns;
 import gangway.expression.Expression;
 import gangway.expression.evaluation.SetEvaluator;
@@ -25,7 +25,7 @@ public final class ProjectSetOperator extends StreamingOperator {
     private final VectorBuilder[] generatedColumns;
     private final int[] inputRows = new int[Batch.MAX_ROW_COUNT];
     private int rowCount;
-private int rowLimit;
+    private int rowLimit;
 
     public ProjectSetOperator(PlanNode.ProjectSet node, Driver driver, Operator downstream) {
         super(downstream);
@@ -41,7 +41,7 @@ private int rowLimit;
 
     @Override
     public void processBatch(Batch batch) {
-rowLimit = BatchSizes.computeRowLimit(BatchSizes.estimateBytes(batch), batch.rowCount());
+        rowLimit = BatchSizes.computeRowLimit(BatchSizes.estimateBytes(batch), batch.rowCount());
         for (SetEvaluator evaluator : evaluators) {
             evaluator.evaluateArguments(batch);
         }

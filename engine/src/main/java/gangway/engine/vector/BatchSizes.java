@@ -35,7 +35,8 @@ public final class BatchSizes {
                         rowCount * countTextBytes(dictionary.getEntries(), dictionary.getSize()) / dictionary.getSize();
             } else if (column instanceof DecimalVector || column instanceof IntervalVector) {
                 byteCount += Long.BYTES * rowCount;
-            } else if (column instanceof ObjectVector objects) { byteCount += ESTIMATED_OBJECT_BYTES * rowCount + objects.estimateVariableBytes(batch.rowCount());
+            } else if (column instanceof ObjectVector objects) {
+                byteCount += ESTIMATED_OBJECT_BYTES * rowCount + objects.estimateVariableBytes(batch.rowCount());
             }
         }
         return byteCount;

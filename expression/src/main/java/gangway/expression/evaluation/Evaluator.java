@@ -1,8 +1,8 @@
 package gangway.expression.evaluation;
 
-import gangway.columnar.LargeValues;
 import com.google.common.collect.Lists;
 import gangway.columnar.Batch;
+import gangway.columnar.LargeValues;
 import gangway.columnar.Values;
 import gangway.columnar.Vector;
 import gangway.expression.Checkpoints;
@@ -40,7 +40,10 @@ public final class Evaluator {
                 expression.type(),
                 Checkpoints.callWithContext(
                         context,
-                        () -> LargeValues.callWithReserver(context::reserveMemory, () -> NodeCompiler.compileConstant(expression, context).evaluate(SINGLE_ROW, null))),
+                        () -> LargeValues.callWithReserver(
+                                context::reserveMemory,
+                                () -> NodeCompiler.compileConstant(expression, context)
+                                        .evaluate(SINGLE_ROW, null))),
                 0);
     }
 

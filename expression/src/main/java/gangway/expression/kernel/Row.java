@@ -6,6 +6,7 @@ import gangway.columnar.DataType;
 import gangway.columnar.DoubleVector;
 import gangway.columnar.Interval;
 import gangway.columnar.LongVector;
+import gangway.columnar.ObjectVector;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.columnar.TypeKind;
@@ -147,6 +148,10 @@ public final class Row {
     }
 
     private void boxValue(int index) {
+        // The time of one call can grow faster than an array or a long number.
+        if (vectors[index] instanceof ObjectVector) {
+            context.checkpoint();
+        }
         values[index] = Values.getValue(types[index], vectors[index], rowIndex);
         lastValidCalls[index] = arguments.get(index) instanceof Expression.Constant ? Long.MAX_VALUE : callCount;
     }

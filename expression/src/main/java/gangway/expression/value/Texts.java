@@ -1,8 +1,8 @@
 package gangway.expression.value;
 
-import gangway.columnar.LargeValues;
 import com.google.common.base.CharMatcher;
 import gangway.columnar.DataType;
+import gangway.columnar.LargeValues;
 import gangway.columnar.SqlException;
 import gangway.columnar.SqlState;
 import gangway.columnar.TypeKind;
@@ -15,7 +15,7 @@ public final class Texts {
     /** Each element is an object, so a long string could otherwise be split into more than the heap holds. */
     private static final int MAX_ELEMENT_COUNT = 2 << 20;
 
-private static final long ELEMENT_BYTES = 32;
+    private static final long ELEMENT_BYTES = 32;
 
     private static final CharMatcher SPACE = CharMatcher.is(' ');
     private static final CharMatcher WHITESPACE = CharMatcher.anyOf(" \t\n\r\f\013");
@@ -52,7 +52,7 @@ private static final long ELEMENT_BYTES = 32;
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "string length %s exceeds the maximum of %s".formatted(length, MAX_RESULT_LENGTH));
         }
-LargeValues.announceSize(length);
+        LargeValues.announceSize(length);
     }
 
     /** Throws 54000 if a computed array or a JSON container has too many elements. */
@@ -62,7 +62,7 @@ LargeValues.announceSize(length);
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "array or JSON value exceeds the maximum of %s elements".formatted(MAX_ELEMENT_COUNT));
         }
-LargeValues.announceSize(ELEMENT_BYTES * elementCount);
+        LargeValues.announceSize(ELEMENT_BYTES * elementCount);
     }
 
     /** Applies the length limit of a string type. Only an explicit cast may cut off characters other than spaces. */

@@ -63,11 +63,11 @@ public final class SharedResource {
     }
 
     /** Applies to later requests. */
-public void setLimits(Limits newLimits) {
-limits = newLimits;
-}
+    public void setLimits(Limits newLimits) {
+        limits = newLimits;
+    }
 
-public long getReservedBytes() {
+    public long getReservedBytes() {
         synchronized (lock) {
             return reservedBytes;
         }

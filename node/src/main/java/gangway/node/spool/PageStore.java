@@ -74,12 +74,20 @@ public final class PageStore implements AutoCloseable {
         }
         hasOverflowed = true;
         long backlogBytes = overflow.stream().mapToLong(page -> page.length).sum();
-boolean isReserved = space.backlog().tryReserve(backlogBytes);
-return CompletableFuture.runAsync(() -> {
-// A revocation takes other owners' locks, so it can't run under the caller's.
-if (!isReserved) { space.backlog().reserve(backlogBytes); }
-try { overflow.forEach(this::spillPage); } finally { space.backlog().release(backlogBytes); }
-}, Thread::startVirtualThread);
+        boolean isReserved = space.backlog().tryReserve(backlogBytes);
+        return CompletableFuture.runAsync(
+                () -> {
+                    // A revocation takes other owners' locks, so it can't run under the caller's.
+                    if (!isReserved) {
+                        space.backlog().reserve(backlogBytes);
+                    }
+                    try {
+                        overflow.forEach(this::spillPage);
+                    } finally {
+                        space.backlog().release(backlogBytes);
+                    }
+                },
+                Thread::startVirtualThread);
     }
 
     /**

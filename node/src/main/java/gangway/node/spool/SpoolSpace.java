@@ -17,23 +17,29 @@ import java.nio.file.Path;
  */
 public record SpoolSpace(SharedResource memory, SharedResource backlog, SharedResource disk, Path directory) {
     private static final String QUERY_LIMIT_PROPERTY = "gangway.temp_file_limit";
-    
 
     /** One query's part of the space. */
-    public record Accounts(SharedResource.Account memory, SharedResource.Account backlog, SharedResource.Account disk, Path directory)
+    public record Accounts(
+            SharedResource.Account memory, SharedResource.Account backlog, SharedResource.Account disk, Path directory)
             implements AutoCloseable {
         @Override
         public void close() {
             memory.close();
             backlog.close();
-disk.close();
+            disk.close();
         }
     }
 
     /** Creates a space of whose {@code diskBytes} one query gets at most half. */
     public SpoolSpace(long memoryBytes, long diskBytes, Path directory) {
-        this(createMemory("page memory", memoryBytes), createMemory("memory for pages that wait for the disk", Runtime.getRuntime().maxMemory() / 8), new SharedResource(createDiskLimits(diskBytes)), directory);
-}
+        this(
+                createMemory("page memory", memoryBytes),
+                createMemory(
+                        "memory for pages that wait for the disk",
+                        Runtime.getRuntime().maxMemory() / 8),
+                new SharedResource(createDiskLimits(diskBytes)),
+                directory);
+    }
 
     /**
      * Creates or empties {@code directory}. The disk quota is twice the per-query limit in the system property
@@ -43,25 +49,36 @@ disk.close();
         Files.createDirectories(directory);
         MoreFiles.deleteDirectoryContents(directory, RecursiveDeleteOption.ALLOW_INSECURE);
         String queryLimit = System.getProperty(QUERY_LIMIT_PROPERTY);
-        SpoolSpace space = new SpoolSpace(memoryBytes, queryLimit == null ? 0 : 2 * new ByteSizeConverter().convert(queryLimit), directory);
-space.updateDiskQuota();
-return space;
-}
+        SpoolSpace space = new SpoolSpace(
+                memoryBytes, queryLimit == null ? 0 : 2 * new ByteSizeConverter().convert(queryLimit), directory);
+        space.updateDiskQuota();
+        return space;
+    }
 
-/** Sets a default disk quota to half of the space that would be free without the temporary files. */
-public void updateDiskQuota() {
-if (System.getProperty(QUERY_LIMIT_PROPERTY) == null) {
-disk.setLimits(createDiskLimits((directory.toFile().getUsableSpace() + disk.getReservedBytes()) / 2));
-}
-}
+    /** Sets a default disk quota to half of the space that would be free without the temporary files. */
+    public void updateDiskQuota() {
+        if (System.getProperty(QUERY_LIMIT_PROPERTY) == null) {
+            disk.setLimits(createDiskLimits((directory.toFile().getUsableSpace() + disk.getReservedBytes()) / 2));
+        }
+    }
 
-private static SharedResource createMemory(String name, long byteCount) {
-return new SharedResource(new SharedResource.Limits(name, SqlState.OUT_OF_MEMORY, byteCount, byteCount, "An administrator can increase the node's memory."));
-}
+    private static SharedResource createMemory(String name, long byteCount) {
+        return new SharedResource(new SharedResource.Limits(
+                name,
+                SqlState.OUT_OF_MEMORY,
+                byteCount,
+                byteCount,
+                "An administrator can increase the node's memory."));
+    }
 
-private static SharedResource.Limits createDiskLimits(long byteCount) {
-return new SharedResource.Limits("temporary files", SqlState.DISK_FULL, byteCount, byteCount / 2, "An administrator can free disk space, or set " + QUERY_LIMIT_PROPERTY + ".");
-}
+    private static SharedResource.Limits createDiskLimits(long byteCount) {
+        return new SharedResource.Limits(
+                "temporary files",
+                SqlState.DISK_FULL,
+                byteCount,
+                byteCount / 2,
+                "An administrator can free disk space, or set " + QUERY_LIMIT_PROPERTY + ".");
+    }
 
     public Accounts openAccounts(ResourceOwner owner) {
         return new Accounts(memory.openAccount(owner), backlog.openAccount(owner), disk.openAccount(owner), directory);

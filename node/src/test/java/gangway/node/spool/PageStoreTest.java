@@ -71,6 +71,16 @@ class PageStoreTest {
     }
 
     @Test
+    void refusesPagesWhileTheTeamFillsTheBacklog() {
+        SpoolSpace space = new SpoolSpace(0, 1_000_000, directory);
+        space.openAccounts(OWNER).backlog().reserve(space.backlog().getLimits().capacityBytes());
+        try (PageStore store = new PageStore(space.openAccounts(OWNER))) {
+            assertThatThrownBy(() -> store.addPages(createPages(6), handles).join())
+                    .hasMessageContaining("pages that wait for the disk");
+        }
+    }
+
+    @Test
     void keepsPagesInMemoryIfEvictionExceedsDiskQuota() {
         List<byte[]> pages = createPages(6);
         try (PageStore store = new PageStore(new SpoolSpace(1_000, 0, directory).openAccounts(OWNER))) {

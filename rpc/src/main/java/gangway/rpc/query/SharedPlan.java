@@ -7,9 +7,13 @@ import gangway.rpc.codec.Codec;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The part of a start message that is the same for all workers. {@code stageRoots} is indexed by stage id. */
-public record SharedPlan(List<PlanNode> stageRoots, SessionValues session) {
+public record SharedPlan(
+        List<PlanNode> stageRoots,
+        SessionValues session,
+        @Nullable List<Integer> mergeKeyColumnIds) {
     public static final Codec<SharedPlan> CODEC = Codec.of(SharedPlan.class);
 
     public Set<Long> findScannedTableIds() {

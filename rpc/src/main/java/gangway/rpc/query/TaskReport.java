@@ -33,7 +33,11 @@ public record TaskReport(
      *
      * @param updatedRowCount the number of its deletions that belong to an insertion, here or in another writer
      */
-    public record Write(List<ShardFile> files, Map<Integer, ColumnStatistics> statistics, long updatedRowCount) {}
+    public record Write(
+            List<ShardFile> files,
+            Map<Integer, ColumnStatistics> statistics,
+            long updatedRowCount,
+            long @Nullable [] mergeKeyHashes) {}
 
     /** One segment. Each of {@code durableWorkers} has completed an fsync of it. {@code deletedIds} is an encoded {@code RowIdSet}. */
     public record ShardFile(

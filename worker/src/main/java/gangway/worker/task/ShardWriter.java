@@ -11,17 +11,21 @@ import gangway.storage.StoredColumn;
 import gangway.worker.replica.UnwritableSegmentException;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 
 /** The segment that one write adds to one shard, while it is being encoded. Not thread-safe. */
 final class ShardWriter implements AutoCloseable {
     private final SegmentId id;
     private final PendingSegment file;
     private final SegmentEncoder encoder;
+    private final LongAdder writtenBytes;
     private long deletedRowCount;
     private long byteCount;
     private boolean ownsFile = true;
 
-    ShardWriter(SegmentStore store, SegmentId id, List<StoredColumn> columns, RowOrder rowOrder) {
+    ShardWriter(
+            SegmentStore store, SegmentId id, List<StoredColumn> columns, RowOrder rowOrder, LongAdder writtenBytes) {
+        this.writtenBytes = writtenBytes;
         this.id = id;
         file = store.createSegment(id);
         encoder = new SegmentEncoder(id, columns, rowOrder, this::appendBytes);
@@ -69,6 +73,7 @@ final class ShardWriter implements AutoCloseable {
     private void appendBytes(byte[] bytes) {
         try {
             file.appendBytes(bytes);
+            writtenBytes.add(bytes.length);
         } catch (IOException exception) {
             throw new UnwritableSegmentException(id, exception);
         }

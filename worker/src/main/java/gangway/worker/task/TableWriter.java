@@ -27,6 +27,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * The sink of a {@code TableWrite}. It encodes one segment for each shard that receives rows,
@@ -42,6 +43,8 @@ final class TableWriter implements BatchSink, AutoCloseable {
     private final boolean isCompaction;
     private final List<StoredColumn> storedColumns = new ArrayList<>();
     private final RowClustering clustering;
+    private final LongAdder writtenBytes;
+    private final MergeKeyCollector mergeKeys;
     private final List<StatisticsCollector> statistics;
     private final Map<Integer, ShardWriter> writersByShard = new TreeMap<>();
     private final BatchBuilder insertedRows;
@@ -56,7 +59,10 @@ final class TableWriter implements BatchSink, AutoCloseable {
             boolean isCompaction,
             QueryContext query,
             TaskServices services,
+            LongAdder writtenBytes,
             Runnable checkpoint) {
+        this.writtenBytes = writtenBytes;
+        mergeKeys = new MergeKeyCollector(node.table(), query.getPlan().mergeKeyColumnIds());
         clustering = new RowClustering(node.table(), checkpoint);
         this.node = node;
         this.isCompaction = isCompaction;
@@ -101,6 +107,7 @@ final class TableWriter implements BatchSink, AutoCloseable {
         for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
             statistics.get(columnIndex).addVector(rows.getColumn(columnIndex), rows.rowCount());
         }
+        mergeKeys.addRows(rows);
         insertRows(rows);
         reserveMemory();
     }
@@ -124,7 +131,8 @@ final class TableWriter implements BatchSink, AutoCloseable {
                         .map(writer -> writer.describeFile(durableWorkers.get(writer.getId()), isCompaction))
                         .toList(),
                 statisticsByColumnId,
-                updatedRowCount);
+                updatedRowCount,
+                mergeKeys.getHashes());
     }
 
     /** Deletes the files that were not finished. */
@@ -225,7 +233,8 @@ final class TableWriter implements BatchSink, AutoCloseable {
                         services.store(),
                         new SegmentId(node.table().id(), shard, query.getGrant().grantIndex()),
                         storedColumns,
-                        clustering));
+                        clustering,
+                        writtenBytes));
     }
 
     private Batch removeShardColumn(Batch rows) {

@@ -16,6 +16,7 @@ import gangway.worker.exchange.QueryExchanges;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,7 @@ public final class TaskRunner implements TaskContext {
     private final TaskServices services;
     private final long startNanos = System.nanoTime();
     private final List<ScanSource> scans = new ArrayList<>();
+    private final LongAdder writtenBytes = new LongAdder();
     private @Nullable TaskExecution execution;
     private TaskReport.@Nullable Write write;
     private int startedDriverCount = 1;
@@ -57,8 +59,8 @@ public final class TaskRunner implements TaskContext {
                 propagateEarlyEnd(root);
             }
             if (root instanceof PlanNode.TableWrite node) {
-                try (TableWriter writer =
-                        new TableWriter(node, assignment.isCompaction(), query, services, driver::checkpoint)) {
+                try (TableWriter writer = new TableWriter(
+                        node, assignment.isCompaction(), query, services, writtenBytes, driver::checkpoint)) {
                     if (assignment.isCompaction()) {
                         assignment.scans().forEach(writer::openScannedShards);
                     }
@@ -171,7 +173,7 @@ public final class TaskRunner implements TaskContext {
                 System.nanoTime() - startNanos,
                 scannedRowCount,
                 output.getRowCount(),
-                output.getSentBytes(),
+                output.getSentBytes() + writtenBytes.sum(),
                 execution == null ? 0 : execution.getSpilledBytes(),
                 scannedShards,
                 write,
