@@ -43,8 +43,8 @@ public final class BatchEncoder {
     /** A larger dictionary would need a large map, and few of a batch's rows share an entry. */
     private static final int MAX_COMPACTED_ENTRIES_PER_ROW = 32;
 
-    /** A dictionary this small is written whole, so that consecutive batches decode to the same one. */
-    private static final int MIN_ROWS_PER_WHOLE_ENTRY = 2;
+    /** If this permits it, a dictionary is written whole, so that consecutive batches decode to the same one. */
+    private static final int MIN_ROWS_PER_ENTRY = 2;
 
     private ByteBuffer buffer = ByteBuffer.allocate(512).order(ByteOrder.LITTLE_ENDIAN);
     private long[] integers = {};
@@ -156,13 +156,13 @@ public final class BatchEncoder {
     private void writeEncodedText(DictionaryVector vector, int rowCount) {
         TextVector entries = vector.dictionary().getEntries();
         int size = vector.dictionary().getSize();
-        if (size <= rowCount / MIN_ROWS_PER_WHOLE_ENTRY) {
+        if (size <= rowCount / MIN_ROWS_PER_ENTRY) {
             writeDictionary(vector, rowCount, size, () -> writeText(entries, size), vector.codes());
             return;
         }
         int usedCount =
                 size / MAX_COMPACTED_ENTRIES_PER_ROW < rowCount ? compactor.compactCodes(vector, rowCount) : rowCount;
-        if (usedCount < rowCount - rowCount / 4) {
+        if (usedCount < rowCount / MIN_ROWS_PER_ENTRY) {
             writeDictionary(
                     vector,
                     rowCount,

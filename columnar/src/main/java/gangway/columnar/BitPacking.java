@@ -1,6 +1,7 @@
 package gangway.columnar;
 
 import gangway.columnar.simd.BitFieldLoops;
+import gangway.columnar.simd.ReductionLoops;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -30,13 +31,9 @@ record BitPacking(long base, int unit, int bitCount) {
     }
 
     static BitPacking fromValues(long[] values, int count) {
-        long minimum = Long.MAX_VALUE;
-        long maximum = Long.MIN_VALUE;
-        for (int index = 0; index < count; index++) {
-            minimum = Math.min(minimum, values[index]);
-            maximum = Math.max(maximum, values[index]);
-        }
-        long span = maximum - minimum;
+        ReductionLoops.LongBounds bounds = ReductionLoops.findBounds(values, 0, count);
+        long minimum = bounds.minimum();
+        long span = bounds.maximum() - minimum;
         for (int index = 0; count >= MIN_DIVIDED_COUNT && span > 0 && index < UNITS.length; index++) {
             int unit = UNITS[index];
             if (span % unit == 0
@@ -45,7 +42,7 @@ record BitPacking(long base, int unit, int bitCount) {
                 return new BitPacking(minimum, unit, countBits(span / unit));
             }
         }
-        return fromRange(minimum, maximum);
+        return fromRange(minimum, bounds.maximum());
     }
 
     static BitPacking readHeader(ByteBuffer input) {

@@ -3,6 +3,7 @@ package gangway.columnar;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 
 /** Processes short byte ranges as little-endian 64-bit words, which avoids a branch for each byte. */
 public final class ByteWords {
@@ -31,38 +32,56 @@ public final class ByteWords {
     }
 
     /**
-     * Returns a hash for tables in memory. From 8 to 32 bytes it reads four words that may overlap, so that unlike
-     * {@link KeyHash} it has no branch on the exact length.
+     * Writes a hash for tables in memory of each of the first {@code count} {@code rows}. It reads 32 bytes as four words
+     * that may overlap, so that unlike {@link KeyHash} it has no branch on the exact length.
      */
-    public static long hashRange(byte[] bytes, int offset, int length) {
-        return mixWords(compressRange(bytes, offset, length), 0);
+    public static void hashRows(byte[] bytes, int[] offsets, int[] rows, int count, int[] hashes) {
+        for (int index = 0; index < count; index++) {
+            int start = offsets[rows[index]];
+            int length = offsets[rows[index] + 1] - start;
+            int last = start + length - Long.BYTES;
+            long hash = length < Long.BYTES ? readPartialWord(bytes, start, length) : hashHalfBlock(hashHalfBlock(0, bytes, start, last), bytes, start + BLOCK_BYTES / 2, last);
+            if (length > BLOCK_BYTES) {
+                for (int offset = start + BLOCK_BYTES; offset < last - Long.BYTES; offset += BLOCK_BYTES / 2) {
+                    hash = hashHalfBlock(hash, bytes, offset, last);
+                }
+                hash = hashHalfBlock(hash, bytes, last - Long.BYTES, last);
+            }
+            hashes[index] = (int) (((hash + length) * 0x9E37_79B9_7F4A_7C15L) >>> Integer.SIZE);
+        }
     }
 
-    /** It and its callees are short enough for the JIT to inline them under the workers' {@code FreqInlineSize}. */
-    private static long compressRange(byte[] bytes, int offset, int length) {
+    /** Compares two ranges of {@code length} bytes, with the reads of {@link #hashRows}. */
+    public static boolean areRangesEqual(byte[] left, int leftOffset, byte[] right, int rightOffset, int length) {
         if (length < Long.BYTES) {
-            return mixWords(readPartialWord(bytes, offset, length), length);
+            return readPartialWord(left, leftOffset, length) == readPartialWord(right, rightOffset, length);
         }
-        int last = offset + length - Long.BYTES;
-        long hash = hashBlock(length, bytes, offset, last);
-        return length > BLOCK_BYTES ? hashRemainingBlocks(hash, bytes, offset + BLOCK_BYTES, last) : hash;
+        if (length > BLOCK_BYTES) {
+            return Arrays.equals(left, leftOffset, leftOffset + length, right, rightOffset, rightOffset + length);
+        }
+        long difference = 0;
+        for (int start = 0; start < BLOCK_BYTES; start += Long.BYTES) {
+            int offset = Math.min(start, length - Long.BYTES);
+            difference |= (long) WORDS.get(left, leftOffset + offset) ^ (long) WORDS.get(right, rightOffset + offset);
+        }
+        return difference == 0;
     }
 
-    private static long hashRemainingBlocks(long firstHash, byte[] bytes, int offset, int last) {
-        long hash = firstHash;
-        for (int start = offset; start < last + Long.BYTES; start += BLOCK_BYTES) {
-            hash = hashBlock(hash, bytes, start, last);
+    /** Compares like {@link Arrays#compareUnsigned(byte[], byte[])}, and faster if the ranges differ early. */
+    public static int compareRanges(byte[] left, int leftOffset, int leftLength, byte[] right, int rightOffset, int rightLength) {
+        int length = Math.min(leftLength, rightLength);
+        for (int offset = 0; offset < length; offset += Long.BYTES) {
+            long difference = readWord(left, leftOffset + offset) ^ readWord(right, rightOffset + offset);
+            if (difference != 0) {
+                int mismatch = offset + Long.numberOfTrailingZeros(difference) / Byte.SIZE;
+                return mismatch < length ? Byte.compareUnsigned(left[leftOffset + mismatch], right[rightOffset + mismatch]) : leftLength - rightLength;
+            }
         }
-        return hash;
+        return leftLength - rightLength;
     }
 
-    private static long hashBlock(long seed, byte[] bytes, int start, int last) {
-        return mixWords(seed ^ readBefore(bytes, start, last), readBefore(bytes, start + Long.BYTES, last))
-                + Long.rotateLeft(
-                        mixWords(
-                                readBefore(bytes, start + 2 * Long.BYTES, last),
-                                readBefore(bytes, start + 3 * Long.BYTES, last)),
-                        23);
+    private static long hashHalfBlock(long seed, byte[] bytes, int start, int last) {
+        return mixWords(seed ^ readBefore(bytes, start, last), readBefore(bytes, start + Long.BYTES, last));
     }
 
     private static long readBefore(byte[] bytes, int offset, int maxOffset) {

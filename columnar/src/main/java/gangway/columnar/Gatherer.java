@@ -25,6 +25,22 @@ public final class Gatherer {
         return builder.build();
     }
 
+    /** Returns {@code count} rows from {@code startIndex}, valid until the next call. */
+    public Vector gatherRange(Vector source, int startIndex, int count) {
+        if (source instanceof DictionaryVector(int[] sourceCodes, Dictionary dictionary, boolean[] sourceNulls)) {
+            codes = Buffers.ensureCapacity(codes, count);
+            System.arraycopy(sourceCodes, startIndex, codes, 0, count);
+            if (sourceNulls != null) {
+                nulls = Buffers.ensureCapacity(nulls, count);
+                System.arraycopy(sourceNulls, startIndex, nulls, 0, count);
+            }
+            return new DictionaryVector(codes, dictionary, sourceNulls == null ? null : nulls);
+        }
+        builder.clear();
+        builder.appendRange(source, startIndex, count);
+        return builder.build();
+    }
+
     /** Returns the selected rows, valid as long as {@code source} is and until the next call. */
     public Vector gather(Vector source, RowSelection selection) {
         if (selection.isWholeBatch()) {

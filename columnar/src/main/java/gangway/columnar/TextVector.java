@@ -1,6 +1,5 @@
 package gangway.columnar;
 
-import gangway.columnar.simd.ComparisonLoops;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +22,7 @@ public record TextVector(byte[] bytes, int[] offsets, boolean @Nullable [] nulls
     public boolean isRowEqual(int leftRow, TextVector other, int rightRow) {
         int length = getLength(leftRow);
         return length == other.getLength(rightRow)
-                && ComparisonLoops.areRangesEqual(
+                && ByteWords.areRangesEqual(
                         bytes, offsets[leftRow], other.bytes, other.offsets[rightRow], length);
     }
 

@@ -144,7 +144,7 @@ public final class VectorBuilder {
         reserveRows(1);
         int start = offsets[rowCount];
         reserveBytes(Math.addExact(start, length));
-        CopyLoops.appendRange(source, offset, bytes, start, length);
+        System.arraycopy(source, offset, bytes, start, length);
         offsets[++rowCount] = start + length;
     }
 

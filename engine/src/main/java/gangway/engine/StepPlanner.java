@@ -22,6 +22,7 @@ import gangway.engine.operator.LimitOperator;
 import gangway.engine.operator.OutputOperator;
 import gangway.engine.operator.ProjectOperator;
 import gangway.engine.operator.ProjectSetOperator;
+import gangway.engine.operator.TextSharingOperator;
 import gangway.engine.partition.Partition;
 import gangway.engine.partition.PartitionedRows;
 import gangway.engine.pipeline.OperatorFactory;
@@ -135,8 +136,7 @@ final class StepPlanner {
                         ExpressionMemory.wrapOperator(
                                 expand.input()::getOutputTypes,
                                 Iterables.concat(expand.projections()),
-                                driver -> new ProjectOperator(
-                                        expand.projections(), driver, consumer.createOperator(driver))));
+                                driver -> new TextSharingOperator(new ProjectOperator(expand.projections(), driver, consumer.createOperator(driver)))));
             case PlanNode.ProjectSet projectSet ->
                 addNode(
                         projectSet.input(),

@@ -6,41 +6,40 @@ import java.util.Arrays;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.VectorOperators;
 
-/** Compares short byte ranges without a branch on their length. */
+/** Compares many short strings without a branch on their length. */
 public final class ComparisonLoops {
+    private static final int SHORT_RANGE_BYTES = 64;
+
     private ComparisonLoops() {}
 
-    public static boolean areRangesEqual(byte[] left, int leftOffset, byte[] right, int rightOffset, int length) {
-        return fitsOneVector(left, leftOffset, right, rightOffset, length)
-                ? findMismatch(left, leftOffset, right, rightOffset) >= length
-                : Arrays.equals(left, leftOffset, leftOffset + length, right, rightOffset, rightOffset + length);
-    }
-
-    /** Compares like {@link Arrays#compareUnsigned(byte[], byte[])}. */
-    public static int compareRanges(
-            byte[] left, int leftOffset, int leftLength, byte[] right, int rightOffset, int rightLength) {
-        int length = Math.min(leftLength, rightLength);
-        int mismatch = fitsOneVector(left, leftOffset, right, rightOffset, 0)
-                ? Math.min(length, findMismatch(left, leftOffset, right, rightOffset))
-                : Long.SIZE;
-        if (mismatch >= BYTES.length()) {
-            return Arrays.compareUnsigned(
-                    left, leftOffset, leftOffset + leftLength, right, rightOffset, rightOffset + rightLength);
+    /**
+     * Returns the first position of {@code indexes} from {@code start} that selects different rows from {@code leftRows}
+     * and {@code rightRows}, or {@code end}.
+     */
+    public static int findDifferentRow(
+            byte[] left, int[] leftOffsets, int[] leftRows, byte[] right, int[] rightOffsets, long[] rightRows, int[] indexes, int start, int end) {
+        int maxLength = Lanes.getLoopBound(SHORT_RANGE_BYTES);
+        for (int position = start; position < end; position++) {
+            int index = indexes[position];
+            int rightRow = (int) rightRows[index];
+            int leftStart = leftOffsets[leftRows[index]];
+            int rightStart = rightOffsets[rightRow];
+            int length = leftOffsets[leftRows[index] + 1] - leftStart;
+            if (length != rightOffsets[rightRow + 1] - rightStart) { return position;
+            }
+            if (length < maxLength && leftStart <= left.length - SHORT_RANGE_BYTES && rightStart <= right.length - SHORT_RANGE_BYTES) {
+                long differences = 0;
+                for (int part = 0; part < SHORT_RANGE_BYTES; part += BYTES.length()) {
+                    differences |= ByteVector.fromArray(BYTES, left, leftStart + part)
+                                    .compare(VectorOperators.NE, ByteVector.fromArray(BYTES, right, rightStart + part))
+                                    .toLong() << part;
+                }
+                if (Long.numberOfTrailingZeros(differences) < length) { return position;
+                }
+            } else if (!Arrays.equals(left, leftStart, leftStart + length, right, rightStart, rightStart + length)) {
+                return position;
+            }
         }
-        return mismatch == length
-                ? leftLength - rightLength
-                : Byte.compareUnsigned(left[leftOffset + mismatch], right[rightOffset + mismatch]);
-    }
-
-    private static boolean fitsOneVector(byte[] left, int leftOffset, byte[] right, int rightOffset, int length) {
-        return length < Lanes.getLoopBound(BYTES.length())
-                && leftOffset <= left.length - BYTES.length()
-                && rightOffset <= right.length - BYTES.length();
-    }
-
-    private static int findMismatch(byte[] left, int leftOffset, byte[] right, int rightOffset) {
-        return Long.numberOfTrailingZeros(ByteVector.fromArray(BYTES, left, leftOffset)
-                .compare(VectorOperators.NE, ByteVector.fromArray(BYTES, right, rightOffset))
-                .toLong());
+        return end;
     }
 }

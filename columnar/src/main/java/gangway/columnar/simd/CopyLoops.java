@@ -13,12 +13,24 @@ public final class CopyLoops {
 
     private CopyLoops() {}
 
-    /** Like {@link System#arraycopy}, but may also overwrite the bytes of {@code target} that follow the range. */
-    public static void appendRange(byte[] source, int sourceOffset, byte[] target, int targetOffset, int length) {
-        if (isShortRange(source, sourceOffset, target, targetOffset, length)) {
-            copyShortRange(source, sourceOffset, target, targetOffset);
-        } else {
-            System.arraycopy(source, sourceOffset, target, targetOffset, length);
+    /**
+     * Copies row {@code rows[i]} of the source to {@code targetOffsets[i]} of {@code targets[i]}, in order. The bytes
+     * after each copy may change.
+     */
+    public static void scatterRows(byte[] source, int[] sourceOffsets, int[] rows, int count, byte[][] targets,  int[] targetOffsets) {
+        int maxLength = Lanes.getLoopBound(SHORT_RANGE_BYTES);
+        for (int index = 0; index < count; index++) {
+            int start = sourceOffsets[rows[index]];
+            int length = sourceOffsets[rows[index] + 1] - start;
+            byte[] target = targets[index];
+            int end = targetOffsets[index];
+            if (length < maxLength && start <= source.length - SHORT_RANGE_BYTES && end <= target.length - SHORT_RANGE_BYTES) {
+                for (int part = 0; part < SHORT_RANGE_BYTES; part += BYTES.length()) {
+                    ByteVector.fromArray(BYTES, source, start + part).intoArray(target, end + part);
+                }
+            } else {
+                System.arraycopy(source, start, target, end, length);
+            }
         }
     }
 
@@ -35,28 +47,26 @@ public final class CopyLoops {
             byte[] target,
             int[] targetOffsets,
             int targetRow) {
-        int end = targetOffsets[targetRow];
+        int maxLength = Lanes.getLoopBound(SHORT_RANGE_BYTES);
+int end = targetOffsets[targetRow];
         for (int index = 0; index < count; index++) {
             int row = rows[offset + index];
             int start = sourceOffsets[row];
             int length = sourceOffsets[row + 1] - start;
-            appendRange(source, start, target, end, length);
+            // The JIT does not inline a method with vector operations that it has already compiled, and a call costs more than the copy.
+            if (length < maxLength && start <= source.length - SHORT_RANGE_BYTES && end <= target.length - SHORT_RANGE_BYTES) {
+                for (int part = 0; part < SHORT_RANGE_BYTES; part += BYTES.length()) {
+                    ByteVector.fromArray(BYTES, source, start + part).intoArray(target, end + part);
+                }
+            } else {
+                System.arraycopy(source, start, target, end, length);
+            }
             end += length;
             targetOffsets[targetRow + index + 1] = end;
         }
     }
 
-    private static boolean isShortRange(byte[] source, int sourceOffset, byte[] target, int targetOffset, int length) {
-        return length < Lanes.getLoopBound(SHORT_RANGE_BYTES)
-                && sourceOffset <= source.length - SHORT_RANGE_BYTES
-                && targetOffset <= target.length - SHORT_RANGE_BYTES;
-    }
-
-    private static void copyShortRange(byte[] source, int sourceOffset, byte[] target, int targetOffset) {
-        for (int offset = 0; offset < SHORT_RANGE_BYTES; offset += BYTES.length()) {
-            ByteVector.fromArray(BYTES, source, sourceOffset + offset).intoArray(target, targetOffset + offset);
-        }
-    }
+    
 
     /**
      * Copies row {@code rows[i]} of the source to row {@code i} of the target. If no row is long, each copy takes

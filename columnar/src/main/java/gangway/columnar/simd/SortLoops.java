@@ -20,8 +20,23 @@ public final class SortLoops {
      */
     public static void rankInRuns(long[] keys, long[] runIds, int count, long[] moves) {
         int bound = Lanes.getLoopBound(count);
-        for (int index = 0; index < bound; index += LONGS.length()) {
-            rankLanes(keys, runIds, index + MAX_RUN_LENGTH, moves);
+        for (int index = MAX_RUN_LENGTH; index < bound + MAX_RUN_LENGTH; index += LONGS.length()) {
+            LongVector ownKeys = LongVector.fromArray(LONGS, keys, index);
+            LongVector ownIds = LongVector.fromArray(LONGS, runIds, index);
+            LongVector zeros = LongVector.zero(LONGS);
+LongVector sums = zeros;
+            
+            for (int distance = 1; distance < MAX_RUN_LENGTH; distance++) {
+                VectorMask<Long> hasLeft = ownIds.eq(LongVector.fromArray(LONGS, runIds, index - distance));
+                VectorMask<Long> hasRight = ownIds.eq(LongVector.fromArray(LONGS, runIds, index + distance));
+                if (!hasLeft.or(hasRight).anyTrue()) {
+                    break;
+                }
+                VectorMask<Long> passesLeft = ownKeys.lt(LongVector.fromArray(LONGS, keys, index - distance)).and(hasLeft);
+                VectorMask<Long> passesRight = LongVector.fromArray(LONGS, keys, index + distance).lt(ownKeys).and(hasRight);
+                sums = zeros.blend(1, passesRight).sub(zeros.blend(1, passesLeft)).add(sums);
+            }
+            zeros.add(sums).intoArray(moves, index - MAX_RUN_LENGTH);
         }
         for (int index = bound + MAX_RUN_LENGTH; index < count + MAX_RUN_LENGTH; index++) {
             int move = 0;
@@ -51,27 +66,5 @@ public final class SortLoops {
         }
     }
 
-    private static void rankLanes(long[] keys, long[] runIds, int index, long[] moves) {
-        LongVector ownKeys = LongVector.fromArray(LONGS, keys, index);
-        LongVector ownIds = LongVector.fromArray(LONGS, runIds, index);
-        LongVector sums = LongVector.zero(LONGS);
-
-        for (int distance = 1; distance < MAX_RUN_LENGTH; distance++) {
-            VectorMask<Long> hasLeft = ownIds.eq(LongVector.fromArray(LONGS, runIds, index - distance));
-            VectorMask<Long> hasRight = ownIds.eq(LongVector.fromArray(LONGS, runIds, index + distance));
-            if (!hasLeft.or(hasRight).anyTrue()) {
-                break;
-            }
-            VectorMask<Long> passesLeft = ownKeys.lt(LongVector.fromArray(LONGS, keys, index - distance))
-                    .and(hasLeft);
-            VectorMask<Long> passesRight = LongVector.fromArray(LONGS, keys, index + distance)
-                    .lt(ownKeys)
-                    .and(hasRight);
-            sums = LongVector.zero(LONGS)
-                    .blend(-1, passesLeft)
-                    .add(LongVector.zero(LONGS).blend(1, passesRight))
-                    .add(sums);
-        }
-        LongVector.zero(LONGS).add(sums).intoArray(moves, index - MAX_RUN_LENGTH);
-    }
+    
 }

@@ -1,20 +1,31 @@
 package gangway.engine.accumulator;
 
+import gangway.columnar.Buffers;
+import gangway.columnar.ByteWords;
 import gangway.columnar.DataType;
 import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
-import gangway.columnar.simd.ComparisonLoops;
-import gangway.columnar.simd.CopyLoops;
+import gangway.engine.sort.KeyImages;
+import gangway.engine.vector.Selections;
 import gangway.expression.text.TextRows;
 
-/** Computes min or max of strings. The strings of all groups are in one array, so a group needs no object. */
+/**
+ * Computes min or max of strings. The {@link KeyImages image} of a string decides most comparisons, and holds all of a
+ * short one. The longer strings of all groups are in one array, so a group needs no object.
+ */
 final class TextExtremumAccumulator implements MergeableAccumulator {
     private static final int NO_VALUE = -1;
 
     private final int sign;
     private final VectorBuilder results;
 
-    /** The offset of each group's string in the upper half and its length in the lower, or {@link #NO_VALUE}. */
+    /** Each group's image plus 1, inverted for min so that the greatest wins. No UTF-8 string gives the initial state. */
+    private final LongStates images = new LongStates(Long.MIN_VALUE);
+
+    private long[] rowImages = {};
+    private final byte[] shortText = new byte[Long.BYTES];
+
+    /** The offset of each group's last long string in the upper half and its length in the lower, or {@link #NO_VALUE}. */
     private final LongStates ranges = new LongStates(NO_VALUE);
 
     private byte[] bytes = {};
@@ -28,27 +39,35 @@ final class TextExtremumAccumulator implements MergeableAccumulator {
     @Override
     public void growGroups(int groupCount) {
         ranges.growGroups(groupCount);
+images.growGroups(groupCount);
     }
 
     @Override
     public void addValues(int[] groups, Vector[] arguments, int rowCount) {
         TextRows text = TextRows.of(arguments[0]);
         boolean[] nulls = arguments[0].nulls();
-        long[] states = ranges.getValues();
+        rowImages = Buffers.ensureCapacity(rowImages, rowCount);
+        long[] candidates = rowImages;
+        KeyImages.computeImages(arguments[0], Selections.getIdentity(), 0, rowCount, 0, 0, candidates);
+        long[] states = images.getValues();
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            long range = states[groups[rowIndex]];
-            int start = text.getStart(rowIndex);
-            int length = text.getEnd(rowIndex) - start;
-            if ((nulls == null || !nulls[rowIndex])
-                    && (range == NO_VALUE
-                            || sign
-                                            * ComparisonLoops.compareRanges(
-                                                    text.bytes(), start, length, bytes, getOffset(range), (int) range)
-                                    > 0)) {
-                int offset = length <= (int) range ? getOffset(range) : allocateBytes(length);
-                System.arraycopy(text.bytes(), start, bytes, offset, length);
-                states[groups[rowIndex]] = createRange(offset, length);
+            int group = groups[rowIndex];
+            long image = nulls != null && nulls[rowIndex] ? Long.MIN_VALUE : (candidates[rowIndex] + 1) ^ (sign >> 1);
+            if (KeyImages.hasMoreText(candidates[rowIndex]) && image >= states[group] && image != Long.MIN_VALUE) {
+                addLongText(group, text, rowIndex, image == states[group]);
             }
+            states[group] = Math.max(states[group], image);
+        }
+    }
+
+    private void addLongText(int group, TextRows text, int rowIndex, boolean hasEqualImage) {
+        long range = ranges.getValues()[group];
+        int start = text.getStart(rowIndex);
+        int length = text.getEnd(rowIndex) - start;
+        if (!hasEqualImage || sign * ByteWords.compareRanges(text.bytes(), start, length, bytes, getOffset(range), (int) range) > 0) {
+            int offset = length <= (int) range ? getOffset(range) : allocateBytes(length);
+            System.arraycopy(text.bytes(), start, bytes, offset, length);
+            ranges.getValues()[group] = createRange(offset, length);
         }
     }
 
@@ -57,8 +76,11 @@ final class TextExtremumAccumulator implements MergeableAccumulator {
         results.clear();
         for (int group = startGroup; group < startGroup + count; group++) {
             long range = ranges.getValues()[group];
-            if (range == NO_VALUE) {
+            long image = (images.getValues()[group] ^ (sign >> 1)) - 1;
+            if (images.getValues()[group] == Long.MIN_VALUE) {
                 results.appendNull();
+            } else if (!KeyImages.hasMoreText(image)) {
+                results.appendText(shortText, 0, KeyImages.restoreText(image, shortText));
             } else {
                 results.appendText(bytes, getOffset(range), (int) range);
             }
@@ -69,6 +91,7 @@ final class TextExtremumAccumulator implements MergeableAccumulator {
     @Override
     public void clear() {
         ranges.clear();
+images.clear();
         usedByteCount = 0;
     }
 
@@ -98,7 +121,7 @@ final class TextExtremumAccumulator implements MergeableAccumulator {
         for (int group = 0; group < ranges.getGroupCount(); group++) {
             if (states[group] != NO_VALUE) {
                 int length = (int) states[group];
-                CopyLoops.appendRange(bytes, getOffset(states[group]), compacted, usedByteCount, length);
+                System.arraycopy(bytes, getOffset(states[group]), compacted, usedByteCount, length);
                 states[group] = createRange(usedByteCount, length);
                 usedByteCount += length;
             }

@@ -80,6 +80,19 @@ public final class AggregationLayout {
                         DataType.DOUBLE);
     }
 
+    /**
+     * Returns whether one state row can stand for one input row, with its value in each set. Of several sets, each value may
+     * have to reach a different task or partition, unless {@code isMergedByKey}.
+     */
+    boolean canConvertRows(boolean isMergedByKey) {
+        return hasStateInput
+                || (partial.tagColumn() == PartialLayout.NO_TAG
+                        && (isMergedByKey || partial.valueSets().size() <= 1)
+                        && calls.stream()
+                                .filter(AggregateCall::collectsValues)
+                                .allMatch(call -> call.function().ignoresNulls() && call.filterColumn() == AggregateCall.NO_FILTER));
+    }
+
     /** Returns whether the memory of a table follows from its group count. */
     boolean hasFixedSizeStates() {
         return isMergeable && partial.valueSets().isEmpty() && Columns.haveFixedSize(stateRowTypes);

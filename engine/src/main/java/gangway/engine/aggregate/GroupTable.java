@@ -160,7 +160,7 @@ final class GroupTable {
         return count;
     }
 
-    /** Returns one state row for each input row. A table that is used for this must hold no groups and no value sets. */
+    /** Returns one state row for each input row. A table that is used for this must hold no groups. */
     Batch convertToStateRows(Batch batch) {
         if (layout.hasStateInput) {
             return batch;
@@ -170,7 +170,14 @@ final class GroupTable {
             state.accumulator.growGroups(batch.rowCount());
             state.binding.addRows(state.accumulator, Selections.getIdentity(), batch);
         }
-        return createStateRows(Columns.selectColumns(batch, layout.inputKeyColumns), 0, batch.rowCount());
+        Batch rows = createStateRows(Columns.selectColumns(batch, layout.inputKeyColumns), 0, batch.rowCount());
+        for (PartialLayout.ValueSet set : layout.partial.valueSets()) {
+            List<Integer> arguments = layout.calls.get(set.callIndexes().getFirst()).argumentColumns();
+            for (int index = 0; index < set.columns().size(); index++) {
+                rows.columns()[set.columns().get(index)] = index < set.getValueColumnCount() ? batch.getColumn(arguments.get(index)) : ConstantVectors.ONES;
+            }
+        }
+        return rows;
     }
 
     /** Reserves the memory to hold the groups and to grow their arrays; returns false if the table must not grow. */

@@ -70,7 +70,7 @@ abstract class LocalAggregation implements Operator {
         boolean isPartitioningCheaper = isMergeLocal() && isPartitioningCheaper(table, batch.rowCount());
         boolean hasMemory = table.tryReserveMemory();
         if (!hasMemory || isPartitioningCheaper || (isRarelyRevisited && isMergeExpected())) {
-            isBypassed = layout.partial.valueSets().isEmpty()
+            isBypassed = layout.canConvertRows(isMergeLocal())
                     && (isPartitioningCheaper || tableRowCount - groupCount < tableRowCount / 3);
             if (hasMemory && !isBypassed) {
                 // The arrays have the right size, and are still in the CPU cache.

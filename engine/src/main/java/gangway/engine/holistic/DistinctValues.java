@@ -13,7 +13,10 @@ final class DistinctValues implements GroupedValues {
 
     private static final int MAX_NUMBERED_INTEGER_COUNT = 1 << 16;
 
-    private final List<DataType> types;
+    /** A log has a copy of a string for each of its groups, of which grouping sets give it several. */
+    private static final int MAX_LOGGED_ENTRIES_PER_TEXT = 2;
+
+private final List<DataType> types;
     private GroupedValues entries;
 
     DistinctValues(List<DataType> types) {
@@ -37,6 +40,7 @@ final class DistinctValues implements GroupedValues {
         if (valueCount > MAX_NUMBERED_INTEGER_COUNT && PartitionedCodes.areOwnCodes(types)) {
             moveEntries(new PartitionedCodes(types));
         } else if (valueCount > MAX_NUMBERED_TEXT_COUNT
+                && entries.getEntryCount() < (long) MAX_LOGGED_ENTRIES_PER_TEXT * valueCount
                 && types.size() == 1
                 && types.getFirst().getRepresentation() == TypeKind.Representation.TEXT) {
             moveEntries(new PartitionedTexts());

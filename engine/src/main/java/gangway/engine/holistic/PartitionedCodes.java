@@ -24,17 +24,18 @@ import org.jspecify.annotations.Nullable;
 final class PartitionedCodes implements GroupedValues {
     private static final int LOG_BIT_COUNT = 6;
     private static final int LOG_COUNT = 1 << LOG_BIT_COUNT;
-    private static final int MIN_COMPACTED_COUNT = 1 << 14;
+    private static final int MAX_SINGLE_LOG_SIZE = 1 << 16;
+private static final int MIN_COMPACTED_COUNT = 1 << 14;
     private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 
     /** Null if the values are integers, which are their own codes. */
     private final @Nullable KeyTable numbering;
 
     /** The pairs of each log start at index 1. */
-    private final long[][] codesByLog = new long[LOG_COUNT][1];
+    private long[][] codesByLog = new long[1][1];
 
-    private final int[][] groupsByLog = new int[LOG_COUNT][1];
-    private final int[] sizes = new int[LOG_COUNT];
+    private int[][] groupsByLog = new int[1][1];
+    private int[] sizes = new int[1];
 
     private int[] slots = {};
     private int[] ids = {};
@@ -104,20 +105,46 @@ final class PartitionedCodes implements GroupedValues {
     }
 
     private void appendPairs(int[] groups, long[] newCodes, int rowCount) {
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+        if (sizes.length == 1 && sizes[0] + rowCount <= MAX_SINGLE_LOG_SIZE) {
+            growLog(0, sizes[0] + rowCount);
+            System.arraycopy(newCodes, 0, codesByLog[0], sizes[0] + 1, rowCount);
+            System.arraycopy(groups, 0, groupsByLog[0], sizes[0] + 1, rowCount);
+            sizes[0] += rowCount;
+            return;
+        }
+        if (sizes.length == 1) {
+            divideLog(groupsByLog[0], codesByLog[0], sizes[0]);
+        }
+        scatterPairs(groups, newCodes, 0, rowCount);
+    }
+
+    private void divideLog(int[] groups, long[] logCodes, int size) {
+        int length = 2 * MAX_SINGLE_LOG_SIZE / LOG_COUNT;
+        codesByLog = new long[LOG_COUNT][length];
+        groupsByLog = new int[LOG_COUNT][length];
+        sizes = new int[LOG_COUNT];
+        capacity = (long) LOG_COUNT * length;
+        scatterPairs(groups, logCodes, 1, size + 1);
+    }
+
+    private void scatterPairs(int[] groups, long[] newCodes, int start, int end) {
+        for (int rowIndex = start; rowIndex < end; rowIndex++) {
             int log = (int) (hashPair(newCodes[rowIndex], groups[rowIndex]) >>> (Long.SIZE - LOG_BIT_COUNT));
             int index = ++sizes[log];
             if (index == codesByLog[log].length) {
-                growLog(log);
+                growLog(log, index);
             }
             codesByLog[log][index] = newCodes[rowIndex];
             groupsByLog[log][index] = groups[rowIndex];
         }
     }
 
-    private void growLog(int log) {
-        int length = Math.max(16, 2 * sizes[log]);
-        capacity += length - sizes[log];
+    private void growLog(int log, int size) {
+        if (size < codesByLog[log].length) {
+            return;
+        }
+        int length = 2 * size;
+        capacity += length - codesByLog[log].length;
         codesByLog[log] = Arrays.copyOf(codesByLog[log], length);
         groupsByLog[log] = Arrays.copyOf(groupsByLog[log], length);
     }
@@ -127,8 +154,7 @@ final class PartitionedCodes implements GroupedValues {
             return;
         }
         long keptCount = 0;
-        for (int log = 0; log < LOG_COUNT; log++) {
-            int slotBitCount = IntMath.log2(2 + 4 * sizes[log], RoundingMode.CEILING);
+        for (int log = 0; log < sizes.length; log++) { int slotBitCount = IntMath.log2(2 + 3 * sizes[log], RoundingMode.CEILING);
             slots = Buffers.ensureCapacity(slots, 1 << slotBitCount);
             Arrays.fill(slots, 0, 1 << slotBitCount, 0);
             sizes[log] = compactLog(codesByLog[log], groupsByLog[log], sizes[log], slots, slotBitCount);
@@ -146,7 +172,7 @@ final class PartitionedCodes implements GroupedValues {
         growBuffers(groups.length);
         int count = 0;
         long remainingCount = pairCount;
-        for (int log = 0; log < LOG_COUNT; log++) {
+        for (int log = 0; log < sizes.length; log++) {
             for (int start = 0, length; start < sizes[log]; start += length) {
                 length = Math.min(sizes[log] - start, groups.length - count);
                 System.arraycopy(groupsByLog[log], start + 1, groups, count, length);

@@ -4,14 +4,14 @@ import com.google.common.math.IntMath;
 import gangway.columnar.Buffers;
 import gangway.columnar.ByteWords;
 import gangway.columnar.DataType;
+import gangway.columnar.TextVector;
 import gangway.columnar.Vector;
 import gangway.columnar.VectorBuilder;
-import gangway.columnar.simd.ComparisonLoops;
 import gangway.columnar.simd.CopyLoops;
 import gangway.engine.accumulator.GroupedRowConsumer;
 import gangway.engine.vector.BatchSizes;
+import gangway.engine.vector.TextVectors;
 import gangway.expression.Checkpoints;
-import gangway.expression.text.TextRows;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -31,7 +31,7 @@ final class PartitionedTexts implements GroupedValues {
     private static final int LENGTH_OFFSET = 8;
     private static final int HEADER_BYTES = 12;
     private static final int LOG_BIT_COUNT = 6;
-    private static final int CHUNK_BIT_COUNT = 13;
+    private static final int CHUNK_BIT_COUNT = 12;
     private static final int CHUNK_BYTES = 1 << CHUNK_BIT_COUNT;
     private static final long MIN_COMPACTED_RECORD_COUNT = 1 << 20;
 
@@ -44,12 +44,22 @@ final class PartitionedTexts implements GroupedValues {
         Chunk(int capacity) {
             bytes = new byte[capacity];
         }
+
+        int countFreeBytes() {
+            return bytes.length - length;
+        }
     }
 
     private static final class Log {
         final List<Chunk> chunks = new ArrayList<>();
         Chunk openChunk = new Chunk(0);
         int recordCount;
+
+        int claimRecord(int byteCount) {
+            recordCount++;
+            openChunk.length += byteCount;
+            return openChunk.length - byteCount;
+        }
     }
 
     private interface RecordConsumer {
@@ -60,7 +70,9 @@ final class PartitionedTexts implements GroupedValues {
     /** A record's hash, and one more than its chunk index and offset; 0 if the slot is empty. */
     private long[] slots = {};
 
-    private long[] hashes = {};
+    private int[] hashes = {};
+    
+    private int[] targetOffsets = {};
     private long recordCount;
     private long nextCompactionRecordCount = MIN_COMPACTED_RECORD_COUNT;
     private long chunkBytes;
@@ -71,22 +83,21 @@ final class PartitionedTexts implements GroupedValues {
 
     @Override
     public void addValues(int[] groups, Vector[] columns, int rowCount) {
-        TextRows text = TextRows.of(columns[0]);
+        TextVector text = TextVectors.getEntries(columns[0]);
+        int[] rows = TextVectors.getEntryIndexes(columns[0]);
         hashes = Buffers.ensureCapacity(hashes, rowCount);
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            int start = text.getStart(rowIndex);
-            hashes[rowIndex] = ByteWords.hashRange(text.bytes(), start, text.getEnd(rowIndex) - start);
+        targetOffsets = Buffers.ensureCapacity(targetOffsets, rowCount);
+        
+        byte[][] targets = new byte[rowCount][];
+        ByteWords.hashRows(text.bytes(), text.offsets(), rows, rowCount, hashes);
+        for (int index = 0; index < rowCount; index++) {
+            Log log = logs[hashes[index] >>> (Integer.SIZE - LOG_BIT_COUNT)];
+            targetOffsets[index] = allocateRecord(log, text.getLength(rows[index])) + HEADER_BYTES;
+            targets[index] = log.openChunk.bytes;
         }
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-            int start = text.getStart(rowIndex);
-            long hash = hashes[rowIndex];
-            appendRecord(
-                    logs[(int) (hash >>> (Long.SIZE - LOG_BIT_COUNT))],
-                    (int) hash,
-                    groups[rowIndex],
-                    text.bytes(),
-                    start,
-                    text.getEnd(rowIndex) - start);
+        CopyLoops.scatterRows(text.bytes(), text.offsets(), rows, rowCount, targets, targetOffsets);
+        for (int index = 0; index < rowCount; index++) {
+            writeHeader(targets[index], targetOffsets[index] - HEADER_BYTES, hashes[index], groups[index], text.getLength(rows[index]));
         }
         if (recordCount >= nextCompactionRecordCount) {
             compactLogs();
@@ -155,20 +166,30 @@ final class PartitionedTexts implements GroupedValues {
     }
 
     private void appendRecord(Log log, int hash, int group, byte[] source, int offset, int length) {
-        Chunk chunk = log.openChunk;
-        if (HEADER_BYTES + length > chunk.bytes.length - chunk.length) {
-            chunk = new Chunk(Math.max(CHUNK_BYTES, HEADER_BYTES + length));
-            chunkBytes += chunk.bytes.length;
-            log.chunks.add(chunk);
-            log.openChunk = chunk;
+        int recordOffset = allocateRecord(log, length);
+        writeHeader(log.openChunk.bytes, recordOffset, hash, group, length);
+        System.arraycopy(source, offset, log.openChunk.bytes, recordOffset + HEADER_BYTES, length);
+    }
+
+    /** Returns the offset in the open chunk of {@code log} of a new record for a string of {@code length} bytes. */
+    private int allocateRecord(Log log, int length) {
+        if (HEADER_BYTES + length > log.openChunk.countFreeBytes()) {
+            openChunk(log, Math.max(CHUNK_BYTES, HEADER_BYTES + length));
         }
-        INTS.set(chunk.bytes, chunk.length, hash);
-        INTS.set(chunk.bytes, chunk.length + GROUP_OFFSET, group);
-        INTS.set(chunk.bytes, chunk.length + LENGTH_OFFSET, length);
-        CopyLoops.appendRange(source, offset, chunk.bytes, chunk.length + HEADER_BYTES, length);
-        chunk.length += HEADER_BYTES + length;
-        log.recordCount++;
         recordCount++;
+        return log.claimRecord(HEADER_BYTES + length);
+    }
+
+    private void openChunk(Log log, int capacity) {
+        log.openChunk = new Chunk(capacity);
+        log.chunks.add(log.openChunk);
+        chunkBytes += capacity;
+    }
+
+    private static void writeHeader(byte[] bytes, int offset, int hash, int group, int length) {
+        INTS.set(bytes, offset, hash);
+        INTS.set(bytes, offset + GROUP_OFFSET, group);
+        INTS.set(bytes, offset + LENGTH_OFFSET, length);
     }
 
     private void compactLogs() {
@@ -197,7 +218,7 @@ final class PartitionedTexts implements GroupedValues {
                 int textHash = (int) INTS.get(chunk.bytes, offset);
                 int group = (int) INTS.get(chunk.bytes, offset + GROUP_OFFSET);
                 int hash = textHash + (int) ((group * 0x9E3779B97F4A7C15L) >>> Integer.SIZE);
-                int slotIndex = hash & (slotCount - 1);
+                int slotIndex = hash << LOG_BIT_COUNT >>> Integer.numberOfLeadingZeros(slotCount - 1);
                 while (slots[slotIndex] != 0
                         && !((int) (slots[slotIndex] >>> Integer.SIZE) == hash
                                 && isSameRecord(log, (int) slots[slotIndex] - 1, chunk.bytes, offset, length))) {
@@ -216,7 +237,7 @@ final class PartitionedTexts implements GroupedValues {
         byte[] stored = log.chunks.get(address >>> CHUNK_BIT_COUNT).bytes;
         int storedOffset = address & (CHUNK_BYTES - 1);
         return (int) INTS.get(stored, storedOffset + LENGTH_OFFSET) == length
-                && ComparisonLoops.areRangesEqual(stored, storedOffset, bytes, offset, HEADER_BYTES + length);
+                && ByteWords.areRangesEqual(stored, storedOffset, bytes, offset, HEADER_BYTES + length);
     }
 
     private final class BatchWriter implements RecordConsumer {

@@ -6,6 +6,7 @@ import com.google.common.math.IntMath;
 import com.google.common.primitives.Longs;
 import gangway.columnar.Batch;
 import gangway.columnar.Buffers;
+import gangway.columnar.Gatherer;
 import gangway.engine.vector.Prefetcher;
 import gangway.engine.vector.Selections;
 import java.util.Arrays;
@@ -22,6 +23,9 @@ final class HashKeyIndex extends PackedKeyIndex {
     /** Up to this many keys the slots stay in the L2 cache at half the usual load factor. */
     private static final int MAX_SPARSE_KEY_COUNT = 1 << 13;
 
+    /** With more keys, too many batches have a new key with the hash of a stored one. */
+    private static final int MAX_OPTIMISTIC_KEY_COUNT = 1 << 19;
+
     /** From this many slots, which is 1 MiB, lookups that mostly miss go through {@link #hashFilter}. */
     private static final int MIN_FILTERED_SLOT_COUNT = 1 << 17;
 
@@ -32,6 +36,10 @@ final class HashKeyIndex extends PackedKeyIndex {
 
     private final boolean isHashUnique;
     private long[] slots;
+    private int[] newRows = {};
+
+    /** Whether so many keys of the last batch were new that a first pass would resolve too few. */
+    private boolean expectsNewKeys;
 
     HashKeyIndex(int bitCount, long[][] keyWords, int keyCount, int expectedKeyCount) {
         super(keyWords, keyCount);
@@ -47,17 +55,73 @@ final class HashKeyIndex extends PackedKeyIndex {
     @Override
     void insertKeys(Workspace workspace, int rowCount, int[] ids) {
         hashRows(workspace, rowCount);
-        probeInitialSlots(workspace, rowCount, ids);
-        int[] selection = workspace.selection;
-        int unresolvedCount = Selections.selectNegative(ids, rowCount, selection);
+        int[] selection = Selections.getIdentity();
+        int unresolvedCount = rowCount;
+        if (!expectsNewKeys) {
+            probeInitialSlots(workspace, rowCount, ids);
+            selection = workspace.selection;
+            unresolvedCount = Selections.selectNegative(ids, rowCount, selection);
+        } else if (Prefetcher.exceedsCache(getSlotBytes())) {
+            gatherIds(slots, workspace.hashes, rowCount, ids);
+        }
         ensureKeyCapacity(keyCount + unresolvedCount);
         int slotCount = computeSlotCount(keyCount + unresolvedCount);
         if (slotCount > slots.length) {
             slots = HashSlots.resizeSlots(slots, slotCount);
         }
+        int previousKeyCount = keyCount;
+        if (keyCount > MAX_OPTIMISTIC_KEY_COUNT || !tryInsertByHash(workspace, selection, unresolvedCount, ids)) {
+            insertByComparison(workspace, selection, unresolvedCount, ids);
+        }
+        expectsNewKeys = keyCount - previousKeyCount > rowCount / 4;
+    }
+
+    /** Assumes that equal hashes have equal keys. If that turns out to be false, it inserts nothing and returns false. */
+    private boolean tryInsertByHash(Workspace workspace, int[] selection, int count, int[] ids) {
+        newRows = Buffers.ensureCapacity(newRows, count);
+        int newCount = insertHashes(slots, workspace.hashes, selection, count, keyCount, ids, newRows);
+        long differences = 0;
+        for (int wordIndex = 0; wordIndex < keyWords.length; wordIndex++) {
+            Gatherer.gatherLongs(workspace.words[wordIndex], newRows, 0, newCount, keyWords[wordIndex], keyCount);
+            differences |= isHashUnique ? 0 : combineDifferences(keyWords[wordIndex], workspace.words[wordIndex], selection, count, ids);
+        }
+        if (differences == 0) {
+            keyCount += newCount;
+            return true;
+        }
+        // Removing the latest slot first breaks no probe sequence.
+        for (int index = newCount - 1; index >= 0; index--) {
+            slots[HashSlots.findHash(slots, workspace.hashes[newRows[index]], HashSlots.getShift(slots))] = HashSlots.EMPTY;
+        }
+        return false;
+    }
+
+    /** Gives each new hash an id from {@code firstId} on, lists its row in {@code newRows}, and returns their count. */
+    private static int insertHashes(long[] slots, int[] hashes, int[] selection, int count, int firstId, int[] ids, int[] newRows) {
+        int shift = HashSlots.getShift(slots);
+        int nextId = firstId;
+        for (int index = 0; index < count; index++) {
+            int rowIndex = selection[index];
+            int id = HashSlots.insertHash(slots, hashes[rowIndex], shift, nextId);
+            ids[rowIndex] = id;
+            newRows[nextId - firstId] = rowIndex;
+            nextId = Math.max(nextId, id + 1);
+        }
+        return nextId - firstId;
+    }
+
+    private static long combineDifferences(long[] storedWords, long[] words, int[] selection, int count, int[] ids) {
+        long differences = 0;
+        for (int index = 0; index < count; index++) {
+            differences |= storedWords[ids[selection[index]]] ^ words[selection[index]];
+        }
+        return differences;
+    }
+
+    private void insertByComparison(Workspace workspace, int[] selection, int count, int[] ids) {
         long[][] words = workspace.words;
         int[] hashes = workspace.hashes;
-        for (int index = 0; index < unresolvedCount; index++) {
+        for (int index = 0; index < count; index++) {
             int rowIndex = selection[index];
             int slotIndex = findSlot(words, rowIndex, hashes[rowIndex]);
             if (slots[slotIndex] == HashSlots.EMPTY) {

@@ -38,6 +38,14 @@ final class HashSlots {
         return slotIndex;
     }
 
+    /** Returns the id of {@code hash}, which becomes {@code newId} if it has none. */
+    static int insertHash(long[] slots, int hash, int shift, int newId) {
+        int slotIndex = findHash(slots, hash, shift);
+        int id = Math.min(getId(slots[slotIndex]) & Integer.MAX_VALUE, newId);
+        slots[slotIndex] = createSlot(hash, id);
+        return id;
+    }
+
     private static boolean hasOtherHash(long slot, int hash) {
         return (long) (getHash(slot) ^ hash) * (int) slot != 0;
     }

@@ -7,6 +7,7 @@ import gangway.columnar.DataType;
 import gangway.columnar.Dictionary;
 import gangway.columnar.TextVector;
 import gangway.columnar.VectorBuilder;
+import gangway.columnar.simd.ComparisonLoops;
 import gangway.engine.vector.Prefetcher;
 import java.util.Arrays;
 
@@ -47,25 +48,28 @@ final class StringTable {
      * Writes the id of the string at each of the first {@code count} {@code rowIndexes} to {@code ids}.
      *
      * @param insertsAbsent whether an absent string gets a new id instead of -1
-     * @param hashes scratch space for {@code count} elements
+     * @param hashes scratch space for {@code count} elements, as is {@code matches}
      */
-    void findStrings(TextVector source, int[] rowIndexes, int count, boolean insertsAbsent, int[] hashes, long[] ids) {
-        hashStrings(source.bytes(), source.offsets(), rowIndexes, count, hashes);
+    void findStrings(TextVector source, int[] rowIndexes, int count, boolean insertsAbsent, int[] hashes, int[] matches, long[] ids) {
+        ByteWords.hashRows(source.bytes(), source.offsets(), rowIndexes, count, hashes);
         if (insertsAbsent) {
             reserveSlots(getSize() + count);
         }
         if (Prefetcher.exceedsCache((long) Long.BYTES * slots.length)) {
             loadSlots(slots, hashes, count, ids);
         }
+        int matchCount;
         if (insertsAbsent) {
             newRows = Buffers.ensureCapacity(newRows, count);
-            appendStrings(source, newRows, 0, insertHashes(slots, hashes, rowIndexes, count, getSize(), ids, newRows));
+            matchCount = insertHashes(hashes, rowIndexes, count, ids, matches);
+            appendStrings(source, newRows, 0, count - matchCount);
         } else {
-            findHashes(slots, hashes, count, ids);
+            matchCount = findHashes(slots, hashes, count, ids, matches);
         }
-        for (int index = findMismatch(source, rowIndexes, 0, count, ids);
-                index < count;
-                index = findMismatch(source, rowIndexes, index + 1, count, ids)) {
+        for (int position = findMismatch(source, rowIndexes, ids, matches, 0, matchCount);
+                position < matchCount;
+                position = findMismatch(source, rowIndexes, ids, matches, position + 1, matchCount)) {
+            int index = matches[position];
             int slotIndex = findSlot(source, rowIndexes[index], hashes[index]);
             if (insertsAbsent && slots[slotIndex] == HashSlots.EMPTY) {
                 slots[slotIndex] = HashSlots.createSlot(hashes[index], getSize());
@@ -101,14 +105,9 @@ final class StringTable {
         strings = (TextVector) builder.build();
     }
 
-    /** Returns the first index from {@code start} whose id is that of another string, or {@code end}. */
-    private int findMismatch(TextVector source, int[] rowIndexes, int start, int end, long[] ids) {
-        TextVector stored = strings;
-        int index = start;
-        while (index < end && (ids[index] < 0 || stored.isRowEqual((int) ids[index], source, rowIndexes[index]))) {
-            index++;
-        }
-        return index;
+    /** Returns the first position of {@code matches} from {@code start} whose id is that of another string, or {@code end}. */
+    private int findMismatch(TextVector source, int[] rowIndexes, long[] ids, int[] matches, int start, int end) {
+        return ComparisonLoops.findDifferentRow(source.bytes(), source.offsets(), rowIndexes, strings.bytes(), strings.offsets(), ids, matches, start, end);
     }
 
     private int findSlot(TextVector source, int rowIndex, int hash) {
@@ -121,12 +120,7 @@ final class StringTable {
         return slotIndex;
     }
 
-    private static void hashStrings(byte[] bytes, int[] offsets, int[] rowIndexes, int count, int[] hashes) {
-        for (int index = 0; index < count; index++) {
-            int start = offsets[rowIndexes[index]];
-            hashes[index] = (int) ByteWords.hashRange(bytes, start, offsets[rowIndexes[index] + 1] - start);
-        }
-    }
+    
 
     private static void loadSlots(long[] slots, int[] hashes, int count, long[] scratch) {
         int shift = HashSlots.getShift(slots);
@@ -135,27 +129,33 @@ final class StringTable {
         }
     }
 
-    /** Gives each new hash an id from {@code firstId} on, lists its row in {@code newRows}, and returns their count. */
-    private static int insertHashes(
-            long[] slots, int[] hashes, int[] rowIndexes, int count, int firstId, long[] ids, int[] newRows) {
-        int shift = HashSlots.getShift(slots);
+    /** Numbers the new hashes and lists their rows in {@link #newRows}. Returns the count of the other indexes, which go to {@code matches}. */
+    private int insertHashes(int[] hashes, int[] rowIndexes, int count, long[] ids, int[] matches) {
+        long[] table = slots;
+        int[] rows = newRows;
+        int shift = HashSlots.getShift(table);
+        int firstId = getSize();
         int newCount = 0;
         for (int index = 0; index < count; index++) {
-            int slotIndex = HashSlots.findHash(slots, hashes[index], shift);
-            int storedId = HashSlots.getId(slots[slotIndex]);
-            int id = storedId + ((firstId + newCount + 1) & (storedId >> 31));
-            slots[slotIndex] = HashSlots.createSlot(hashes[index], id);
+            int id = HashSlots.insertHash(table, hashes[index], shift, firstId + newCount);
             ids[index] = id;
-            newRows[newCount] = rowIndexes[index];
-            newCount += storedId >>> 31;
+            rows[newCount] = rowIndexes[index];
+            matches[index - newCount] = index;
+            newCount = Math.max(newCount, id + 1 - firstId);
         }
-        return newCount;
+        return count - newCount;
     }
 
-    private static void findHashes(long[] slots, int[] hashes, int count, long[] ids) {
+    /** Returns the count of the indexes whose hash has an id, which go to {@code matches}. */
+    private static int findHashes(long[] slots, int[] hashes, int count, long[] ids, int[] matches) {
         int shift = HashSlots.getShift(slots);
+        int matchCount = 0;
         for (int index = 0; index < count; index++) {
-            ids[index] = HashSlots.getId(slots[HashSlots.findHash(slots, hashes[index], shift)]);
+            int id = HashSlots.getId(slots[HashSlots.findHash(slots, hashes[index], shift)]);
+            ids[index] = id;
+            matches[matchCount] = index;
+            matchCount += ~id >>> 31;
         }
+        return matchCount;
     }
 }

@@ -22,6 +22,7 @@ public final class TextKeyEncoder implements KeyEncoder {
     private final boolean isReadOnly;
     private long[] codes = {};
     private int[] hashes = {};
+private int[] matches = {};
     private int[] newEntries = {};
     private @Nullable Dictionary inputDictionary;
     private long inputDictionaryRowCount;
@@ -163,6 +164,7 @@ public final class TextKeyEncoder implements KeyEncoder {
     /** Writes the codes of the first {@code count} {@code rowIndexes} to {@link #codes}. */
     private void encodeStrings(TextVector source, int[] rowIndexes, int count) {
         hashes = Buffers.ensureCapacity(hashes, count);
-        strings.findStrings(source, rowIndexes, count, !isReadOnly, hashes, codes);
+        matches = Buffers.ensureCapacity(matches, count);
+strings.findStrings(source, rowIndexes, count, !isReadOnly, hashes, matches, codes);
     }
 }

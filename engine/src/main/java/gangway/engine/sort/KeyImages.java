@@ -75,8 +75,14 @@ public final class KeyImages {
     }
 
     /** Returns whether a string has bytes after those of its ascending {@code image}. */
-    static boolean hasMoreText(long image) {
+    public static boolean hasMoreText(long image) {
         return (image & 0xFF) > TEXT_BYTE_COUNT;
+    }
+
+    /** Writes the string of an ascending {@code image} without more text to the eight {@code bytes}, and returns its length. */
+    public static int restoreText(long image, byte[] bytes) {
+        WORDS.set(bytes, 0, image ^ Long.MIN_VALUE);
+        return (int) image & 0xFF;
     }
 
     /** Returns seven zero-padded bytes and then the length, which is capped at 8. */

@@ -5,6 +5,7 @@ import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import gangway.columnar.Batch;
 import gangway.columnar.Buffers;
+import gangway.columnar.simd.ReductionLoops;
 import java.math.RoundingMode;
 import java.util.Arrays;
 
@@ -62,8 +63,9 @@ public final class RadixSorter {
         if (length >= Batch.MAX_ROW_COUNT) {
             checkpoint.run();
         }
-        long minimum = findMinimum(keys, start, end);
-        long span = findMaximum(keys, start, end) - minimum;
+        ReductionLoops.LongBounds bounds = ReductionLoops.findBounds(keys, start, end);
+        long minimum = bounds.minimum();
+        long span = bounds.maximum() - minimum;
         int digitBitCount = length > MAX_CACHED_LENGTH
                 ? UNCACHED_DIGIT_BIT_COUNT
                 : Math.min(MAX_DIGIT_BIT_COUNT, IntMath.log2(length, RoundingMode.FLOOR));
@@ -167,19 +169,5 @@ public final class RadixSorter {
         }
     }
 
-    private static long findMinimum(long[] keys, int start, int end) {
-        long minimum = Long.MAX_VALUE;
-        for (int index = start; index < end; index++) {
-            minimum = Math.min(minimum, keys[index]);
-        }
-        return minimum;
-    }
-
-    private static long findMaximum(long[] keys, int start, int end) {
-        long maximum = Long.MIN_VALUE;
-        for (int index = start; index < end; index++) {
-            maximum = Math.max(maximum, keys[index]);
-        }
-        return maximum;
-    }
+    
 }

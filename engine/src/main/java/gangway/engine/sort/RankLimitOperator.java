@@ -33,7 +33,7 @@ public final class RankLimitOperator implements Operator {
     private static final long MAX_DENSE_LIMIT = 128;
 
     private static final int MIN_COMPACTED_ROW_COUNT = 4 * Batch.MAX_ROW_COUNT;
-    private static final int MAX_INEFFECTIVE_ROW_COUNT = 1 << 17;
+    private static final int MAX_INEFFECTIVE_ROW_COUNT = 1 << 15;
 
     private final SortKey key;
     private final int[] partitionColumns;
@@ -84,7 +84,7 @@ public final class RankLimitOperator implements Operator {
         inputRowCount += batch.rowCount();
         if (candidates.getRowCount() >= nextCompactionRowCount) {
             compactCandidates();
-            if (candidates.getRowCount() > Math.max(MAX_INEFFECTIVE_ROW_COUNT, inputRowCount / 2)) {
+            if (candidates.getRowCount() > MAX_INEFFECTIVE_ROW_COUNT + inputRowCount / 3) {
                 stopFiltering();
             }
         }

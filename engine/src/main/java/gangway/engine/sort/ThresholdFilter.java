@@ -1,13 +1,12 @@
 package gangway.engine.sort;
 
-import com.google.common.primitives.Bytes;
 import gangway.columnar.Batch;
 import gangway.columnar.Buffers;
+import gangway.columnar.ByteWords;
 import gangway.columnar.DataType;
 import gangway.columnar.RowSelection;
 import gangway.columnar.TextVector;
 import gangway.columnar.Vector;
-import gangway.columnar.simd.ComparisonLoops;
 import gangway.columnar.simd.FlagLoops;
 import gangway.engine.vector.BatchBuffer;
 import gangway.engine.vector.Selections;
@@ -17,11 +16,10 @@ import java.util.List;
 
 /** Selects the rows that sort strictly before a threshold row. Confined to one driver. */
 final class ThresholdFilter {
-    /** Lets a comparison read a whole vector register. */
-    private static final int MIN_BOUND_BYTES = 64;
+    
 
     private final SortKey firstKey;
-    private final byte[] paddedBound;
+    
     private final RowSelection candidates = new RowSelection();
     private final RowComparator comparator;
     private final Batch threshold;
@@ -32,9 +30,7 @@ final class ThresholdFilter {
         firstKey = keys.getFirst();
         comparator = new RowComparator(types, keys);
         threshold = BatchBuffer.copyRow(types, batch, rowIndex);
-        paddedBound = threshold.getColumn(firstKey.column()) instanceof TextVector text
-                ? Bytes.ensureCapacity(text.bytes(), MIN_BOUND_BYTES, 0)
-                : new byte[0];
+        
     }
 
     int selectRows(Batch batch, int[] selection) {
@@ -82,8 +78,7 @@ final class ThresholdFilter {
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
             int start = text.getStart(rowIndex);
             images[rowIndex] = sign
-                    * ComparisonLoops.compareRanges(
-                            text.bytes(), start, text.getEnd(rowIndex) - start, paddedBound, 0, bound.getLength(0));
+                    * ByteWords.compareRanges(text.bytes(), start, text.getEnd(rowIndex) - start, bound.bytes(), 0, bound.getLength(0));
         }
     }
 }

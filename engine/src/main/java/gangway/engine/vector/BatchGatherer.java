@@ -1,7 +1,6 @@
 package gangway.engine.vector;
 
 import gangway.columnar.Batch;
-import gangway.columnar.Buffers;
 import gangway.columnar.DataType;
 import gangway.columnar.Gatherer;
 import gangway.columnar.RowSelection;
@@ -11,7 +10,7 @@ import java.util.List;
 /** Copies rows of a batch of any size into reused buffers. Each result is valid until the next call. */
 public final class BatchGatherer {
     private final Gatherer[] gatherers;
-    private int[] rangeSelection = {};
+    
 
     public BatchGatherer(List<DataType> types) {
         gatherers = new Gatherer[types.size()];
@@ -42,10 +41,10 @@ public final class BatchGatherer {
         if (startIndex == 0) {
             return new Batch(count, columns);
         }
-        rangeSelection = Buffers.ensureCapacity(rangeSelection, count);
-        for (int index = 0; index < count; index++) {
-            rangeSelection[index] = startIndex + index;
+        Vector[] slices = new Vector[gatherers.length];
+        for (int columnIndex = 0; columnIndex < slices.length; columnIndex++) {
+            slices[columnIndex] = gatherers[columnIndex].gatherRange(columns[columnIndex], startIndex, count);
         }
-        return gatherRows(columns, rangeSelection, count);
+        return new Batch(count, slices);
     }
 }

@@ -14,6 +14,11 @@ public final class TextVectors {
         return text instanceof DictionaryVector encoded ? encoded.dictionary().getEntries() : (TextVector) text;
     }
 
+    /** Returns the index of each row of a batch's {@code text} in the result of {@link #getEntries}. */
+    public static int[] getEntryIndexes(Vector text) {
+        return text instanceof DictionaryVector encoded ? encoded.codes() : Selections.getIdentity();
+    }
+
     /** Returns the index of a row of {@code text} in the result of {@link #getEntries}. */
     public static int getEntryIndex(Vector text, int rowIndex) {
         return text instanceof DictionaryVector encoded ? encoded.codes()[rowIndex] : rowIndex;

@@ -18,6 +18,7 @@ import gangway.engine.vector.Columns;
 import gangway.plan.node.PlanNode;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates a stack of windows over one hash partition at a time, with the same buffers. Confined to one driver. */
@@ -86,19 +87,39 @@ final class PartitionEvaluator {
         Batch rows = input;
         for (int index = 0; index < windows.size(); index++) {
             PlanNode.Window window = windows.get(index);
+            if (PartitionTotals.canEvaluate(window)) {
+                PartitionTotals totals = new PartitionTotals(window, types.subList(0, rows.columns().length), rows, driver);
+                if (index < windows.size() - 1) {
+                    rows = appendColumns(rows, totals.getResults(0, rows.rowCount()));
+                } else {
+                    emitTotals(rows, totals, output);
+                }
+                continue;
+            }
             int[] order = Columns.createRange(0, rows.rowCount());
             WindowRows sorted = WindowRows.sortInMemory(
                     window, types.subList(0, rows.columns().length), rows, order, sortBuffers, driver);
             WindowResults results = new WindowResults(window, sorted, driver);
             if (index < windows.size() - 1) {
-                rows = new Batch(
-                        order.length,
-                        Columns.concatenateColumns(rows.columns(), results.computeColumns(order, driver)));
+                rows = appendColumns(rows, results.computeColumns(order, driver));
             } else {
                 Pipeline.transferBatches(results.appendResults(readEmittedColumns(rows, order)), output);
             }
             results.release();
         }
+    }
+
+    private void emitTotals(Batch rows, PartitionTotals totals, Operator output) {
+        BatchReader reader = readEmittedColumns(rows, Columns.createRange(0, rows.rowCount()));
+        AtomicInteger nextRow = new AtomicInteger();
+        Pipeline.transferBatches(() -> {
+            Batch batch = reader.readBatch();
+            return batch == null ? null : appendColumns(batch, totals.getResults(nextRow.getAndAdd(batch.rowCount()), batch.rowCount()));
+        }, output);
+    }
+
+    private static Batch appendColumns(Batch rows, Vector[] columns) {
+        return new Batch(rows.rowCount(), Columns.concatenateColumns(rows.columns(), columns));
     }
 
     /** Returns {@code rows} in {@code order}, with NULL in the input columns that are not emitted. */

@@ -53,7 +53,7 @@ final class RowRanges {
             int end = lastEnd >= position + count ? lastEnd : rangeStarts.nextSetBit(position + count);
             for (int index = count - 1; index >= 0; index--) {
                 ends[index] = end;
-                end -= (end - position - index) & -getBit(position + index);
+                end = Math.min(end, (position + index) | ((getBit(position + index) - 1) >>> 1));
             }
         }
         return ends;

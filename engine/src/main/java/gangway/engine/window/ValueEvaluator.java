@@ -108,6 +108,17 @@ final class ValueEvaluator implements WindowEvaluator {
 
     private void findFrameRows() {
         frame.moveToBatch();
+        if (gatherers.length == 1 && !frame.hasExclusion()) {
+            int[] starts = frame.getBatchStarts();
+            int[] ends = frame.getBatchEnds();
+            int[] targets = positions;
+            int lastMask = call.function() == WindowFunction.LAST_VALUE ? -1 : 0;
+            for (int index = 0, count = cursor.count; index < count; index++) {
+                int lastOffset = ends[index] - 1 - starts[index];
+                targets[index] = (starts[index] + (lastOffset & lastMask)) | (lastOffset >> 31);
+            }
+            return;
+        }
         LongVector ordinals = gatherers.length > 1 ? (LongVector) gatherCurrentArgument(1) : ConstantVectors.ONES;
         for (int index = 0; index < cursor.count; index++) {
             frame.moveToRow(index);

@@ -2,6 +2,7 @@ package gangway.engine.window;
 
 import com.google.common.primitives.Ints;
 import gangway.columnar.Batch;
+import gangway.columnar.Codes;
 import gangway.columnar.DataType;
 import gangway.columnar.LongVector;
 import gangway.columnar.Vector;
@@ -32,7 +33,7 @@ record WindowRows(RowPages pages, BitSet partitionStarts, BitSet peerStarts) {
     /** Sorts {@code order}, which has the index of each row of {@code batch}, and returns the rows in that order. */
     static WindowRows sortInMemory(
             PlanNode.Window node, List<DataType> types, Batch batch, int[] order, SortBuffers buffers, Driver driver) {
-        Vector partitionKeys = computePartitionKeys(Ints.toArray(node.partitionColumns()), types, batch, driver);
+        Vector partitionKeys = computePartitionKeys(node, types, batch, driver);
         BatchSorter sorter = new BatchSorter(
                 Columns.concatenateTypes(types, List.of(DataType.BIGINT)),
                 partitionKeys == null
@@ -82,28 +83,35 @@ record WindowRows(RowPages pages, BitSet partitionStarts, BitSet peerStarts) {
 
     /** Returns an integer that identifies each row's partition, or null if there is only one. Partitions need no order. */
     private static @Nullable Vector computePartitionKeys(
-            int[] columns, List<DataType> types, Batch batch, Driver driver) {
-        Vector[] keys = Columns.selectColumns(batch, columns);
-        if (keys.length == 0) {
+            PlanNode.Window node, List<DataType> types, Batch batch, Driver driver) {
+        List<Integer> columns = node.partitionColumns();
+        if (columns.isEmpty()) {
             return null;
         }
-        if (keys.length == 1 && keys[0] instanceof LongVector) {
-            return keys[0];
+        if (columns.size() == 1 && batch.getColumn(columns.getFirst()) instanceof LongVector integers) {
+            return integers;
         }
+        long[] partitionIds = new long[batch.rowCount()];
+        Codes.widenCodes(numberPartitions(node, types, batch, driver), 0, batch.rowCount(), partitionIds);
+        return new LongVector(partitionIds, null);
+    }
+
+    /** Returns the partition of each row of a batch of any size, numbered from 0. */
+    static int[] numberPartitions(PlanNode.Window node, List<DataType> types, Batch batch, Driver driver) {
+        int[] columns = Ints.toArray(node.partitionColumns());
+        Vector[] keys = Columns.selectColumns(batch, columns);
         List<DataType> keyTypes = Columns.selectTypes(types, columns);
         KeyTable table = new KeyTable(keyTypes);
         BatchGatherer gatherer = new BatchGatherer(keyTypes);
-        long[] partitionIds = new long[batch.rowCount()];
+        int[] partitionIds = new int[batch.rowCount()];
         int[] ids = new int[Math.min(batch.rowCount(), Batch.MAX_ROW_COUNT)];
-        for (int start = 0; start < batch.rowCount(); start += ids.length) {
+        for (int start = 0; keys.length > 0 && start < batch.rowCount(); start += ids.length) {
             int count = Math.min(ids.length, batch.rowCount() - start);
             table.insertKeys(gatherer.gatherRange(keys, start, count).columns(), count, ids);
-            for (int index = 0; index < count; index++) {
-                partitionIds[start + index] = ids[index];
-            }
+            System.arraycopy(ids, 0, partitionIds, start, count);
             driver.checkpoint();
         }
-        return new LongVector(partitionIds, null);
+        return partitionIds;
     }
 
     /** Marks the position that each row of {@code batch} is about to take, if the row differs from its predecessor. */

@@ -10,8 +10,8 @@ import java.util.Map;
 
 /**
  * The columns that a partial aggregation emits: the keys, the states of the calls, and then the sets of values that
- * {@code DISTINCT} and ordered-set calls collect. A row has either the states of a group, or one value of one set and
- * empty states. The columns of all other sets are NULL.
+ * {@code DISTINCT} and ordered-set calls collect. A row has states, which may be empty, and at most one value of one
+ * set. The columns of all other sets are NULL.
  *
  * @param stateColumns for each call. The only state of a call that collects values is a percentile's fraction.
  * @param tagColumn if there are many sets, those of equal types share their columns, and this one has the index of each

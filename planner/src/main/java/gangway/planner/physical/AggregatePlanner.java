@@ -66,8 +66,9 @@ final class AggregatePlanner {
             if (disjoint != null) {
                 return disjoint;
             }
-            double stateCount = Cardinality.estimatePartialGroups(
-                    groupCount, input.rowCount(), input.locality().taskCount());
+            // With many groups, each also has at least one row for each set of values.
+            double stateCount = Cardinality.estimatePartialGroups(groupCount, input.rowCount(), input.locality().taskCount())
+                    * (1 + aggregation.getCollectedArguments().size());
             // The estimate for several or computed keys is only an upper bound, and small inputs are gathered.
             boolean isPartialUseless = keys.size() == 1
                     && input.context().estimateValues(keys.getFirst()).hasStatistics()

@@ -30,7 +30,10 @@ final class WindowPlanner {
 
     private static final double MAX_GATHERED_ROW_COUNT = 1e6;
 
-    private WindowPlanner() {}
+    /** With more partitions for each row, a rank limit costs more than the rows that it drops. */
+    private static final double MAX_LIMITED_PARTITION_FRACTION = 0.25;
+
+private WindowPlanner() {}
 
     /** A window whose column indexes are positions in the input of the lowest one. */
     private record BoundWindow(List<Integer> partitionColumns, List<SortKey> orderBy, List<WindowCall> calls) {}
@@ -116,6 +119,12 @@ final class WindowPlanner {
                                 ? 1
                                 : input.locality().taskCount())
                 : input.rowCount();
+        // The estimate for several or computed keys is only an upper bound.
+        if (keys.size() == 1
+                && context.estimateValues(keys.getFirst()).hasStatistics()
+                && partitionCount > MAX_LIMITED_PARTITION_FRACTION * input.rowCount()) {
+            return input;
+        }
         return input.forbidReplication()
                 .addNode(
                         node,
